@@ -13,6 +13,7 @@
   <modules>
     <module>core</module>
     <module>adapters</module>
+    <module>engine</module>
     <module>server</module>
     <module>test-store</module>
     <module>commands</module>
@@ -74,6 +75,11 @@
         <version>6.1.3</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>com.github.ben-manes.caffeine</groupId>
+        <artifactId>caffeine</artifactId>
+        <version>3.3.1</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

@@ -79,12 +79,13 @@ final class ArchitectureTest {
 
     @Test
     void packagesHaveNoCycles() {
-        for (String parent : List.of("", "cluster.", "index.", "replication.", "write.", "search.", "rest.admin."))
+        for (String parent :
+                List.of("", "cluster.", "index.", "query.", "replication.", "write.", "search.", "rest.admin."))
             slices().matching("io.sluice." + parent + "(*)..")
                     .should()
                     .beFreeOfCycles()
                     .check(CLASSES);
-        for (String top : List.of("io.sluice.index", "io.sluice.mapping"))
+        for (String top : List.of("io.sluice.index", "io.sluice.mapping", "io.sluice.query"))
             noClasses()
                     .that()
                     .resideInAPackage(top + ".*")

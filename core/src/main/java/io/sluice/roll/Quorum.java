@@ -14,7 +14,7 @@ final class Quorum {
 
     private Quorum() {}
 
-    static List<Copy> answers(List<CompletableFuture<Copy>> requests) {
+    static List<RollKey> answers(List<CompletableFuture<RollKey>> requests) {
         return requests.stream()
                 .filter(request -> request.state() == Future.State.SUCCESS)
                 .map(CompletableFuture::join)
@@ -22,9 +22,9 @@ final class Quorum {
     }
 
     /** Throws once so many have failed that the rest are no majority. */
-    static void await(Fibers fibers, List<CompletableFuture<Copy>> requests) {
+    static void await(Fibers fibers, List<CompletableFuture<RollKey>> requests) {
         while (answers(requests).size() < MAJORITY) {
-            List<CompletableFuture<Copy>> failed = requests.stream()
+            List<CompletableFuture<RollKey>> failed = requests.stream()
                     .filter(CompletableFuture::isCompletedExceptionally)
                     .toList();
             if (requests.size() - failed.size() < MAJORITY) fibers.await(failed.getFirst());

@@ -22,21 +22,21 @@ final class Round implements AutoCloseable {
     private final Fibers fibers;
     private final Requests requests;
     private final BiConsumer<String, Boolean> onKeptUp;
-    private final Map<String, CompletableFuture<Copy>> latest = new LinkedHashMap<>();
+    private final Map<String, CompletableFuture<RollKey>> latest = new LinkedHashMap<>();
     private boolean over;
 
     /** {@code onKeptUp} is told in the end whether each key has answered. */
-    Round(Fibers fibers, Requests requests, List<Copy> known, BiConsumer<String, Boolean> onKeptUp) {
+    Round(Fibers fibers, Requests requests, List<RollKey> known, BiConsumer<String, Boolean> onKeptUp) {
         this.fibers = fibers;
         this.requests = requests.onlyWhile(() -> !over);
         this.onKeptUp = onKeptUp;
-        for (Copy copy : known) latest.put(copy.key(), CompletableFuture.completedFuture(copy));
+        for (RollKey copy : known) latest.put(copy.key(), CompletableFuture.completedFuture(copy));
         for (String key : Keys.ROLL)
-            latest.computeIfAbsent(key, _ -> fibers.supply(() -> Copy.fetch(fibers, this.requests, key)));
+            latest.computeIfAbsent(key, _ -> fibers.supply(() -> RollKey.fetch(fibers, this.requests, key)));
     }
 
     /** The majority that has promised this node the ballot, or none. A key promises each once, so no two nodes get the same. */
-    List<Copy> bid(long ballot) {
+    List<RollKey> bid(long ballot) {
         long bidder = fibers.random().nextLong() | 1;
         return ask(
                 vote -> vote.promised() < ballot ? new Vote(ballot, bidder, vote.accepted()) : vote,
@@ -69,17 +69,17 @@ final class Round implements AutoCloseable {
         });
     }
 
-    private List<Copy> ask(UnaryOperator<Vote> rule, Predicate<Vote> isYes) {
+    private List<RollKey> ask(UnaryOperator<Vote> rule, Predicate<Vote> isYes) {
         latest.replaceAll(
                 (_, before) -> fibers.supply(() -> fibers.await(before).update(fibers, requests, rule)));
-        List<CompletableFuture<Copy>> answers = List.copyOf(latest.values());
+        List<CompletableFuture<RollKey>> answers = List.copyOf(latest.values());
         Quorum.await(fibers, answers);
         if (majority(answers, isYes).isEmpty()) answers.forEach(answer -> fibers.waitFor(answer, SLOW_MILLIS));
         return majority(answers, isYes);
     }
 
-    private static List<Copy> majority(List<CompletableFuture<Copy>> answers, Predicate<Vote> isYes) {
-        List<Copy> ayes = Quorum.answers(answers).stream()
+    private static List<RollKey> majority(List<CompletableFuture<RollKey>> answers, Predicate<Vote> isYes) {
+        List<RollKey> ayes = Quorum.answers(answers).stream()
                 .filter(copy -> isYes.test(copy.vote()))
                 .toList();
         return ayes.size() >= MAJORITY ? ayes : List.of();

@@ -40,9 +40,9 @@ public final class StoredRoll {
     /** What a read found. */
     public static final class Found {
         private final Version version;
-        private final List<Copy> copies;
+        private final List<RollKey> copies;
 
-        private Found(Version version, List<Copy> copies) {
+        private Found(Version version, List<RollKey> copies) {
             this.version = version;
             this.copies = copies;
         }
@@ -55,7 +55,7 @@ public final class StoredRoll {
         /** No change that was won before this moment is missing. */
         public Moment at() {
             return copies.stream()
-                    .map(Copy::sentAt)
+                    .map(RollKey::sentAt)
                     .min(Comparator.comparingLong(Moment::millis))
                     .orElseThrow();
         }
@@ -78,10 +78,10 @@ public final class StoredRoll {
 
     public Found read(Requests requests) {
         while (true) {
-            List<Copy> copies = readEnough(requests);
-            List<Copy> agreeing = agreeing(copies);
+            List<RollKey> copies = readEnough(requests);
+            List<RollKey> agreeing = agreeing(copies);
             if (!agreeing.isEmpty()) {
-                preferred = Stream.concat(agreeing.stream().map(Copy::key), Keys.ROLL.stream())
+                preferred = Stream.concat(agreeing.stream().map(RollKey::key), Keys.ROLL.stream())
                         .distinct()
                         .toList();
                 Version agreed = agreeing.getFirst().vote().accepted();
@@ -106,7 +106,7 @@ public final class StoredRoll {
     }
 
     /** A change may be half made, and a later reader must not miss what this one acts on. Null if another node came between. */
-    private @Nullable Version settle(Requests requests, List<Copy> copies) {
+    private @Nullable Version settle(Requests requests, List<RollKey> copies) {
         Vote furthest = furthest(copies);
         Version newest = furthest.accepted();
         if (newest.ballot() == 0) return newest;
@@ -117,21 +117,21 @@ public final class StoredRoll {
         }
     }
 
-    private boolean passOn(Requests requests, Version version, List<Copy> known) {
+    private boolean passOn(Requests requests, Version version, List<RollKey> known) {
         try (Round round = new Round(fibers, requests, known, this::noteOutcome)) {
             return round.offer(version);
         }
     }
 
     /** The roll that a change must start from, under a new ballot that is this node's alone. Null if it was outbid. */
-    private @Nullable Version prepare(Round round, Requests requests, List<Copy> known) {
+    private @Nullable Version prepare(Round round, Requests requests, List<RollKey> known) {
         Vote seen = furthest(known);
         long ballot = Math.max(seen.promised(), outbidBy) + 1;
         // A round is under way. Hundreds of nodes may undo one mark, and none would finish if each outbid the last at
         // once.
         if (ballot > seen.accepted().ballot() + 1)
             fibers.sleep(fibers.random().nextLong(slowMillis(requests), 2 * slowMillis(requests)));
-        List<Copy> promised = round.bid(ballot);
+        List<RollKey> promised = round.bid(ballot);
         outbidBy = round.highestPromise();
         return promised.isEmpty()
                 ? null
@@ -139,17 +139,17 @@ public final class StoredRoll {
     }
 
     /** Two copies at least, and the third if those differ and it comes soon. */
-    private List<Copy> readEnough(Requests requests) {
+    private List<RollKey> readEnough(Requests requests) {
         CompletableFuture<Void> done = new CompletableFuture<>();
         Requests untilDone = requests.onlyWhile(() -> !done.isDone());
         List<String> keys = preferred;
-        List<CompletableFuture<Copy>> reads = new ArrayList<>();
+        List<CompletableFuture<RollKey>> reads = new ArrayList<>();
         try {
             for (String key : keys.subList(0, MAJORITY))
-                reads.add(fibers.supply(() -> Copy.fetch(fibers, untilDone, key)));
+                reads.add(fibers.supply(() -> RollKey.fetch(fibers, untilDone, key)));
             fibers.waitFor(CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)), slowMillis(requests));
             if (agreeing(answers(reads)).isEmpty())
-                reads.add(fibers.supply(() -> Copy.fetch(fibers, untilDone, keys.getLast())));
+                reads.add(fibers.supply(() -> RollKey.fetch(fibers, untilDone, keys.getLast())));
             Quorum.await(fibers, reads);
             if (agreeing(answers(reads)).isEmpty()) reads.forEach(read -> fibers.waitFor(read, SLOW_MILLIS));
             return answers(reads);
@@ -163,10 +163,10 @@ public final class StoredRoll {
     }
 
     /** Two copies of one roll, or none. */
-    private static List<Copy> agreeing(List<Copy> copies) {
-        for (Copy copy : copies) {
+    private static List<RollKey> agreeing(List<RollKey> copies) {
+        for (RollKey copy : copies) {
             Version version = copy.vote().accepted();
-            List<Copy> same = copies.stream()
+            List<RollKey> same = copies.stream()
                     .filter(other -> other.vote().accepted().equals(version))
                     .toList();
             if (same.size() >= MAJORITY && version.roll() != null) return same;
@@ -174,8 +174,8 @@ public final class StoredRoll {
         return List.of();
     }
 
-    private static Vote furthest(List<Copy> copies) {
-        return Copy.furthest(copies.stream().map(Copy::vote).toList());
+    private static Vote furthest(List<RollKey> copies) {
+        return RollKey.furthest(copies.stream().map(RollKey::vote).toList());
     }
 
     private void noteOutcome(String key, boolean keptUp) {

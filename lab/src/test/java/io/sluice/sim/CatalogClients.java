@@ -9,8 +9,8 @@ import io.sluice.index.ShardView;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
+import io.sluice.write.WriteCondition;
 import io.sluice.write.route.WriteRouter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -98,17 +98,17 @@ final class CatalogClients {
         ObjectNode source = Json.object();
         for (int step = 0; step < STEPS; step++) source.put("f" + step, "lantern");
         if (world.chance(0.7)) {
-            put(run, RULES, id, Condition.NONE, source, call -> new Event.Attempt(call, RULES.name(), id));
+            put(run, RULES, id, WriteCondition.NONE, source, call -> new Event.Attempt(call, RULES.name(), id));
             return;
         }
         // An update of a number must index the whole document by the rules of its own time.
         send(
                 run,
                 RULES,
-                new Operation(id, null, Condition.NONE, new Operation.Index(Json.toBytes(source.put("n", 0)))),
+                new Operation(id, null, WriteCondition.NONE, new Operation.Index(Json.toBytes(source.put("n", 0)))),
                 _ -> {});
         Operation update = new Operation(
-                id, null, Condition.NONE, new Operation.Update(Json.toBytes(Map.of("n", 1)), null, true, false));
+                id, null, WriteCondition.NONE, new Operation.Update(Json.toBytes(Map.of("n", 1)), null, true, false));
         run.fibers.deliver(
                 world.random().nextLong(12_000),
                 () -> send(run, RULES, update, call -> record.add(new Event.Attempt(call, RULES.name(), id + "+"))));
@@ -138,7 +138,7 @@ final class CatalogClients {
                 run,
                 MARKS,
                 "id-" + world.now() / 1_500,
-                Condition.ABSENT,
+                WriteCondition.ABSENT,
                 source,
                 call -> new Event.Attempt(call, Event.Attempt.CATALOG, mark));
     }
@@ -179,7 +179,7 @@ final class CatalogClients {
                 run,
                 passing,
                 id,
-                Condition.NONE,
+                WriteCondition.NONE,
                 Json.object(),
                 call -> late
                         ? new Event.Forbidden(call, Event.Ban.DELETED_INDEX, passing.name())
@@ -197,7 +197,7 @@ final class CatalogClients {
             LuceneNode.Run run,
             IndexMetadata index,
             String id,
-            Condition condition,
+            WriteCondition condition,
             ObjectNode source,
             Function<Event.Call, Event> event) {
         Operation operation = new Operation(id, null, condition, new Operation.Index(Json.toBytes(source)));

@@ -7,11 +7,11 @@ import io.sluice.check.history.Listing;
 import io.sluice.id.ShardId;
 import io.sluice.index.ShardView;
 import io.sluice.json.Json;
-import io.sluice.write.Condition;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
+import io.sluice.write.WriteCondition;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Refresh;
 import java.io.IOException;
@@ -104,7 +104,7 @@ final class DocumentClients {
 
     private void get(LuceneNode.Run run, ShardId shard, String id) {
         var item = new WriteRouter.Item(
-                known(run), shard, new Operation(id, null, Condition.NONE, new Operation.Get(true)));
+                known(run), shard, new Operation(id, null, WriteCondition.NONE, new Operation.Get(true)));
         record.execute(
                 run,
                 List.of(item),
@@ -155,12 +155,14 @@ final class DocumentClients {
         if (change.stamp().endsWith("00")) listing.put("extra" + change.stamp(), 1);
         byte[] source = Json.toBytes(listing);
         byte[] patch = Json.toBytes(Listing.patch(change.id(), change.stamp()));
-        Condition condition = change.action() == Event.Action.CREATE ? Condition.ABSENT : Condition.NONE;
+        WriteCondition condition = change.action() == Event.Action.CREATE ? WriteCondition.ABSENT : WriteCondition.NONE;
         if (change.externalVersion() > 0)
-            condition = new Condition(Condition.Kind.EXTERNAL, change.externalVersion(), 0);
+            condition = new WriteCondition(WriteCondition.Kind.EXTERNAL, change.externalVersion(), 0);
         if (change.ifAt() != null)
-            condition = new Condition(
-                    Condition.Kind.SEQ_NO, change.ifAt().seqNo(), change.ifAt().term());
+            condition = new WriteCondition(
+                    WriteCondition.Kind.SEQ_NO,
+                    change.ifAt().seqNo(),
+                    change.ifAt().term());
         return new Operation(
                 change.id(),
                 null,

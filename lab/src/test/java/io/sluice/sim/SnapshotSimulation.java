@@ -22,9 +22,9 @@ import io.sluice.index.ShardView;
 import io.sluice.replication.follow.Copy;
 import io.sluice.snapshot.SnapshotContent;
 import io.sluice.snapshot.Snapshots;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.WriteCondition;
 import io.sluice.write.route.WriteRouter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -136,7 +136,8 @@ final class SnapshotSimulation implements SimBucket.Observer {
         IndexMetadata index = world.pick(indices);
         String id = "d" + names++;
         byte[] source = ("{\"n\": \"" + id + "\"}").getBytes(StandardCharsets.UTF_8);
-        var item = WriteRouter.Item.of(index, new Operation(id, null, Condition.NONE, new Operation.Index(source)));
+        var item =
+                WriteRouter.Item.of(index, new Operation(id, null, WriteCondition.NONE, new Operation.Index(source)));
         run.writes
                 .execute(List.of(item), WriteRouter.Refresh.NO, WriteRouter.MAX_WAIT)
                 .thenAccept(results -> {

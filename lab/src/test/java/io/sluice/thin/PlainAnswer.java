@@ -8,8 +8,8 @@ import io.sluice.binary.Decoder;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.query.QueryCompiler;
-import io.sluice.search.aggregation.Bucket;
 import io.sluice.search.aggregation.Output;
+import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.message.Findings;
@@ -106,7 +106,7 @@ final class PlainAnswer {
     }
 
     private JsonNode render(Findings found) throws IOException {
-        Bucket root = body.aggregations().newBucket(new Workspace(0));
+        TallyBucket root = body.aggregations().newBucket(new Workspace(0));
         root.add(new Decoder(found.aggregations()));
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (var json = Json.MAPPER.createGenerator(bytes)) {

@@ -19,14 +19,14 @@ final class MemberHost implements Host {
     private final Standing standing;
     private final RollCall roll;
     private final RollKeeper keeper;
-    private final Predecessors predecessors;
+    private final EarlierRuns predecessors;
     private final Strangers strangers;
     private final boolean usedDisk;
     private volatile Map<String, Registration> registered = Map.of();
     private volatile boolean bucketIsFree;
     private boolean asking;
 
-    MemberHost(Standing standing, RollCall roll, RollKeeper keeper, Predecessors predecessors, boolean usedDisk) {
+    MemberHost(Standing standing, RollCall roll, RollKeeper keeper, EarlierRuns predecessors, boolean usedDisk) {
         this.standing = standing;
         this.roll = roll;
         this.keeper = keeper;

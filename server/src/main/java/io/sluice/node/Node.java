@@ -171,7 +171,7 @@ final class Node {
         standing = new Standing(fibers, cluster, cluster.self(), catalog::onJoined);
         catalog.standOn(standing);
         RollCall roll = new RollCall(fibers, bucket);
-        Predecessors predecessors = new Predecessors(roll, cluster.self());
+        EarlierRuns predecessors = new EarlierRuns(roll, cluster.self());
         catalog.suspectTwinWhile(predecessors::mayServe);
         Primaries primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), memory);
         LuceneHost host = new LuceneHost(disk, resources, catalog, primaries, this::onDamage);

@@ -5,7 +5,7 @@ import io.sluice.cluster.Layout;
 import java.util.function.Consumer;
 
 /** The layout together with this node's {@link Standing} in it, for replication. */
-record OwnView(ClusterView cluster, Standing standing, Predecessors predecessors) implements ClusterView {
+record OwnView(ClusterView cluster, Standing standing, EarlierRuns predecessors) implements ClusterView {
     @Override
     public String localNode() {
         return cluster.localNode();

@@ -37,7 +37,7 @@ final class ListeningSocket {
     }
 
     /** All of a port's servers share the socket, so only the first counts. */
-    synchronized void learnFrom(HttpServer server, @Nullable Handshakes handshakes) {
+    synchronized void learnFrom(HttpServer server, @Nullable HttpHandshakes handshakes) {
         if (socket != null) return;
         Channel known = VertxInternals.socketOf(server);
         if (handshakes != null) known.pipeline().addFirst(handshakes);

@@ -1,6 +1,6 @@
 package io.sluice.rest;
 
-import io.sluice.capacity.Admission;
+import io.sluice.capacity.QueueGate;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -18,7 +18,7 @@ final class LoopBacklog {
 
     private final Executor afterThisRound;
     private final LongSupplier nanos;
-    private final Admission admission;
+    private final QueueGate admission;
     private boolean inRound;
     private boolean lastWasShort = true;
     private boolean lastWasCrowded;
@@ -28,7 +28,7 @@ final class LoopBacklog {
     LoopBacklog(Executor afterThisRound, LongSupplier nanos) {
         this.afterThisRound = afterThisRound;
         this.nanos = nanos;
-        this.admission = new Admission(ROUND, nanos.getAsLong());
+        this.admission = new QueueGate(ROUND, nanos.getAsLong());
     }
 
     boolean admits() {

@@ -109,7 +109,7 @@ public final class RestServer implements AutoCloseable {
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final ListeningSocket socket = new ListeningSocket();
     private final OpenConnections connections;
-    private final @Nullable Handshakes handshakes;
+    private final @Nullable HttpHandshakes handshakes;
     private final Pipelining pipelining;
     private final Exchange.Services services;
     private final BooleanSupplier ready;
@@ -125,7 +125,7 @@ public final class RestServer implements AutoCloseable {
         this.ready = ready;
         this.linger = options.linger();
         this.connections = new OpenConnections(options.maxConnections());
-        this.handshakes = options.security() == null ? null : new Handshakes(options.maxConnections());
+        this.handshakes = options.security() == null ? null : new HttpHandshakes(options.maxConnections());
         this.pipelining = new Pipelining(options.maxConnections());
         Route metrics = Route.named("metrics", Role.READ)
                 .on("GET", "/_metrics")

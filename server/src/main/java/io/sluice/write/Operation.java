@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One request about one document. */
-public record Operation(String id, @Nullable String routing, Condition condition, Action action) {
+public record Operation(String id, @Nullable String routing, WriteCondition condition, Action action) {
     public static final int MAX_SOURCE_BYTES = 16 << 20;
 
     /** What an operation costs beside its own bytes: the objects around it, and the document that it may load. */
@@ -38,7 +38,7 @@ public record Operation(String id, @Nullable String routing, Condition condition
         return new Operation(
                 in.string(),
                 in.optionalString(),
-                Condition.readFrom(in),
+                WriteCondition.readFrom(in),
                 switch (in.count()) {
                     case 0 -> new Index(in.bytes());
                     case 1 -> new Update(in.bytes(), in.optional(Decoder::bytes), in.flag(), in.flag());

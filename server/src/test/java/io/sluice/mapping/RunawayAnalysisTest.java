@@ -11,7 +11,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.query.QueryCompiler;
-import io.sluice.query.RequestWork;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.highlight.Highlighter;
 import io.sluice.search.request.Highlight;
 import io.sluice.write.Operations;

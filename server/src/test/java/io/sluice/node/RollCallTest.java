@@ -599,7 +599,7 @@ final class RollCallTest {
 
     @Test
     void aProcessOutlastsOneThatTookItsNameAfterItsStart() {
-        Predecessors predecessors = new Predecessors(open(), NEW);
+        EarlierRuns predecessors = new EarlierRuns(open(), NEW);
         assertThat(world.runUntil(() -> !predecessors.mayServe(), 500)).isTrue();
         predecessors.onDisplaced();
         assertThat(world.runUntil(() -> !predecessors.mayServe(), 20_000)).isFalse();
@@ -617,7 +617,7 @@ final class RollCallTest {
         view.accept(alone(first, 2, true).layout());
         RollCall roll = open();
         Standing standing = new Standing(roll.fibers(), view, first, () -> {});
-        Predecessors predecessors = new Predecessors(roll, NEW);
+        EarlierRuns predecessors = new EarlierRuns(roll, NEW);
         roll.fibers().start(() -> roll.consult(standing));
         world.runFor(2_000);
         assertThat(predecessors.mayServe()).isFalse();

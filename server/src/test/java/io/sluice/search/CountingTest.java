@@ -8,8 +8,8 @@ import io.sluice.binary.Decoder;
 import io.sluice.index.ShardView;
 import io.sluice.json.Json;
 import io.sluice.search.PlainSearch.Match;
-import io.sluice.search.aggregation.Bucket;
 import io.sluice.search.aggregation.Output;
+import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.count.Helpers;
@@ -239,7 +239,7 @@ class CountingTest {
     }
 
     private JsonNode render(SearchBody body, Findings found) {
-        Bucket bucket = body.aggregations().newBucket(new Workspace(0));
+        TallyBucket bucket = body.aggregations().newBucket(new Workspace(0));
         bucket.add(new Decoder(found.aggregations()));
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (var json = Json.MAPPER.createGenerator(bytes)) {

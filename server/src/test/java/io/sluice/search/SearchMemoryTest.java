@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.index.ShardView;
-import io.sluice.query.RequestWork;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.count.Helpers;
 import io.sluice.search.lucene.LuceneSearch;

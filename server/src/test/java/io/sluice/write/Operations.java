@@ -13,27 +13,27 @@ public final class Operations {
     }
 
     public static Operation index(String id, String source) {
-        return index(id, source, Condition.NONE);
+        return index(id, source, WriteCondition.NONE);
     }
 
-    public static Operation index(String id, String source, Condition condition) {
+    public static Operation index(String id, String source, WriteCondition condition) {
         return new Operation(id, null, condition, new Operation.Index(json(source)));
     }
 
     public static Operation update(String id, String changes) {
-        return new Operation(id, null, Condition.NONE, new Operation.Update(json(changes), null, true, true));
+        return new Operation(id, null, WriteCondition.NONE, new Operation.Update(json(changes), null, true, true));
     }
 
-    public static Operation delete(String id, Condition condition) {
+    public static Operation delete(String id, WriteCondition condition) {
         return new Operation(id, null, condition, new Operation.Delete());
     }
 
     public static Operation get(String id) {
-        return new Operation(id, null, Condition.NONE, new Operation.Get(true));
+        return new Operation(id, null, WriteCondition.NONE, new Operation.Get(true));
     }
 
-    public static Condition external(long version) {
-        return new Condition(Condition.Kind.EXTERNAL, version, 0);
+    public static WriteCondition external(long version) {
+        return new WriteCondition(WriteCondition.Kind.EXTERNAL, version, 0);
     }
 
     /** An outcome in a few words, such as {@code CREATED v1 s0 t1}. */

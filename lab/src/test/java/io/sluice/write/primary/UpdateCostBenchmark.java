@@ -14,8 +14,8 @@ import io.sluice.index.ShardView;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
+import io.sluice.write.WriteCondition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -171,7 +171,7 @@ public final class UpdateCostBenchmark {
             }
         };
         String routing = Marketplace.sellerKey(market.sellerOf(write.item()));
-        return new Operation(Integer.toString(write.item()), routing, Condition.NONE, action);
+        return new Operation(Integer.toString(write.item()), routing, WriteCondition.NONE, action);
     }
 
     private String bodyOf(Write write) {

@@ -14,13 +14,13 @@ import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Survivors;
-import io.sluice.write.Condition;
 import io.sluice.write.Document;
-import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.PublishedMatches;
 import io.sluice.write.Routing;
 import io.sluice.write.SeqNos;
+import io.sluice.write.WriteCondition;
 import io.sluice.write.message.Addressing;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.route.Age;
@@ -216,7 +216,8 @@ final class DeleteByQuery {
                         .map(key -> index.shard(Routing.shardOf(index, key)))
                         .distinct();
         JsonNode filter = target.filter();
-        Matches matches = new Matches.OfQuery(query, filter == null ? null : text(filter), startMillis);
+        PublishedMatches matches =
+                new PublishedMatches.OfQuery(query, filter == null ? null : text(filter), startMillis);
         return ids.map(id -> new Shard(
                 target,
                 id,
@@ -242,7 +243,7 @@ final class DeleteByQuery {
     private void empty(Shard shard) throws InterruptedException {
         SeqNos.Cursor left = shard.matches().join().cursor();
         while (left.hasNext() && deleted < maxDocs && failures.isEmpty() && exists(shard.index())) {
-            Matches next = new Matches.Numbered(left.next((int) Math.min(PAGE, maxDocs - deleted)));
+            PublishedMatches next = new PublishedMatches.Numbered(left.next((int) Math.min(PAGE, maxDocs - deleted)));
             List<Operation> page = outcomes(router.find(shard.index(), shard.id(), next, Age.NONE)
                             .join())
                     .stream()
@@ -256,8 +257,8 @@ final class DeleteByQuery {
     }
 
     private static Operation deletion(Document document) {
-        Condition unchanged = new Condition(
-                Condition.Kind.SEQ_NO,
+        WriteCondition unchanged = new WriteCondition(
+                WriteCondition.Kind.SEQ_NO,
                 document.revision().seqNo(),
                 document.revision().term());
         return new Operation(document.id(), document.routing(), unchanged, new Operation.Delete());

@@ -56,7 +56,8 @@ final class GetEndpoints {
 
     private CompletableFuture<RestResponse> get(RestRequest request) {
         GetRequest get = new GetRequest(request);
-        return send(List.of(get), request, token -> Answers.single(request.memory(), get, token, get::writeFields));
+        return send(
+                List.of(get), request, token -> DocumentAnswers.single(request.memory(), get, token, get::writeFields));
     }
 
     private CompletableFuture<RestResponse> source(RestRequest request) {
@@ -78,7 +79,7 @@ final class GetEndpoints {
         return send(
                 gets,
                 request,
-                token -> Answers.object(request.memory(), token, out -> {
+                token -> DocumentAnswers.object(request.memory(), token, out -> {
                     out.writeArrayFieldStart("docs");
                     for (GetRequest get : gets) writeEntry(out, get);
                     out.writeEndArray();
@@ -119,7 +120,7 @@ final class GetEndpoints {
         } else {
             out.writeStringField("_index", get.index);
             out.writeStringField("_id", get.id);
-            out.writePOJOField("error", Answers.errorBody(get, error).get("error"));
+            out.writePOJOField("error", DocumentAnswers.errorBody(get, error).get("error"));
         }
         out.writeEndObject();
     }

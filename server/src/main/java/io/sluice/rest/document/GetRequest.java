@@ -8,10 +8,10 @@ import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.RestRequest;
 import io.sluice.source.SourceFilter;
-import io.sluice.write.Condition;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.WriteCondition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -80,7 +80,7 @@ final class GetRequest extends DocumentRequest {
     @Override
     Operation operation(String checkedId, @Nullable String checkedRouting) {
         Checks.wellFormed("_id", checkedId);
-        return new Operation(checkedId, checkedRouting, Condition.NONE, new Operation.Get(realtime));
+        return new Operation(checkedId, checkedRouting, WriteCondition.NONE, new Operation.Get(realtime));
     }
 
     @Nullable
@@ -150,11 +150,11 @@ final class GetRequest extends DocumentRequest {
         }
         byte[] source = Objects.requireNonNull(found.source());
         out.writeNumberField("_version", found.revision().version());
-        Answers.writeSeqNo(out, found.revision());
+        DocumentAnswers.writeSeqNo(out, found.revision());
         if (found.routing() != null) out.writeStringField("_routing", found.routing());
         out.writeBooleanField("found", true);
         if (effectiveFilter().enabled())
-            Answers.writeSource(out, effectiveFilter().apply(source));
+            DocumentAnswers.writeSource(out, effectiveFilter().apply(source));
         if (storedFields != null) stored().write(source, out);
         return 200;
     }

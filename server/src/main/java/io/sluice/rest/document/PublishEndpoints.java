@@ -53,8 +53,8 @@ final class PublishEndpoints {
     }
 
     private static RestResponse done(List<IndexMetadata> indices) {
-        return Answers.object(MemoryClaim.uncounted(), null, out -> {
-            Answers.writeShards(
+        return DocumentAnswers.object(MemoryClaim.uncounted(), null, out -> {
+            DocumentAnswers.writeShards(
                     out, indices.stream().mapToInt(IndexMetadata::shards).sum());
             return 200;
         });

@@ -83,7 +83,7 @@ final class WriteEndpoints {
         return send(
                 List.of(write),
                 request,
-                token -> Answers.single(request.memory(), write, token, out -> write.writeFields(out, forced)));
+                token -> DocumentAnswers.single(request.memory(), write, token, out -> write.writeFields(out, forced)));
     }
 
     private CompletableFuture<RestResponse> bulk(RestRequest request) {
@@ -97,7 +97,7 @@ final class WriteEndpoints {
         return send(
                 writes,
                 request,
-                token -> Answers.object(request.memory(), token, out -> {
+                token -> DocumentAnswers.object(request.memory(), token, out -> {
                             out.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
                             out.writeBooleanField("errors", writes.stream().anyMatch(write -> write.error() != null));
                             out.writeArrayFieldStart("items");

@@ -5,10 +5,10 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.RawJson;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
+import io.sluice.write.WriteCondition;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.Objects;
@@ -45,7 +45,7 @@ final class WriteRequest extends DocumentRequest {
 
     private Verb verb;
     private Operation.Action action = new Operation.Delete();
-    private Condition condition = Condition.NONE;
+    private WriteCondition condition = WriteCondition.NONE;
     private @Nullable Long version;
     private String versionType = "internal";
     private @Nullable Long ifSeqNo;
@@ -128,11 +128,11 @@ final class WriteRequest extends DocumentRequest {
         if (verb == Verb.UPDATE || verb == Verb.DELETE) throw SluiceException.invalid("id is missing");
         if (version != null || ifSeqNo != null)
             throw SluiceException.invalid("an id must be provided if version type or value are set");
-        condition = Condition.ABSENT;
+        condition = WriteCondition.ABSENT;
         return GeneratedIds.next();
     }
 
-    private Condition condition() {
+    private WriteCondition condition() {
         boolean external = !versionType.equals("internal");
         boolean compare = ifSeqNo != null || ifPrimaryTerm != null;
         if (verb == Verb.CREATE) {
@@ -142,23 +142,25 @@ final class WriteRequest extends DocumentRequest {
                 throw SluiceException.invalid("create operations do not support explicit versions. use index instead");
             if (compare)
                 throw SluiceException.invalid("create operations do not support compare and set. use index instead");
-            return Condition.ABSENT;
+            return WriteCondition.ABSENT;
         }
         if (external ? verb == Verb.UPDATE : version != null) {
             throw SluiceException.invalid(
                     "internal versioning can not be used for optimistic concurrency control. Please use `if_seq_no` and `if_primary_term` instead");
         }
-        if (!external) return compare ? compareAndSet() : Condition.NONE;
+        if (!external) return compare ? compareAndSet() : WriteCondition.NONE;
         if (compare) throw SluiceException.invalid("compare and write operations can not use versioning");
         if (version == null || version < 0) {
             throw SluiceException.invalid("illegal version value [" + (version == null ? Checks.ANY_VERSION : version)
                     + "] for version type [" + versionType.toUpperCase(Locale.ROOT) + "]");
         }
-        return new Condition(
-                versionType.equals("external") ? Condition.Kind.EXTERNAL : Condition.Kind.EXTERNAL_GTE, version, 0);
+        return new WriteCondition(
+                versionType.equals("external") ? WriteCondition.Kind.EXTERNAL : WriteCondition.Kind.EXTERNAL_GTE,
+                version,
+                0);
     }
 
-    private Condition compareAndSet() {
+    private WriteCondition compareAndSet() {
         if (ifSeqNo == null)
             throw SluiceException.invalid("ifSeqNo is unassigned, but primary term is [" + ifPrimaryTerm + "]");
         if (ifSeqNo < 0)
@@ -169,7 +171,7 @@ final class WriteRequest extends DocumentRequest {
         if (action instanceof Operation.Update update && update.upsert() != null) {
             throw SluiceException.invalid("compare and write operations can not be used with upsert");
         }
-        return new Condition(Condition.Kind.SEQ_NO, ifSeqNo, ifPrimaryTerm);
+        return new WriteCondition(WriteCondition.Kind.SEQ_NO, ifSeqNo, ifPrimaryTerm);
     }
 
     /** A delete does so only to leave the marker of an external version. */
@@ -225,14 +227,14 @@ final class WriteRequest extends DocumentRequest {
         out.writeNumberField("_version", revision.version());
         out.writeStringField("result", written.result().name().toLowerCase(Locale.ROOT));
         if (forcedRefresh && !noop) out.writeBooleanField("forced_refresh", true);
-        Answers.writeShards(out, noop ? 0 : 1);
-        Answers.writeSeqNo(out, revision);
+        DocumentAnswers.writeShards(out, noop ? 0 : 1);
+        DocumentAnswers.writeSeqNo(out, revision);
         byte[] source = written.source();
         if (source != null && sourceFilter != null) {
             out.writeObjectFieldStart("get");
-            Answers.writeSeqNo(out, revision);
+            DocumentAnswers.writeSeqNo(out, revision);
             out.writeBooleanField("found", true);
-            Answers.writeSource(out, sourceFilter.apply(source));
+            DocumentAnswers.writeSource(out, sourceFilter.apply(source));
             out.writeEndObject();
         }
         return switch (written.result()) {

@@ -7,8 +7,8 @@ import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
-import io.sluice.search.aggregation.Bucket;
 import io.sluice.search.aggregation.Output;
+import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Search;
@@ -157,7 +157,7 @@ public record Answer(
     }
 
     private void writeAggregations(JsonGenerator json) throws IOException {
-        Bucket root = search.task()
+        TallyBucket root = search.task()
                 .body()
                 .aggregations()
                 .newBucket(new Workspace(MemoryShares.ofThisProcess().oneSearch(), search.memory()::add));

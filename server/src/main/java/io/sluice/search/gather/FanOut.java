@@ -22,14 +22,14 @@ final class FanOut {
     private final Peers peers;
     private final long seed;
     private final long deadlineNanos;
-    private final Queries queries;
+    private final CallWording queries;
     private final FetchHolds holds;
     private final CompletableFuture<List<Part>> outcome = new CompletableFuture<>();
 
     /** Set before any call is sent. A call that stands in for another is judged as one of these. */
     private volatile @Nullable Round firstRound;
 
-    record Round(int calls, Pace pace, long deadlineNanos) {}
+    record Round(int calls, CallPace pace, long deadlineNanos) {}
 
     /** Why shards are being asked for. */
     enum Role {
@@ -44,7 +44,7 @@ final class FanOut {
     /** @param until when it is done, these calls are no longer wanted */
     record Purpose(Role role, CompletableFuture<?> until) {}
 
-    FanOut(Search search, CopyChooser chooser, Peers peers, long deadlineNanos, Queries queries) {
+    FanOut(Search search, CopyChooser chooser, Peers peers, long deadlineNanos, CallWording queries) {
         this.search = search;
         this.chooser = chooser;
         this.peers = peers;
@@ -82,7 +82,7 @@ final class FanOut {
 
     CompletableFuture<List<Part>> cover(List<Target> targets, Purpose purpose) {
         if (purpose.until().isDone()) return CompletableFuture.failedFuture(new CancellationException());
-        Map<Peer, Attempt> attempts = new LinkedHashMap<>();
+        Map<Peer, NodeCall> attempts = new LinkedHashMap<>();
         List<CompletableFuture<List<Part>>> parts = new ArrayList<>();
         long now = peers.now();
         for (Target target : targets) {
@@ -96,13 +96,13 @@ final class FanOut {
                     || (purpose.role() == Role.HEDGE && target.declines().containsKey(choice.peer().name)))
                 parts.add(CompletableFuture.completedFuture(failed(List.of(target), purpose)));
             else
-                attempts.computeIfAbsent(choice.peer(), peer -> new Attempt(this, search, peers, peer, purpose))
+                attempts.computeIfAbsent(choice.peer(), peer -> new NodeCall(this, search, peers, peer, purpose))
                         .add(target, choice);
         }
         if (firstRound == null)
             firstRound = new Round(
                     attempts.size(), peers.paceOf(attempts.size(), search.task().wide()), deadlineNanos);
-        for (Attempt attempt : attempts.values()) parts.add(attempt.start(firstRound));
+        for (NodeCall attempt : attempts.values()) parts.add(attempt.start(firstRound));
         return all(parts);
     }
 

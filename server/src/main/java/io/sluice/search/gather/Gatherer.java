@@ -119,7 +119,8 @@ public final class Gatherer {
         }
 
         void query() {
-            FanOut fanOut = new FanOut(search, chooser, peers, deadlineNanos, Queries.of(search, lastTry, fullCounts));
+            FanOut fanOut =
+                    new FanOut(search, chooser, peers, deadlineNanos, CallWording.of(search, lastTry, fullCounts));
             Sections sections = chooser.sectionsOf(search);
             step(
                     sections == null ? fanOut.run() : fanOut.runThrough(sections),

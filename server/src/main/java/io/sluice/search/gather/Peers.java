@@ -123,8 +123,8 @@ public final class Peers {
         return true;
     }
 
-    Pace paceOf(int callCount, boolean wide) {
-        return new Pace(callCount, (long) (wide ? usualWideNanos : usualNarrowNanos));
+    CallPace paceOf(int callCount, boolean wide) {
+        return new CallPace(callCount, (long) (wide ? usualWideNanos : usualNarrowNanos));
     }
 
     /** Learns from how long a search took on a node. */
@@ -138,7 +138,7 @@ public final class Peers {
     }
 
     /** Follows a call until it ends. */
-    void watch(Peer peer, CompletableFuture<?> reply, Pace pace, long deadlineNanos, Listener listener) {
+    void watch(Peer peer, CompletableFuture<?> reply, CallPace pace, long deadlineNanos, Listener listener) {
         budget.onCall();
         if (!peer.equals(self)) calledOtherAt = now();
         if (reply.isDone() && !reply.isCompletedExceptionally()) return;
@@ -181,14 +181,14 @@ public final class Peers {
         private final long number = callsBegun.incrementAndGet();
         private final long startNanos = now();
         private final Peer peer;
-        private final Pace pace;
+        private final CallPace pace;
         private final long deadlineNanos;
         private final Listener listener;
         private boolean toldSlow;
         private boolean toldSilent;
         private long toldSilentNanos;
 
-        Call(Peer peer, Pace pace, long deadlineNanos, Listener listener) {
+        Call(Peer peer, CallPace pace, long deadlineNanos, Listener listener) {
             this.peer = peer;
             this.pace = pace;
             this.deadlineNanos = deadlineNanos;

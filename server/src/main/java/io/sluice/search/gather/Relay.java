@@ -60,8 +60,8 @@ public final class Relay {
         MemoryClaim memory = budget.open();
         Search search =
                 new Search(asked.task(), asked.shards(), Preference.DEFAULT, false, timeLeft, peers.moment(), memory);
-        FanOut fanOut =
-                new FanOut(search, chooser, peers, arrivedNanos + timeLeft.toNanos(), Queries.relayed(search, asked));
+        FanOut fanOut = new FanOut(
+                search, chooser, peers, arrivedNanos + timeLeft.toNanos(), CallWording.relayed(search, asked));
         return memory.closeAfter(Cancellable.map(
                 fanOut.run(),
                 parts -> new Encoder()

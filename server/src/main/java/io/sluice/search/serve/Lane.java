@@ -1,7 +1,7 @@
 package io.sluice.search.serve;
 
-import io.sluice.capacity.Admission;
 import io.sluice.capacity.LowPriority;
+import io.sluice.capacity.QueueGate;
 import io.sluice.error.SluiceException;
 import io.sluice.load.QueueMeter;
 import io.sluice.memory.MemoryBudget;
@@ -45,7 +45,7 @@ public final class Lane implements AutoCloseable {
     private final String name;
     private final int maxStandIns;
     private final int alwaysQueued;
-    private final Admission admission;
+    private final QueueGate admission;
     private final MemoryBudget budget;
     private final QueueMeter meter;
     private final Thread.Builder threadBuilder;
@@ -68,7 +68,7 @@ public final class Lane implements AutoCloseable {
         this.name = name;
         this.alwaysQueued = alwaysQueued;
         this.maxStandIns = maxStandIns;
-        this.admission = new Admission(targetDelay, System.nanoTime());
+        this.admission = new QueueGate(targetDelay, System.nanoTime());
         this.meter = new QueueMeter(threads, System::nanoTime);
         this.threadBuilder = Thread.ofPlatform().daemon().stackSize(STACK_BYTES).name("search-" + name + "-", 1);
     }

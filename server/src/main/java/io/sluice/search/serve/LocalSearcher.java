@@ -13,7 +13,7 @@ import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
 import io.sluice.index.folder.Damage;
 import io.sluice.mapping.Schemas;
-import io.sluice.query.RequestWork;
+import io.sluice.query.limit.RequestWork;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.MemoryShares;

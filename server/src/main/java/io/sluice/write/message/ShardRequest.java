@@ -3,16 +3,16 @@ package io.sluice.write.message;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.write.Matches;
 import io.sluice.write.Operation;
+import io.sluice.write.PublishedMatches;
 import java.util.List;
 
 /** What a router asks of a primary. Each may be sent any number of times. */
 public sealed interface ShardRequest {
     /** Writes, to be applied under the mapping that the sender knew or a later one. */
-    record Writes(Stamp stamp, long mappingVersion, Addressing addressing, List<Operation> operations)
+    record Writes(BatchStamp stamp, long mappingVersion, Addressing addressing, List<Operation> operations)
             implements ShardRequest {
-        public Writes(Stamp stamp, long mappingVersion, List<Operation> operations) {
+        public Writes(BatchStamp stamp, long mappingVersion, List<Operation> operations) {
             this(stamp, mappingVersion, Addressing.BY_NAME, operations);
         }
     }
@@ -33,18 +33,18 @@ public sealed interface ShardRequest {
 
     record Stats() implements ShardRequest {}
 
-    record Find(long mappingVersion, Matches matches) implements ShardRequest {}
+    record Find(long mappingVersion, PublishedMatches matches) implements ShardRequest {}
 
     static ShardRequest readFrom(Decoder in) {
         return switch (in.count()) {
             case 0 ->
-                new Writes(Stamp.readFrom(in), in.number(), Addressing.readFrom(in), in.list(Operation::readFrom));
+                new Writes(BatchStamp.readFrom(in), in.number(), Addressing.readFrom(in), in.list(Operation::readFrom));
             case 1 -> new Reads(in.list(Operation::readFrom));
             case 2 -> new AwaitVisible(in.number(), in.flag());
             case 3 -> new Refresh();
             case 4 -> new Merge(in.count(), in.flag());
             case 5 -> new Stats();
-            case 6 -> new Find(in.number(), Matches.readFrom(in));
+            case 6 -> new Find(in.number(), PublishedMatches.readFrom(in));
             case 7 -> new Barrier(in.number());
             default -> throw new CorruptDataException("unknown request");
         };

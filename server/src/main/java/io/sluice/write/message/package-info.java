@@ -1,5 +1,5 @@
 /**
- * What a router and a primary send each other. A {@link io.sluice.write.message.Stamp} names a batch, so that sending it
+ * What a router and a primary send each other. A {@link io.sluice.write.message.BatchStamp} names a batch, so that sending it
  * again is safe. Read {@link io.sluice.write.message.ShardRequest} first.
  */
 @NullMarked

@@ -2,11 +2,11 @@ package io.sluice.write.primary;
 
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
-import io.sluice.write.Condition;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
+import io.sluice.write.WriteCondition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +39,7 @@ final class Batch {
     private final Map<Integer, SluiceException> failed;
     private final Decider decider;
     private final ShardDocuments documents;
-    private final Ledger ledger;
+    private final WriteLedger ledger;
     private final @Nullable Decision[] prepared;
 
     private final List<Outcome> outcomes = new ArrayList<>();
@@ -61,7 +61,7 @@ final class Batch {
             Map<Integer, SluiceException> failed,
             Decider decider,
             ShardDocuments documents,
-            Ledger ledger,
+            WriteLedger ledger,
             WriteMemory memory,
             int threads) {
         this.memory = memory;
@@ -188,7 +188,7 @@ final class Batch {
     }
 
     private Decision newFieldsOf(Operation operation, byte[] source) {
-        return decide(new Operation(operation.id(), null, Condition.NONE, new Operation.Index(source)), null);
+        return decide(new Operation(operation.id(), null, WriteCondition.NONE, new Operation.Index(source)), null);
     }
 
     /** After one operation is refused for overload so are the rest, or they would overtake the client's retry of it. */

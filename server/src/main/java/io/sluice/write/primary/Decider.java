@@ -9,11 +9,11 @@ import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.SourceEdits;
-import io.sluice.write.Condition;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Outcome.Result;
+import io.sluice.write.WriteCondition;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +52,7 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
 
     /** Decides an update with {@link #plainEditsOf plain edits} of a {@link #isCurrent current} document. */
     Decision amend(Operation operation, Held held, List<Edit> edits) {
-        Condition condition = operation.condition();
+        WriteCondition condition = operation.condition();
         if (!condition.allows(held.document())) return new Decision.Answer(condition.conflictWith(held.document()));
         try {
             return new Decision.Amend(held.place(), held.seqNo(), condition.versionAfter(held.document()), null, edits);
@@ -72,7 +72,7 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
         return operation.action() instanceof Operation.Update
                 || (mayAmend
                         && operation.action() instanceof Operation.Index
-                        && operation.condition().kind() != Condition.Kind.ABSENT);
+                        && operation.condition().kind() != WriteCondition.Kind.ABSENT);
     }
 
     /** Decides a write, given the document, its delete marker, or null if there is neither. */
@@ -139,7 +139,7 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
     }
 
     /** Deleting nothing still leaves a marker: the delete may have overtaken the write that it is meant to undo. */
-    private static Decision delete(Condition condition, @Nullable Document current) {
+    private static Decision delete(WriteCondition condition, @Nullable Document current) {
         if (!condition.allows(current)) return new Decision.Answer(condition.conflictWith(current));
         return new Decision.Write(
                 exists(current) ? Result.DELETED : Result.NOT_FOUND,

@@ -4,7 +4,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.RecordStart;
-import io.sluice.write.message.Stamp;
+import io.sluice.write.message.BatchStamp;
 import java.util.List;
 
 /**
@@ -14,7 +14,7 @@ import java.util.List;
  *     if its receipt must last, so sequence numbers cannot tell which records a checkpoint holds.
  * @param definition the mapping and analysis that accepted it. Its version is never below that of an earlier checkpoint.
  */
-record LogRecord(long number, Definition.Id definition, Stamp stamp, byte[] receipt, List<Logged> written) {
+record LogRecord(long number, Definition.Id definition, BatchStamp stamp, byte[] receipt, List<Logged> written) {
     boolean namesItsDefinition() {
         return RecordStart.isStored(definition);
     }
@@ -27,7 +27,7 @@ record LogRecord(long number, Definition.Id definition, Stamp stamp, byte[] rece
         Decoder in = RecordStart.open(bytes);
         RecordStart start = RecordStart.readFrom(in);
         return new LogRecord(
-                start.number(), start.definition(), Stamp.readFrom(in), in.bytes(), in.list(Logged::readFrom));
+                start.number(), start.definition(), BatchStamp.readFrom(in), in.bytes(), in.list(Logged::readFrom));
     }
 
     byte[] toBytes() {

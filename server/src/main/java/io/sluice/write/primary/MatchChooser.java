@@ -7,9 +7,9 @@ import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.query.QueryCompiler;
-import io.sluice.query.RequestWork;
 import io.sluice.query.StoppableSearcher;
-import io.sluice.write.Matches;
+import io.sluice.query.limit.RequestWork;
+import io.sluice.write.PublishedMatches;
 import io.sluice.write.SeqNos;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -53,7 +53,7 @@ final class MatchChooser {
     }
 
     /** Throws a 400 if the query cannot run, and what {@link MemoryClaim#add} throws. */
-    SeqNos choose(Matches.OfQuery matches, Schema schema) throws IOException {
+    SeqNos choose(PublishedMatches.OfQuery matches, Schema schema) throws IOException {
         SeqNos chosen;
         try {
             Weight weight = RequestWork.reportingTo(this::hold, () -> weigh(matches, schema));
@@ -73,14 +73,14 @@ final class MatchChooser {
     }
 
     /** It asks for scores, as a search does. Lucene drops the boosts of a query that does not, though a {@code min_score} needs them. */
-    private Weight weigh(Matches.OfQuery matches, Schema schema) throws IOException {
+    private Weight weigh(PublishedMatches.OfQuery matches, Schema schema) throws IOException {
         BooleanQuery.Builder shown = new BooleanQuery.Builder();
         shown.add(compile(matches.query(), matches, schema), Occur.MUST);
         if (matches.filter() != null) shown.add(compile(matches.filter(), matches, schema), Occur.FILTER);
         return searcher.createWeight(searcher.rewrite(shown.build()), ScoreMode.COMPLETE, 1);
     }
 
-    private Query compile(String text, Matches.OfQuery matches, Schema schema) {
+    private Query compile(String text, PublishedMatches.OfQuery matches, Schema schema) {
         byte[] json = text.getBytes(StandardCharsets.UTF_8);
         hold(JsonSize.of(json).treeBytes());
         return QueryCompiler.compile(schema, Json.parse(json), matches.nowMillis())

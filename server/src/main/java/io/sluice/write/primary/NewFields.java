@@ -6,9 +6,9 @@ import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
 import io.sluice.runtime.Scheduler;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.WriteCondition;
 import io.sluice.write.message.Addressing;
 import io.sluice.write.message.ShardReply;
 import java.util.ArrayList;
@@ -91,7 +91,7 @@ final class NewFields implements Mappings.Dependents {
     public boolean dependsOnEarlier(int position) {
         Operation operation = operations.get(position);
         return !(operation.action() instanceof Operation.Index)
-                || !operation.condition().equals(Condition.NONE);
+                || !operation.condition().equals(WriteCondition.NONE);
     }
 
     @Override

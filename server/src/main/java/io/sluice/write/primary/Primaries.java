@@ -17,10 +17,10 @@ import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
 import io.sluice.transport.Transport;
-import io.sluice.write.message.Envelope;
 import io.sluice.write.message.Postmark;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.WriteEnvelope;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,7 +68,7 @@ public final class Primaries implements AutoCloseable {
         this.schemas = schemas;
         this.cluster = cluster;
         this.predecessors = new Predecessors(cluster, transport, scheduler);
-        transport.register(Envelope.ACTION, (_, request) -> handleCall(request));
+        transport.register(WriteEnvelope.ACTION, (_, request) -> handleCall(request));
         catalog.onChange(next -> capacity.forget(uuid -> next.byUuid(uuid) == null));
         cluster.onChange(_ -> wakeParked());
         expireNowAndThen();
@@ -113,13 +113,14 @@ public final class Primaries implements AutoCloseable {
 
     private CompletableFuture<byte[]> handleCall(byte[] request) {
         Decoder in = new Decoder(request);
-        List<Envelope> envelopes = in.list(Envelope::readFrom);
+        List<WriteEnvelope> envelopes = in.list(WriteEnvelope::readFrom);
         if (!Postmark.isCurrent(in.fixedLong(), scheduler.wallMillis()))
             return CompletableFuture.completedFuture(
                     encode(Collections.nCopies(envelopes.size(), new ShardReply.NotHere())));
         MemoryClaim claim = budget.open();
         List<CompletableFuture<ShardReply>> replies = new ArrayList<>();
-        for (Envelope envelope : envelopes) replies.add(capacity.admit(envelope, claim, () -> handle(envelope, claim)));
+        for (WriteEnvelope envelope : envelopes)
+            replies.add(capacity.admit(envelope, claim, () -> handle(envelope, claim)));
         // The last step is a copy, since a caller that gives up cancels it, and the work goes on.
         return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
                 .thenApply(_ ->
@@ -135,7 +136,7 @@ public final class Primaries implements AutoCloseable {
                 .toBytes();
     }
 
-    private CompletableFuture<ShardReply> handle(Envelope envelope, MemoryClaim claim) {
+    private CompletableFuture<ShardReply> handle(WriteEnvelope envelope, MemoryClaim claim) {
         long arrivedMillis = scheduler.millis();
         return park(envelope)
                 .thenCompose(_ -> {
@@ -150,7 +151,7 @@ public final class Primaries implements AutoCloseable {
     }
 
     /** Holds a request for a shard that this node is taking over, so that it is applied the moment that it starts. */
-    private CompletableFuture<Boolean> park(Envelope envelope) {
+    private CompletableFuture<Boolean> park(WriteEnvelope envelope) {
         ShardId shard = envelope.shard();
         if (envelope.request() instanceof ShardRequest.Stats || !isTakingOver(shard))
             return CompletableFuture.completedFuture(true);

@@ -5,9 +5,9 @@ import io.sluice.index.ShardView;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.shard.PrimaryLink;
-import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.PublishedMatches;
 import io.sluice.write.SeqNos;
 import io.sluice.write.ShardStats;
 import io.sluice.write.message.ShardReply;
@@ -47,15 +47,16 @@ record PrimaryRequests(
             if (published == null || !primary.isActive())
                 return CompletableFuture.completedFuture(new ShardReply.NotHere());
             long lastSeqNo = primary.writeTimes().lastPublishedAt(begunMillis);
-            long needed = find.matches() instanceof Matches.Numbered page
+            long needed = find.matches() instanceof PublishedMatches.Numbered page
                     ? Math.min(lastSeqNo, page.ascending().getLast())
                     : lastSeqNo;
             // A replica may have opened that checkpoint before this node, even before this node knows that it is
             // published.
             if (published.maxSeqNo() < needed) return CompletableFuture.completedFuture(new ShardReply.NotHere());
             ShardReply found = switch (find.matches()) {
-                case Matches.OfQuery query -> Reads.choose(query, published, mapping.schema(), memory);
-                case Matches.Numbered page -> new ShardReply.Done(Reads.find(page, published), published.maxSeqNo());
+                case PublishedMatches.OfQuery query -> Reads.choose(query, published, mapping.schema(), memory);
+                case PublishedMatches.Numbered page ->
+                    new ShardReply.Done(Reads.find(page, published), published.maxSeqNo());
             };
             if (!(found instanceof ShardReply.Chosen chosen))
                 return link.confirm().thenApply(_ -> found);

@@ -19,9 +19,9 @@ import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.message.BatchStamp;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
-import io.sluice.write.message.Stamp;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +52,7 @@ final class PrimaryShard implements Primary {
     private final PrimaryLink link;
     private final Host host;
     private final ShardDocuments documents;
-    private final Ledger ledger;
+    private final WriteLedger ledger;
     private final Busyness busyness = new Busyness();
     private final WriteTimes writeTimes;
     private final ShardCounts counts = new ShardCounts();
@@ -83,7 +83,7 @@ final class PrimaryShard implements Primary {
             Consumer<PrimaryShard> listener) {}
 
     private PrimaryShard(
-            long term, LuceneStorage storage, ShardWriter writer, Ledger ledger, PrimaryLink link, Host host) {
+            long term, LuceneStorage storage, ShardWriter writer, WriteLedger ledger, PrimaryLink link, Host host) {
         this.term = term;
         this.storage = storage;
         this.writer = writer;
@@ -99,7 +99,7 @@ final class PrimaryShard implements Primary {
         Mappings mappings = host.mappings();
         // It is needed for the first write, and is read while the log is replayed.
         var _ = mappings.refresh();
-        Ledger ledger = new Ledger(base, host.scheduler().millis());
+        WriteLedger ledger = new WriteLedger(base, host.scheduler().millis());
         IndexMetadata index = mappings.index();
         String damage = index == null ? null : index.definition().damage();
         // It could take no write here, and another node may still have the definition.
@@ -223,7 +223,7 @@ final class PrimaryShard implements Primary {
                 : CompletableFuture.completedFuture(new ShardReply.NotHere());
     }
 
-    private Turn prepareAndApply(Batch batch, Stamp stamp, boolean inDoubt, Definition.Id definition)
+    private Turn prepareAndApply(Batch batch, BatchStamp stamp, boolean inDoubt, Definition.Id definition)
             throws IOException {
         Map<Integer, Mappings.Need> additions = batch.prepare(term);
         if (!additions.isEmpty()) return new Turn.NeedsMapping(additions);
@@ -244,7 +244,7 @@ final class PrimaryShard implements Primary {
                         deposed == null ? new ShardReply.Refused(stalled.reason()) : new ShardReply.NotHere());
     }
 
-    private CompletableFuture<Void> apply(Batch batch, Stamp stamp, boolean inDoubt, Definition.Id definition)
+    private CompletableFuture<Void> apply(Batch batch, BatchStamp stamp, boolean inDoubt, Definition.Id definition)
             throws IOException {
         try {
             writeTimes.onWrite(now());

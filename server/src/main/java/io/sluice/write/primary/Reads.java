@@ -7,9 +7,9 @@ import io.sluice.index.document.StoredDocuments;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Document;
-import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.PublishedMatches;
 import io.sluice.write.message.ShardReply;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -83,7 +83,7 @@ final class Reads {
     }
 
     /** The sequence numbers of the matches, or one failure. */
-    static ShardReply choose(Matches.OfQuery matches, ShardView view, Schema schema, MemoryClaim memory)
+    static ShardReply choose(PublishedMatches.OfQuery matches, ShardView view, Schema schema, MemoryClaim memory)
             throws IOException {
         try {
             return new ShardReply.Chosen(new MatchChooser(view.reader(), memory).choose(matches, schema));
@@ -94,7 +94,7 @@ final class Reads {
     }
 
     /** Those that are still there, in the order of their sequence numbers. */
-    static List<Outcome> find(Matches.Numbered matches, ShardView view) throws IOException {
+    static List<Outcome> find(PublishedMatches.Numbered matches, ShardView view) throws IOException {
         long[] seqNos = matches.ascending().stream().mapToLong(Long::longValue).toArray();
         ScoreDoc[] hits = searcherOf(view)
                 .search(

@@ -4,7 +4,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.write.Outcome;
-import io.sluice.write.message.Stamp;
+import io.sluice.write.message.BatchStamp;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,19 +31,19 @@ final class Receipts {
     }
 
     /** Whether the sender can no longer be waiting for this batch, so that it must not be applied. */
-    boolean isFinished(Stamp stamp) {
+    boolean isFinished(BatchStamp stamp) {
         Sender sender = senders.get(stamp.sender());
         return sender != null && stamp.number() < sender.mark;
     }
 
     @Nullable
-    List<Outcome> find(Stamp stamp) {
+    List<Outcome> find(BatchStamp stamp) {
         Sender sender = senders.get(stamp.sender());
         byte[] stored = sender == null ? null : sender.outcomes.get(stamp.number());
         return stored == null ? null : new Decoder(stored).list(Outcome::readFrom);
     }
 
-    void add(Stamp stamp, byte[] receipt, long nowMillis) {
+    void add(BatchStamp stamp, byte[] receipt, long nowMillis) {
         Sender sender = senders.computeIfAbsent(stamp.sender(), _ -> new Sender());
         sender.heardMillis = nowMillis;
         sender.mark = Math.max(sender.mark, stamp.mark());

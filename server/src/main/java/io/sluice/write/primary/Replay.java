@@ -51,7 +51,7 @@ final class Replay {
             List<byte[]> records,
             Mappings mappings,
             ShardDocuments documents,
-            Ledger ledger,
+            WriteLedger ledger,
             PrimaryMemory memory,
             MemoryBudget budget,
             long nowMillis)

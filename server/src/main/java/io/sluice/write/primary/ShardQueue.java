@@ -6,9 +6,9 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
 import io.sluice.write.Operation;
-import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.WriteEnvelope;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -70,7 +70,7 @@ final class ShardQueue {
     }
 
     /** The future never fails. The documents that the request reads are added to {@code memory}. */
-    CompletableFuture<ShardReply> handle(Envelope envelope, MemoryClaim memory) {
+    CompletableFuture<ShardReply> handle(WriteEnvelope envelope, MemoryClaim memory) {
         CompletableFuture<ShardReply> reply = switch (envelope.request()) {
             case ShardRequest.Writes writes -> write(envelope, writes);
             case ShardRequest.Reads reads ->
@@ -102,7 +102,7 @@ final class ShardQueue {
         return turns.delay().toMillis();
     }
 
-    private CompletableFuture<ShardReply> write(Envelope envelope, ShardRequest.Writes writes) {
+    private CompletableFuture<ShardReply> write(WriteEnvelope envelope, ShardRequest.Writes writes) {
         long arrivedMillis = scheduler.millis();
         return inTurn(envelope, () -> {
             CompletableFuture<Void> ahead = reservationOf(writes);
@@ -116,18 +116,18 @@ final class ShardQueue {
         });
     }
 
-    private Turn attempt(Envelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed)
+    private Turn attempt(WriteEnvelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed)
             throws IOException {
         // Its client may have written something newer since.
         if (isGivenUp(envelope)) return Turn.answered(new ShardReply.NotHere());
         return primary.write(writes, envelope.inDoubt(), envelope.waitedMillis() < MAX_DELAY.toMillis(), failed);
     }
 
-    private boolean isGivenUp(Envelope envelope) {
+    private boolean isGivenUp(WriteEnvelope envelope) {
         return scheduler.wallMillis() > envelope.wantedUntilMillis();
     }
 
-    private Envelope older(Envelope envelope, long sinceMillis) {
+    private WriteEnvelope older(WriteEnvelope envelope, long sinceMillis) {
         return envelope.afterWaiting(scheduler.millis() - sinceMillis);
     }
 
@@ -141,7 +141,7 @@ final class ShardQueue {
     }
 
     private CompletableFuture<ShardReply> writeAfterMapping(
-            Envelope envelope, ShardRequest.Writes writes, Turn.NeedsMapping needed) {
+            WriteEnvelope envelope, ShardRequest.Writes writes, Turn.NeedsMapping needed) {
         CompletableFuture<Void> over = new CompletableFuture<>();
         writes.operations().forEach(operation -> reserved.put(operation.id(), over));
         NewFields fields = new NewFields(mappings, scheduler, writes.operations());
@@ -155,13 +155,14 @@ final class ShardQueue {
     }
 
     private CompletableFuture<Turn.Answered> learnAndTryAgain(
-            Envelope envelope, ShardRequest.Writes writes, NewFields fields, Turn.NeedsMapping needed) {
+            WriteEnvelope envelope, ShardRequest.Writes writes, NewFields fields, Turn.NeedsMapping needed) {
         return fields.learn(needed.additions(), writes.addressing())
                 .thenCompose(_ -> tryAgain(envelope, writes, fields));
     }
 
     /** The batch has been let in once, so the queue's limits do not apply again. */
-    private CompletableFuture<Turn.Answered> tryAgain(Envelope envelope, ShardRequest.Writes writes, NewFields fields) {
+    private CompletableFuture<Turn.Answered> tryAgain(
+            WriteEnvelope envelope, ShardRequest.Writes writes, NewFields fields) {
         long sinceMillis = scheduler.millis();
         CompletableFuture<Turn> turn = new CompletableFuture<>();
         submit(envelope, () -> complete(turn, () -> attempt(envelope, writes, fields.refused())));
@@ -173,7 +174,7 @@ final class ShardQueue {
         });
     }
 
-    private CompletableFuture<ShardReply> inTurn(Envelope envelope, Callable<CompletableFuture<ShardReply>> work) {
+    private CompletableFuture<ShardReply> inTurn(WriteEnvelope envelope, Callable<CompletableFuture<ShardReply>> work) {
         if (turns.delay().compareTo(MAX_DELAY) > 0) {
             return CompletableFuture.completedFuture(new ShardReply.Refused(
                     "the shard's primary is over " + MAX_DELAY.toSeconds() + " s behind with its requests"));
@@ -189,7 +190,7 @@ final class ShardQueue {
         return result.thenCompose(Function.identity());
     }
 
-    private void submit(Envelope envelope, Runnable turn) {
+    private void submit(WriteEnvelope envelope, Runnable turn) {
         boolean large = envelope.request().costBytes() > InFlight.SMALL_REQUEST_BYTES;
         Executor pool = primary.isBusy() ? pools.busy() : large ? pools.large() : pools.small();
         turns.submit(pool, Duration.ofMillis(envelope.waitedMillis()), () -> {
@@ -199,7 +200,7 @@ final class ShardQueue {
     }
 
     /** Each write is admitted in its own turn, so those of earlier turns are all that an older catalog let in. No limit applies. */
-    private CompletableFuture<ShardReply> barrier(Envelope envelope, ShardRequest.Barrier barrier) {
+    private CompletableFuture<ShardReply> barrier(WriteEnvelope envelope, ShardRequest.Barrier barrier) {
         CompletableFuture<CompletableFuture<ShardReply>> result = new CompletableFuture<>();
         return mappings.learn(barrier.catalogVersion()).thenCompose(_ -> {
             submit(envelope, () -> complete(result, primary::confirm));
@@ -207,7 +208,7 @@ final class ShardQueue {
         });
     }
 
-    private CompletableFuture<ShardReply> find(Envelope envelope, ShardRequest.Find find, MemoryClaim memory) {
+    private CompletableFuture<ShardReply> find(WriteEnvelope envelope, ShardRequest.Find find, MemoryClaim memory) {
         // Time on the wire is in no age, so the request began no later than this.
         long begunMillis = scheduler.millis() - envelope.waitedMillis() + ShardReply.Chosen.ROUNDING_MILLIS;
         return aside(

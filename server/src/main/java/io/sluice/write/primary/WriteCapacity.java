@@ -3,8 +3,8 @@ package io.sluice.write.primary;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
-import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.WriteEnvelope;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,7 +66,7 @@ final class WriteCapacity implements AutoCloseable {
 
     /** Runs the work if the node and the index have room for the request. The index gets its room back when the work's future completes. */
     CompletableFuture<ShardReply> admit(
-            Envelope envelope, MemoryClaim memory, Supplier<CompletableFuture<ShardReply>> work) {
+            WriteEnvelope envelope, MemoryClaim memory, Supplier<CompletableFuture<ShardReply>> work) {
         long cost = envelope.request().costBytes();
         InFlight index = share(envelope.shard().indexUuid()).inFlight();
         if (!index.tryAcquire(cost))

@@ -11,10 +11,10 @@ import io.sluice.runtime.Scheduler;
 import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
-import io.sluice.write.message.Envelope;
 import io.sluice.write.message.Postmark;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.WriteEnvelope;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -210,7 +210,7 @@ final class Courier implements AutoCloseable {
                     .fixedLong(postmark)
                     .toBytes();
             CompletableFuture<byte[]> call =
-                    transport.call(node, Envelope.ACTION, request, Duration.ofMillis(timeoutMillis));
+                    transport.call(node, WriteEnvelope.ACTION, request, Duration.ofMillis(timeoutMillis));
             // A paused node never answers, so let go of the call once its requests were answered elsewhere.
             var _ = Delivery.all(
                             attempts.stream().map(Delivery.Attempt::delivery).toList())

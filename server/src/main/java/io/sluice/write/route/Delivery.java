@@ -4,9 +4,9 @@ import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Clock;
 import io.sluice.write.Outcome;
-import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.WriteEnvelope;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -82,7 +82,7 @@ final class Delivery {
     }
 
     /** The node is null if the layout names no primary. */
-    record Attempt(Delivery delivery, int number, @Nullable String node, Envelope envelope) {}
+    record Attempt(Delivery delivery, int number, @Nullable String node, WriteEnvelope envelope) {}
 
     Delivery(String index, ShardId shard, ShardRequest request, Patience patience) {
         this(index, shard, request, patience, Age.NONE);
@@ -161,8 +161,8 @@ final class Delivery {
         return !finished && latest != null && attempt.number() == latest.number();
     }
 
-    private Envelope envelope() {
-        return new Envelope(shard, inDoubt, age().leastMillis(), request);
+    private WriteEnvelope envelope() {
+        return new WriteEnvelope(shard, inDoubt, age().leastMillis(), request);
     }
 
     private Age age() {

@@ -7,9 +7,9 @@ import io.sluice.runtime.Clock;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.Addressing;
+import io.sluice.write.message.BatchStamp;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
-import io.sluice.write.message.Stamp;
 import io.sluice.write.route.WriteRouter.Item;
 import io.sluice.write.route.WriteRouter.Refresh;
 import java.util.ArrayList;
@@ -76,7 +76,7 @@ final class Share {
     CompletableFuture<Void> send(Consumer<Delivery> sender) {
         Item first = items.get(positions.get(answered));
         List<Operation> batch = nextBatch();
-        Stamp stamp = first.operation().writes() ? router.stamps().open(first.shard()) : null;
+        BatchStamp stamp = first.operation().writes() ? router.stamps().open(first.shard()) : null;
         ShardRequest request = stamp == null
                 ? new ShardRequest.Reads(batch)
                 : new ShardRequest.Writes(stamp, first.index().mappingVersion(), addressing(batch.size()), batch);

@@ -1,7 +1,7 @@
 package io.sluice.write.route;
 
 import io.sluice.id.ShardId;
-import io.sluice.write.message.Stamp;
+import io.sluice.write.message.BatchStamp;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeSet;
@@ -28,14 +28,14 @@ final class Stamps {
         this.nextSender = firstSender;
     }
 
-    synchronized Stamp open(ShardId shard) {
+    synchronized BatchStamp open(ShardId shard) {
         Count count = counts.computeIfAbsent(shard, _ -> new Count(nextSender++));
         long number = count.next++;
         count.open.add(number);
-        return new Stamp(count.sender, number, count.open.first());
+        return new BatchStamp(count.sender, number, count.open.first());
     }
 
-    synchronized void finish(ShardId shard, Stamp stamp) {
+    synchronized void finish(ShardId shard, BatchStamp stamp) {
         Count count = counts.get(shard);
         if (count != null) count.open.remove(stamp.number());
     }

@@ -12,9 +12,9 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Scheduler;
 import io.sluice.transport.Transport;
-import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.PublishedMatches;
 import io.sluice.write.Routing;
 import io.sluice.write.ShardStats;
 import io.sluice.write.message.Addressing;
@@ -201,7 +201,7 @@ public final class WriteRouter implements AutoCloseable {
      *
      * @param age of the client's request
      */
-    public CompletableFuture<ShardReply> find(IndexMetadata index, ShardId shard, Matches matches, Age age) {
+    public CompletableFuture<ShardReply> find(IndexMetadata index, ShardId shard, PublishedMatches matches, Age age) {
         ShardRequest request = new ShardRequest.Find(index.mappingVersion(), matches);
         Delivery delivery =
                 new Delivery(index.name(), shard, request, Delivery.Patience.from(clock, MAX_WAIT, MAX_WAIT), age);

@@ -54,8 +54,8 @@ class GetRequestTest {
                 Json.object(), json("{'properties': {'n': {'type': 'keyword', 'fields': {" + subfields + "}}}}")));
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
-        Throwable refusal =
-                catchThrowable(() -> Answers.single(new MemoryBudget(256 << 10).open(), get, null, get::writeFields));
+        Throwable refusal = catchThrowable(
+                () -> DocumentAnswers.single(new MemoryBudget(256 << 10).open(), get, null, get::writeFields));
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(200 << 20);
         assertThat(Errors.explain(refusal).status()).isEqualTo(413);
     }

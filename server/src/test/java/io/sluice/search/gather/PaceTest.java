@@ -7,8 +7,8 @@ import org.junit.jupiter.api.Test;
 class PaceTest {
     private static final long MILLI = 1_000_000;
 
-    private static Pace after(int answers, long tookMillis) {
-        Pace pace = new Pace(80, 0);
+    private static CallPace after(int answers, long tookMillis) {
+        CallPace pace = new CallPace(80, 0);
         for (int i = 0; i < answers; i++) pace.answered(tookMillis * MILLI);
         return pace;
     }
@@ -27,7 +27,7 @@ class PaceTest {
 
     @Test
     void aLoneCallGoesByWhatIsUsual() {
-        assertThat(new Pace(1, 30 * MILLI).isLate(60 * MILLI)).isFalse();
-        assertThat(new Pace(1, 30 * MILLI).isLate(80 * MILLI)).isTrue();
+        assertThat(new CallPace(1, 30 * MILLI).isLate(60 * MILLI)).isFalse();
+        assertThat(new CallPace(1, 30 * MILLI).isLate(80 * MILLI)).isTrue();
     }
 }

@@ -1,6 +1,6 @@
 package io.sluice.sim.load;
 
-import io.sluice.capacity.Admission;
+import io.sluice.capacity.QueueGate;
 import io.sluice.error.SluiceException;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
@@ -98,13 +98,13 @@ final class Copies implements ShardSearcher, LocalCopies {
         final QueueMeter meter;
         private final Pool pool;
         private final int alwaysQueued;
-        private final Admission admission;
+        private final QueueGate admission;
 
         Lane(Processors processors, int threads, int alwaysQueuedEach, Duration targetDelay) {
             this.meter = new QueueMeter(threads, () -> world.now() * 1_000);
             this.pool = new Pool(world, processors, meter::threads, Processors.LOW_WEIGHT);
             this.alwaysQueued = threads * alwaysQueuedEach;
-            this.admission = new Admission(targetDelay, world.now() * 1_000);
+            this.admission = new QueueGate(targetDelay, world.now() * 1_000);
         }
 
         boolean admits() {

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.Waiting;
 import io.sluice.index.ShardView;
 import io.sluice.index.reader.LiveSegment;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
+import io.sluice.write.WriteCondition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -39,7 +39,7 @@ class AmendingTest {
 
     private static Operation update(String id, String changes) {
         return new Operation(
-                id, null, Condition.NONE, new Operation.Update(Operations.json(changes), null, true, false));
+                id, null, WriteCondition.NONE, new Operation.Update(Operations.json(changes), null, true, false));
     }
 
     private static boolean amends(ShardRig rig, Operation write) {
@@ -114,7 +114,8 @@ class AmendingTest {
         try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
             rig.write(index("jumps", "{'price':1}", Operations.external(10)), index("repeats", "{'price':1}"));
             rig.publish();
-            rig.write(index("repeats", "{'sale':2,'price':2}", new Condition(Condition.Kind.EXTERNAL_GTE, 1, 0)));
+            rig.write(index(
+                    "repeats", "{'sale':2,'price':2}", new WriteCondition(WriteCondition.Kind.EXTERNAL_GTE, 1, 0)));
             assertThat(amends(rig, index("jumps", "{'price':2}", Operations.external(20))))
                     .isTrue();
             assertThat(amends(rig, update("repeats", "{'sale':3}"))).isTrue();

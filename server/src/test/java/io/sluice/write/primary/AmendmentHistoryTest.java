@@ -15,9 +15,9 @@ import io.sluice.mapping.Schema;
 import io.sluice.query.QueryCompiler;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Snapshot;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
+import io.sluice.write.WriteCondition;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -141,7 +141,8 @@ class AmendmentHistoryTest {
     }
 
     private Operation index(String id) {
-        return new Operation(id, routing(), Condition.NONE, new Operation.Index(Operations.json(listings.source())));
+        return new Operation(
+                id, routing(), WriteCondition.NONE, new Operation.Index(Operations.json(listings.source())));
     }
 
     private String routing() {
@@ -153,10 +154,10 @@ class AmendmentHistoryTest {
         StoredDocument old = oracle.find(id);
         int kind = random.nextInt(100);
         if (old == null || kind < 4) return index(id);
-        if (kind < 6) return Operations.delete(id, Condition.NONE);
-        Condition condition = random.nextInt(8) > 0
-                ? Condition.NONE
-                : new Condition(Condition.Kind.SEQ_NO, old.seqNo() - random.nextInt(2), old.primaryTerm());
+        if (kind < 6) return Operations.delete(id, WriteCondition.NONE);
+        WriteCondition condition = random.nextInt(8) > 0
+                ? WriteCondition.NONE
+                : new WriteCondition(WriteCondition.Kind.SEQ_NO, old.seqNo() - random.nextInt(2), old.primaryTerm());
         if (kind < 25) {
             String source = listings.resent(new String(old.source(), StandardCharsets.UTF_8).replace('"', '\''));
             return new Operation(

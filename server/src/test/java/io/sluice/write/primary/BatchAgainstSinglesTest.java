@@ -12,8 +12,8 @@ import com.sun.management.ThreadMXBean;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
+import io.sluice.write.WriteCondition;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -104,7 +104,7 @@ class BatchAgainstSinglesTest {
             batch.add(
                     switch (again) {
                         case "upsert" -> upsert("c" + n, mended, mended);
-                        case "create" -> index("c" + n, mended, Condition.ABSENT);
+                        case "create" -> index("c" + n, mended, WriteCondition.ABSENT);
                         default -> index("c" + n, mended, external(2));
                     });
         }
@@ -223,7 +223,7 @@ class BatchAgainstSinglesTest {
         for (int n = 0; n < documents; n++) {
             together.write(index("d" + n, "{'price':1,'page':{'html':'" + "x".repeat(pageBytes) + "'}}"));
             batch.add(new Operation(
-                    "d" + n, null, Condition.NONE, new Operation.Update(json("{'price':2}"), null, true, false)));
+                    "d" + n, null, WriteCondition.NONE, new Operation.Update(json("{'price':2}"), null, true, false)));
         }
         together.publish();
         batch.add(update("d0", "{'stock':1}"));
@@ -286,10 +286,11 @@ class BatchAgainstSinglesTest {
 
     private Operation randomWrite(Random random, String id, int number, long highestSeqNo) {
         String source = randomSource(random, number);
-        Condition recent = new Condition(Condition.Kind.SEQ_NO, Math.max(0, highestSeqNo - random.nextInt(3)), 1);
+        WriteCondition recent =
+                new WriteCondition(WriteCondition.Kind.SEQ_NO, Math.max(0, highestSeqNo - random.nextInt(3)), 1);
         return switch (random.nextInt(10)) {
-            case 0 -> delete(id, Condition.NONE);
-            case 1 -> index(id, source, Condition.ABSENT);
+            case 0 -> delete(id, WriteCondition.NONE);
+            case 1 -> index(id, source, WriteCondition.ABSENT);
             case 2 -> index(id, source, external(1 + random.nextInt(5)));
             case 3 -> index(id, source, recent);
             case 4, 5 -> update(id, source);
@@ -306,7 +307,8 @@ class BatchAgainstSinglesTest {
     }
 
     private static Operation upsert(String id, String changes, String source) {
-        return new Operation(id, null, Condition.NONE, new Operation.Update(json(changes), json(source), true, false));
+        return new Operation(
+                id, null, WriteCondition.NONE, new Operation.Update(json(changes), json(source), true, false));
     }
 
     private static String pick(Random random, List<String> choices) {

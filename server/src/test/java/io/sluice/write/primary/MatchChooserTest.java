@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.write.Condition;
-import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.PublishedMatches;
+import io.sluice.write.WriteCondition;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
@@ -39,27 +39,27 @@ class MatchChooserTest {
         rig.close();
     }
 
-    private ShardReply find(Matches matches, MemoryClaim memory) throws IOException {
+    private ShardReply find(PublishedMatches matches, MemoryClaim memory) throws IOException {
         return rig.primary
                 .requests()
                 .find(new ShardRequest.Find(1, matches), Long.MAX_VALUE, memory)
                 .join();
     }
 
-    private static Matches query(String query) {
-        return new Matches.OfQuery(query.replace('\'', '"'), null, 0);
+    private static PublishedMatches query(String query) {
+        return new PublishedMatches.OfQuery(query.replace('\'', '"'), null, 0);
     }
 
     @Test
     void aChoiceOutlastsAFailoverAndLeavesOutWhatWasWrittenSince() throws IOException {
         var chosen = (ShardReply.Chosen) find(query("{'range':{'n':{'gte':295}}}"), MemoryClaim.uncounted());
-        rig.write(update("296", "{'n':1000}"), delete("297", Condition.NONE), index("new", "{'n':1000}"));
+        rig.write(update("296", "{'n':1000}"), delete("297", WriteCondition.NONE), index("new", "{'n':1000}"));
         rig.publish();
         rig.failOver();
         rig.publish();
         List<Long> seqNos = chosen.matches().cursor().next(100);
         assertThat(seqNos).containsExactly(295L, 296L, 297L, 298L, 299L);
-        var page = (ShardReply.Done) find(new Matches.Numbered(seqNos), MemoryClaim.uncounted());
+        var page = (ShardReply.Done) find(new PublishedMatches.Numbered(seqNos), MemoryClaim.uncounted());
         assertThat(page.outcomes())
                 .extracting(found -> ((Outcome.Found) found).document().id())
                 .containsExactly("295", "298", "299");

@@ -10,9 +10,9 @@ import io.sluice.index.ShardView;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.shard.Snapshot;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
+import io.sluice.write.WriteCondition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -139,7 +139,7 @@ final class ParallelLoadTest {
     private static void startLoad(ShardRig rig) throws IOException {
         for (int i = 0; i < 4; i++)
             rig.write(index("ballast", "{'text':'" + String.valueOf(i).repeat(7 << 20) + "'}"));
-        rig.write(delete("ballast", Condition.NONE));
+        rig.write(delete("ballast", WriteCondition.NONE));
         rig.publish();
     }
 
@@ -173,10 +173,11 @@ final class ParallelLoadTest {
         int kind = random.nextInt(100);
         // Only Lucene refuses a routing key this long.
         if (kind == 0)
-            return new Operation(id, "r".repeat(40_000), Condition.NONE, new Operation.Index(Operations.json(whole)));
-        if (kind < 10) return delete(id, Condition.NONE);
+            return new Operation(
+                    id, "r".repeat(40_000), WriteCondition.NONE, new Operation.Index(Operations.json(whole)));
+        if (kind < 10) return delete(id, WriteCondition.NONE);
         if (kind < 25) return update(id, "{'price':" + random.nextInt(100) + "}");
-        return index(id, whole, kind < 30 ? Operations.external(2) : Condition.NONE);
+        return index(id, whole, kind < 30 ? Operations.external(2) : WriteCondition.NONE);
     }
 
     private static Set<String> content(ShardRig rig) throws IOException {

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.index.ShardView;
 import io.sluice.json.Json;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
+import io.sluice.write.WriteCondition;
+import io.sluice.write.message.BatchStamp;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
-import io.sluice.write.message.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -129,7 +129,7 @@ class PrimaryModelTest {
         sent.removeIf(old -> rig.nowMillis - old.sentMillis() >= Receipts.KEEP_SENDER_MILLIS);
         if (sent.isEmpty()) return;
         Sent old = sent.get(sent.size() - 1 - random.nextInt(Math.min(sent.size(), 12)));
-        Stamp stamp = old.request().stamp();
+        BatchStamp stamp = old.request().stamp();
         CompletableFuture<ShardReply> reply = rig.send(old.request(), random.nextBoolean());
         boolean mustAnswer = old.sentMillis() == rig.nowMillis && stamp.number() >= numbers[(int) stamp.sender()] - 2;
         if (mustAnswer || !(reply.join() instanceof ShardReply.Unknown))
@@ -142,7 +142,7 @@ class PrimaryModelTest {
         List<Operation> operations = Stream.generate(this::randomOperation)
                 .limit(1 + random.nextInt(5))
                 .toList();
-        return new ShardRequest.Writes(new Stamp(sender, number, Math.max(0, number - 2)), 1, operations);
+        return new ShardRequest.Writes(new BatchStamp(sender, number, Math.max(0, number - 2)), 1, operations);
     }
 
     private Operation randomOperation() {
@@ -150,26 +150,31 @@ class PrimaryModelTest {
         State state = model.getOrDefault(id, new State(1, 0, 1, null));
         byte[] source = Operations.json(
                 random.nextInt(12) == 0 && nextSeqNo > 20 ? "{'price':'free'}" : "{'price':" + random.nextInt(3) + "}");
-        Condition unchanged = new Condition(Condition.Kind.SEQ_NO, state.seqNo(), state.term() + random.nextInt(4) / 3);
-        Condition condition = switch (random.nextInt(5)) {
+        WriteCondition unchanged =
+                new WriteCondition(WriteCondition.Kind.SEQ_NO, state.seqNo(), state.term() + random.nextInt(4) / 3);
+        WriteCondition condition = switch (random.nextInt(5)) {
             case 0 -> unchanged;
             case 1 -> Operations.external(state.version() + random.nextInt(3));
             case 2 ->
-                new Condition(Condition.Kind.EXTERNAL_GTE, Math.max(0, state.version() + random.nextInt(3) - 1), 0);
-            default -> Condition.NONE;
+                new WriteCondition(
+                        WriteCondition.Kind.EXTERNAL_GTE, Math.max(0, state.version() + random.nextInt(3) - 1), 0);
+            default -> WriteCondition.NONE;
         };
         return switch (random.nextInt(6)) {
             case 0 -> Operations.delete(id, condition);
-            case 1 -> new Operation(id, null, Condition.ABSENT, new Operation.Index(source));
+            case 1 -> new Operation(id, null, WriteCondition.ABSENT, new Operation.Index(source));
             case 2 ->
                 new Operation(
                         id,
                         null,
-                        random.nextBoolean() ? unchanged : Condition.NONE,
+                        random.nextBoolean() ? unchanged : WriteCondition.NONE,
                         new Operation.Update(source, null, true, false));
             case 3 ->
                 new Operation(
-                        id, null, Condition.NONE, new Operation.Update(source, source, random.nextBoolean(), false));
+                        id,
+                        null,
+                        WriteCondition.NONE,
+                        new Operation.Update(source, source, random.nextBoolean(), false));
             default -> new Operation(id, null, condition, new Operation.Index(source));
         };
     }
@@ -181,7 +186,7 @@ class PrimaryModelTest {
     private String apply(Operation operation) {
         State old = model.get(operation.id());
         State live = old != null && old.price() != null ? old : null;
-        Condition condition = operation.condition();
+        WriteCondition condition = operation.condition();
         Operation.Update update = operation.action() instanceof Operation.Update u ? u : null;
         if (update != null && live == null && update.upsert() == null) return "missing";
         boolean allowed = switch (condition.kind()) {
@@ -199,8 +204,8 @@ class PrimaryModelTest {
         Integer price = source == null ? null : Json.parse(source).get("price").asInt();
         if (update != null && update.detectNoop() && live != null && Objects.equals(live.price(), price))
             return "NOOP " + describe(live);
-        boolean external =
-                condition.kind() == Condition.Kind.EXTERNAL || condition.kind() == Condition.Kind.EXTERNAL_GTE;
+        boolean external = condition.kind() == WriteCondition.Kind.EXTERNAL
+                || condition.kind() == WriteCondition.Kind.EXTERNAL_GTE;
         State next = new State(
                 external ? condition.value() : old == null ? 1 : old.version() + 1, nextSeqNo++, rig.term, price);
         model.put(operation.id(), next);

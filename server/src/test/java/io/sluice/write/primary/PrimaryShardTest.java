@@ -10,13 +10,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.index.ShardView;
 import io.sluice.index.document.MetadataFields;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
+import io.sluice.write.WriteCondition;
+import io.sluice.write.message.BatchStamp;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
-import io.sluice.write.message.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -59,7 +59,7 @@ class PrimaryShardTest {
         rig.link.hold();
         List<CompletableFuture<ShardReply>> replies = Stream.of(
                         first,
-                        rig.batch(index("a", "{}", Condition.ABSENT)),
+                        rig.batch(index("a", "{}", WriteCondition.ABSENT)),
                         rig.batch(update("a", "{'price':1}")),
                         rig.batch(update("b", "{'price':1}")),
                         new ShardRequest.Reads(List.of(Operations.get("a"))),
@@ -91,9 +91,9 @@ class PrimaryShardTest {
     void aLateFirstAttemptCannotUndoAConflictThatTheClientWasTold() throws IOException {
         rig.write(index("a", "{}"));
         ShardRequest.Writes create =
-                new ShardRequest.Writes(new Stamp(2, 0, 0), 1, List.of(index("a", "{}", Condition.ABSENT)));
+                new ShardRequest.Writes(new BatchStamp(2, 0, 0), 1, List.of(index("a", "{}", WriteCondition.ABSENT)));
         assertThat(ShardRig.outcomes(rig.send(create, true))).containsExactly("conflict");
-        rig.write(delete("a", Condition.NONE));
+        rig.write(delete("a", WriteCondition.NONE));
         rig.failOver();
         rig.send(create, false).join();
         assertThat(rig.get("a")).isEqualTo("missing");
@@ -113,7 +113,7 @@ class PrimaryShardTest {
     @Test
     void aDocumentThatLuceneRefusesFailsAloneAndKeepsTheOldOne() throws IOException {
         Operation immenseTerm =
-                new Operation("a", "r".repeat(40_000), Condition.NONE, new Operation.Index(Operations.json("{}")));
+                new Operation("a", "r".repeat(40_000), WriteCondition.NONE, new Operation.Index(Operations.json("{}")));
         assertThat(rig.write(index("a", "{'price':1}"), immenseTerm, update("a", "{'tag':'x'}"), immenseTerm))
                 .containsExactly("CREATED v1 s0 t1", "failed 400", "UPDATED v2 s1 t1", "failed 400");
         rig.publish();
@@ -213,7 +213,7 @@ class PrimaryShardTest {
         CompletableFuture<Void> writing = CompletableFuture.runAsync(() -> {
             for (int round = 1; !enough.get(); round++) {
                 List<String> outcomes = rig.write(
-                        delete("round" + (round - 1), Condition.NONE),
+                        delete("round" + (round - 1), WriteCondition.NONE),
                         update("counter", "{'price':" + round + "}"),
                         index("round" + round, "{}"));
                 assertThat(outcomes.get(1)).startsWith("UPDATED v" + (round + 1) + " ");

@@ -9,8 +9,8 @@ import io.sluice.json.RawJson;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
+import io.sluice.write.WriteCondition;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -50,8 +50,8 @@ final class Reindexer implements Closeable {
         String id = operation.id();
         StoredDocument old = documents.get(id);
         if (operation.action() instanceof Operation.Update && old == null) return "missing";
-        Condition condition = operation.condition();
-        if (condition.kind() == Condition.Kind.SEQ_NO
+        WriteCondition condition = operation.condition();
+        if (condition.kind() == WriteCondition.Kind.SEQ_NO
                 && (old == null || old.seqNo() != condition.value() || old.primaryTerm() != condition.term()))
             return "conflict";
         if (operation.action() instanceof Operation.Index index)

@@ -15,9 +15,9 @@ import io.sluice.index.document.MetadataFields;
 import io.sluice.index.folder.Damage;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.shard.Primary;
-import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
+import io.sluice.write.PublishedMatches;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
@@ -170,7 +170,7 @@ final class RotTest {
             rig.publish();
             rot(largestSegment(), NEEDLE);
             ShardRequest.Find find =
-                    new ShardRequest.Find(1, new Matches.OfQuery("{\"exists\":{\"field\":\"tag\"}}", null, 0));
+                    new ShardRequest.Find(1, new PublishedMatches.OfQuery("{\"exists\":{\"field\":\"tag\"}}", null, 0));
             assertThatThrownBy(() -> rig.primary.requests().find(find, Long.MAX_VALUE, MemoryClaim.uncounted()))
                     .isInstanceOf(CorruptIndexException.class);
             assertThat(rig.link.failures).isNotEmpty();

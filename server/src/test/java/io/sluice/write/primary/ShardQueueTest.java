@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
-import io.sluice.write.Condition;
-import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
-import io.sluice.write.message.Envelope;
+import io.sluice.write.PublishedMatches;
+import io.sluice.write.WriteCondition;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.WriteEnvelope;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -52,10 +52,11 @@ class ShardQueueTest {
             rig.publish();
             Queue<Runnable> stalled = new ArrayDeque<>();
             ShardQueue queue = queueOf(rig, stalled::add, stalled::add);
-            var find = new ShardRequest.Find(1, new Matches.OfQuery("{\"match_all\":{}}", null, 0));
+            var find = new ShardRequest.Find(1, new PublishedMatches.OfQuery("{\"match_all\":{}}", null, 0));
             long soon = System.currentTimeMillis() + 200;
             var replies = Stream.of(
-                            write(rig, "late"), new Envelope(rig.catalog.index().shard(0), false, 0, find))
+                            write(rig, "late"),
+                            new WriteEnvelope(rig.catalog.index().shard(0), false, 0, find))
                     .map(envelope -> queue.handle(envelope.wantedUntil(soon), MemoryClaim.uncounted()))
                     .toList();
             Thread.sleep(300);
@@ -71,8 +72,8 @@ class ShardQueueTest {
             Queue<Runnable> stalled = new ArrayDeque<>();
             ShardQueue queue = queueOf(rig, stalled::add, stalled::add);
             var running = queue.handle(write(rig, "running"), MemoryClaim.uncounted());
-            Envelope first = write(rig, "oldest").afterWaiting(40_000);
-            Envelope second = write(rig, "old").afterWaiting(20_000);
+            WriteEnvelope first = write(rig, "oldest").afterWaiting(40_000);
+            WriteEnvelope second = write(rig, "old").afterWaiting(20_000);
             var fresh = queue.handle(write(rig, "fresh"), MemoryClaim.uncounted());
             var old = queue.handle(second, MemoryClaim.uncounted());
             var oldest = queue.handle(first, MemoryClaim.uncounted());
@@ -91,9 +92,9 @@ class ShardQueueTest {
             var late = rig.queue.handle(write(rig, "late").afterWaiting(6_000), MemoryClaim.uncounted());
             assertThat(late.join()).isInstanceOf(ShardReply.Refused.class);
             var reads = new ShardRequest.Reads(
-                    List.of(new Operation("waiting", null, Condition.NONE, new Operation.Get(true))));
+                    List.of(new Operation("waiting", null, WriteCondition.NONE, new Operation.Get(true))));
             assertThat(rig.queue.handle(
-                            new Envelope(rig.catalog.index().shard(0), false, 0, reads), MemoryClaim.uncounted()))
+                            new WriteEnvelope(rig.catalog.index().shard(0), false, 0, reads), MemoryClaim.uncounted()))
                     .isDone();
             assertThat(waiting).isNotDone();
 
@@ -106,7 +107,7 @@ class ShardQueueTest {
     @Test
     void aBatchHoldsItsRoomInTheLogUntilItIsAppended(@TempDir Path folder) throws IOException {
         try (ShardRig rig = new ShardRig(folder, "{}", 1 << 30)) {
-            Envelope batch = write(rig, "a");
+            WriteEnvelope batch = write(rig, "a");
             assertThat(ShardRig.outcomes(rig.queue.handle(batch, MemoryClaim.uncounted())))
                     .hasSize(1);
             assertThat(rig.link.admittedAtLastAppend).isEqualTo(batch.request().costBytes());
@@ -147,8 +148,8 @@ class ShardQueueTest {
                 rig.primary, rig.mappings, Scheduler.system(), new ShardQueue.Pools(usual, usual, busy, usual));
     }
 
-    private static Envelope write(ShardRig rig, String id) {
-        return new Envelope(rig.catalog.index().shard(0), false, 0, rig.batch(Operations.index(id, "{}")));
+    private static WriteEnvelope write(ShardRig rig, String id) {
+        return new WriteEnvelope(rig.catalog.index().shard(0), false, 0, rig.batch(Operations.index(id, "{}")));
     }
 
     private static void runAll(Queue<Runnable> tasks) {

@@ -17,10 +17,10 @@ import io.sluice.shard.Snapshot;
 import io.sluice.write.FakeCatalog;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
-import io.sluice.write.message.Envelope;
+import io.sluice.write.message.BatchStamp;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
-import io.sluice.write.message.Stamp;
+import io.sluice.write.message.WriteEnvelope;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -120,12 +120,12 @@ final class ShardRig implements AutoCloseable {
     }
 
     CompletableFuture<ShardReply> send(ShardRequest request, boolean inDoubt) {
-        return queue.handle(new Envelope(catalog.index().shard(0), inDoubt, 0, request), MemoryClaim.uncounted());
+        return queue.handle(new WriteEnvelope(catalog.index().shard(0), inDoubt, 0, request), MemoryClaim.uncounted());
     }
 
     ShardRequest.Writes batch(Operation... operations) {
         stamps++;
-        return new ShardRequest.Writes(new Stamp(1, stamps, stamps), 1, List.of(operations));
+        return new ShardRequest.Writes(new BatchStamp(1, stamps, stamps), 1, List.of(operations));
     }
 
     List<String> write(Operation... operations) {

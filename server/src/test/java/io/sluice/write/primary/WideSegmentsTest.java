@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.index.IndexResources;
 import io.sluice.index.ShardView;
 import io.sluice.index.folder.SegmentFiles;
-import io.sluice.write.Condition;
 import io.sluice.write.Operation;
+import io.sluice.write.WriteCondition;
 import io.sluice.write.message.ShardReply;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,7 +39,7 @@ class WideSegmentsTest {
                         .isInstanceOfSatisfying(
                                 ShardReply.Refused.class,
                                 refused -> assertThat(refused.reason()).contains("open segments take"));
-                assertThat(send(rig, delete("c", Condition.NONE))).isInstanceOf(ShardReply.Done.class);
+                assertThat(send(rig, delete("c", WriteCondition.NONE))).isInstanceOf(ShardReply.Done.class);
             }
             rig.pass(LoadPace.PERIOD_MILLIS);
             eventually(() -> assertThat(rig.publish().files())

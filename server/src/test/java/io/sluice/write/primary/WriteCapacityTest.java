@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.id.ShardId;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
-import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.WriteEnvelope;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -41,7 +41,7 @@ class WriteCapacityTest {
         try (WriteCapacity capacity = new WriteCapacity(Scheduler.system(), 1, 1 << 20)) {
             CompletableFuture<ShardReply> slow = new CompletableFuture<>();
             Function<String, CompletableFuture<ShardReply>> send = index -> capacity.admit(
-                    new Envelope(new ShardId(index, 0), false, 0, new ShardRequest.Refresh()),
+                    new WriteEnvelope(new ShardId(index, 0), false, 0, new ShardRequest.Refresh()),
                     MemoryClaim.uncounted(),
                     () -> slow);
             for (int i = 0; i < 1000; i++) {

@@ -44,7 +44,7 @@ class WriteFormatFuzzTest {
                         .map(Manifest::writerState)
                         .toList(),
                 bytes -> {
-                    Ledger ledger = new Ledger(new Snapshot(List.of(), new byte[0], bytes, 0, 0), 0);
+                    WriteLedger ledger = new WriteLedger(new Snapshot(List.of(), new byte[0], bytes, 0, 0), 0);
                     ledger.receipts().expire(Receipts.KEEP_RECEIPT_MILLIS);
                     ledger.writerState(Receipts.KEEP_RECEIPT_MILLIS);
                 });

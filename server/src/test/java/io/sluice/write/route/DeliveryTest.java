@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.Outcome;
+import io.sluice.write.message.BatchStamp;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
-import io.sluice.write.message.Stamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +23,7 @@ class DeliveryTest {
         return new Delivery(
                 "items",
                 new ShardId("uuid", 0),
-                new ShardRequest.Writes(new Stamp(1, 0, 0), 1, List.of(index("x", "{}"))),
+                new ShardRequest.Writes(new BatchStamp(1, 0, 0), 1, List.of(index("x", "{}"))),
                 Delivery.Patience.from(Scheduler.system(), AMPLE, AMPLE));
     }
 

@@ -25,16 +25,16 @@ import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
-import io.sluice.write.Condition;
 import io.sluice.write.FakeCatalog;
-import io.sluice.write.Matches;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
+import io.sluice.write.PublishedMatches;
+import io.sluice.write.WriteCondition;
 import io.sluice.write.message.Addressing;
-import io.sluice.write.message.Envelope;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.WriteEnvelope;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.route.WriteRouter.Refresh;
 import java.io.IOException;
@@ -107,9 +107,9 @@ class WriteRouterTest {
 
         @Override
         public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
-            if (!action.equals(Envelope.ACTION))
+            if (!action.equals(WriteEnvelope.ACTION))
                 return Objects.requireNonNull(successorsHandlers.get(node)).handle(name, request);
-            if (new Decoder(request).list(Envelope::readFrom).isEmpty()) return clock.handle(name, request);
+            if (new Decoder(request).list(WriteEnvelope::readFrom).isEmpty()) return clock.handle(name, request);
             calls.incrementAndGet();
             return Objects.requireNonNull(handlers.get(node))
                     .handle(name, request)
@@ -121,7 +121,7 @@ class WriteRouterTest {
 
         @Override
         public void register(Action action, Handler handler) {
-            (action.equals(Envelope.ACTION) ? handlers : successorsHandlers).put(name, handler);
+            (action.equals(WriteEnvelope.ACTION) ? handlers : successorsHandlers).put(name, handler);
         }
     }
 
@@ -207,7 +207,7 @@ class WriteRouterTest {
     @Test
     void aWriteLeavesASilentPrimaryAndWaitsForTheNext() throws Exception {
         link.hold();
-        CompletableFuture<List<String>> write = send(index("x", "{}", Condition.ABSENT));
+        CompletableFuture<List<String>> write = send(index("x", "{}", WriteCondition.ABSENT));
         await(() -> !link.records.isEmpty());
         assign("b");
         await(() -> calls.get() >= 2);
@@ -222,7 +222,7 @@ class WriteRouterTest {
         List<Long> waits = new CopyOnWriteArrayList<>();
         Transport.Handler primaries = handlers.get("a");
         handlers.put("a", (from, request) -> {
-            new Decoder(request).list(Envelope::readFrom).forEach(envelope -> waits.add(envelope.waitedMillis()));
+            new Decoder(request).list(WriteEnvelope::readFrom).forEach(envelope -> waits.add(envelope.waitedMillis()));
             return primaries.handle(from, request);
         });
         assign(null);
@@ -455,8 +455,11 @@ class WriteRouterTest {
         Transport.Handler primaries = Objects.requireNonNull(handlers.get("a"));
         CompletableFuture<Void> healed = new CompletableFuture<>();
         handlers.put("a", (from, request) -> {
-            boolean finds =
-                    new Decoder(request).list(Envelope::readFrom).getFirst().request() instanceof ShardRequest.Find;
+            boolean finds = new Decoder(request)
+                            .list(WriteEnvelope::readFrom)
+                            .getFirst()
+                            .request()
+                    instanceof ShardRequest.Find;
             if (!finds || healed.isDone()) return primaries.handle(from, request);
             return onTheWire
                     ? healed.thenCompose(_ -> primaries.handle(from, request))
@@ -479,7 +482,7 @@ class WriteRouterTest {
     }
 
     private CompletableFuture<ShardReply> findAll(Age age) {
-        return router.find(catalog.index(), shard, new Matches.OfQuery("{\"match_all\":{}}", null, 0), age);
+        return router.find(catalog.index(), shard, new PublishedMatches.OfQuery("{\"match_all\":{}}", null, 0), age);
     }
 
     private static List<Long> chosen(CompletableFuture<ShardReply> reply) {
@@ -524,8 +527,10 @@ class WriteRouterTest {
         Outcome refused = new Outcome.Failed(SluiceException.rejected("full"));
         Outcome unfinished = new Outcome.Failed(Delivery.unavailable("its new fields were added"));
         handlers.put("a", (_, request) -> {
-            var writes = (ShardRequest.Writes)
-                    new Decoder(request).list(Envelope::readFrom).getFirst().request();
+            var writes = (ShardRequest.Writes) new Decoder(request)
+                    .list(WriteEnvelope::readFrom)
+                    .getFirst()
+                    .request();
             List<Outcome> outcomes =
                     new ArrayList<>(Collections.nCopies(writes.operations().size() - 1, refused));
             outcomes.add(unfinished);

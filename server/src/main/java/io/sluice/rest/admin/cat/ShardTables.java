@@ -4,9 +4,9 @@ import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus.CopyStatus;
 import io.sluice.rest.admin.cluster.NodeEndpoints;
 import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.Copy;
 import io.sluice.rest.admin.health.NodeReports;
 import io.sluice.rest.admin.health.ShardHealth;
+import io.sluice.rest.admin.health.WantedCopy;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The two tables that have a row for each copy. */
 final class ShardTables {
-    record Row(Layout layout, ShardHealth shard, Copy copy, NodeReports.@Nullable Docs docs) {
+    record Row(Layout layout, ShardHealth shard, WantedCopy copy, NodeReports.@Nullable Docs docs) {
         @Nullable
         String host() {
             Layout.Member member = copy.node() == null ? null : layout.nodes().get(copy.node());

@@ -3,8 +3,8 @@ package io.sluice.rest.admin.cat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.rest.admin.cluster.NodeEndpoints;
 import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.Copy;
 import io.sluice.rest.admin.health.NodeReports;
+import io.sluice.rest.admin.health.WantedCopy;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -26,12 +26,12 @@ final class SummaryTables {
             return health.index().closed() ? null : docs.sum(health, figure);
         }
 
-        Cells.@Nullable Amount size(Predicate<Copy> counted) {
+        Cells.@Nullable Amount size(Predicate<WantedCopy> counted) {
             return health.index().closed()
                     ? null
                     : Cells.bytes(health.copies()
                             .filter(counted)
-                            .mapToLong(Copy::sizeBytes)
+                            .mapToLong(WantedCopy::sizeBytes)
                             .sum());
         }
     }
@@ -65,7 +65,7 @@ final class SummaryTables {
                     "when it was created",
                     row -> DATE.format(Instant.ofEpochMilli(row.health().index().createdMillis())))
             .show("store.size ss storeSize", "size of all its copies", row -> row.size(_ -> true))
-            .show("pri.store.size", "size of its primaries", row -> row.size(Copy::primary));
+            .show("pri.store.size", "size of its primaries", row -> row.size(WantedCopy::primary));
 
     static final Table<AliasRow> ALIASES = new Table<AliasRow>()
             .show("alias a", "alias name", AliasRow::alias)
@@ -102,8 +102,11 @@ final class SummaryTables {
             .show("shards sh", "active copies", ClusterHealth::active)
             .show("pri p", "active primaries", ClusterHealth::activePrimaries)
             .show("relo r", "shards with a move under way", ClusterHealth::relocating)
-            .show("init i", "copies that load or refuse searches", health -> health.count(Copy.State.INITIALIZING))
-            .show("unassign u", "copies with no node", health -> health.count(Copy.State.UNASSIGNED))
+            .show(
+                    "init i",
+                    "copies that load or refuse searches",
+                    health -> health.count(WantedCopy.State.INITIALIZING))
+            .show("unassign u", "copies with no node", health -> health.count(WantedCopy.State.UNASSIGNED))
             .show("pending_tasks pt", "always 0: there is no queue of tasks", _ -> 0)
             .show("max_task_wait_time mtwt", "always empty, for the same reason", _ -> "-")
             .show(

@@ -10,9 +10,9 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.Copy;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.Status;
+import io.sluice.rest.admin.health.WantedCopy;
 import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.security.Role;
 import io.sluice.source.Wildcards;
@@ -87,7 +87,7 @@ public final class HealthEndpoint {
                 && health.active() >= active
                 && (!allActive || health.activePercent() == 100)
                 && (!noneRelocating || health.relocating() == 0)
-                && (!noneInitializing || health.count(Copy.State.INITIALIZING) == 0)
+                && (!noneInitializing || health.count(WantedCopy.State.INITIALIZING) == 0)
                 && nodes.test(health.nodes().size());
     }
 
@@ -149,7 +149,7 @@ public final class HealthEndpoint {
                 .put("active_primary_shards", health.activePrimaries())
                 .put("active_shards", health.active())
                 .put("relocating_shards", health.relocating())
-                .put("initializing_shards", health.count(Copy.State.INITIALIZING))
-                .put("unassigned_shards", health.count(Copy.State.UNASSIGNED));
+                .put("initializing_shards", health.count(WantedCopy.State.INITIALIZING))
+                .put("unassigned_shards", health.count(WantedCopy.State.UNASSIGNED));
     }
 }

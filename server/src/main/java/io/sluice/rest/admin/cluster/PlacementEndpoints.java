@@ -13,8 +13,8 @@ import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
-import io.sluice.rest.admin.health.Copy;
 import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.rest.admin.health.WantedCopy;
 import io.sluice.rest.admin.indices.Bodies;
 import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.security.Role;
@@ -107,7 +107,7 @@ public final class PlacementEndpoints {
                             "bytes",
                             now.copies()
                                     .filter(copy -> node.equals(copy.node()))
-                                    .mapToLong(Copy::sizeBytes)
+                                    .mapToLong(WantedCopy::sizeBytes)
                                     .sum())
                     .put("done", isDraining(layout, node) && holdsNothing);
             DrainObstacles obstacles = new DrainObstacles(node, layout, now.nodes());

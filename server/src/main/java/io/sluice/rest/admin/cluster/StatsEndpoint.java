@@ -9,9 +9,9 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.Copy;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.NodeReports;
+import io.sluice.rest.admin.health.WantedCopy;
 import io.sluice.security.Role;
 import io.sluice.write.ShardStats;
 import io.sluice.write.route.WriteRouter;
@@ -96,7 +96,7 @@ public final class StatsEndpoint {
             putTotals(index, one, figures);
             if (!level.equals("shards")) continue;
             ObjectNode shards = index.putObject("shards");
-            one.copies().filter(Copy::active).forEach(copy -> {
+            one.copies().filter(WantedCopy::active).forEach(copy -> {
                 ObjectNode entry = sum(List.of(copy), figures);
                 entry.putObject("routing")
                         .put("state", copy.state().name())
@@ -108,22 +108,22 @@ public final class StatsEndpoint {
         return RestResponse.ok(json);
     }
 
-    private static boolean answered(Copy copy, Figures figures) {
+    private static boolean answered(WantedCopy copy, Figures figures) {
         return figures.docs().of(copy) != null
                 && (!copy.primary()
                         || figures.primaries().containsKey(copy.index().shard(copy.shard())));
     }
 
     private static void putTotals(ObjectNode json, ClusterHealth health, Figures figures) {
-        json.set("primaries", sum(health.copies().filter(Copy::primary).toList(), figures));
-        json.set("total", sum(health.copies().filter(Copy::active).toList(), figures));
+        json.set("primaries", sum(health.copies().filter(WantedCopy::primary).toList(), figures));
+        json.set("total", sum(health.copies().filter(WantedCopy::active).toList(), figures));
     }
 
-    private static ObjectNode sum(List<Copy> copies, Figures figures) {
+    private static ObjectNode sum(List<WantedCopy> copies, Figures figures) {
         List<NodeReports.Docs> docs =
                 copies.stream().map(figures.docs()::of).filter(Objects::nonNull).toList();
         List<ShardStats> primaries = copies.stream()
-                .filter(Copy::primary)
+                .filter(WantedCopy::primary)
                 .map(copy -> figures.primaries().get(copy.index().shard(copy.shard())))
                 .filter(Objects::nonNull)
                 .toList();
@@ -132,7 +132,7 @@ public final class StatsEndpoint {
                 .put("count", total(docs, NodeReports.Docs::live))
                 .put("deleted", total(docs, NodeReports.Docs::deleted));
         json.putObject("store")
-                .put("size_in_bytes", total(copies, Copy::sizeBytes))
+                .put("size_in_bytes", total(copies, WantedCopy::sizeBytes))
                 .put("reserved_in_bytes", 0);
         json.putObject("segments").put("count", total(docs, NodeReports.Docs::segments));
         json.putObject("indexing")

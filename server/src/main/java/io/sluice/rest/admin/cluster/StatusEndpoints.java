@@ -12,10 +12,10 @@ import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.health.Causes;
 import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.Copy;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.NodeReports;
 import io.sluice.rest.admin.health.ShardHealth;
+import io.sluice.rest.admin.health.WantedCopy;
 import io.sluice.security.Role;
 import java.io.IOException;
 import java.io.InputStream;
@@ -110,7 +110,7 @@ public record StatusEndpoints(ClusterView cluster, HealthWatch watch, NodeReport
                 .put("checkpoint", shard.latest().number())
                 .put("merges_in_flight", writer == null ? 0 : writer.mergesInFlight());
         ArrayNode copies = out.putArray("copies");
-        for (Copy copy : shard.copies()) {
+        for (WantedCopy copy : shard.copies()) {
             ObjectNode row = copies.addObject()
                     .put("node", copy.node())
                     .put("primary", copy.primary())
@@ -129,7 +129,7 @@ public record StatusEndpoints(ClusterView cluster, HealthWatch watch, NodeReport
     }
 
     /** OpenSearch's INITIALIZING covers both a new copy and a stale one, which an operator must tell apart. */
-    private static String state(Copy copy) {
+    private static String state(WantedCopy copy) {
         if (copy.node() == null) return "missing";
         if (copy.active()) return "serving";
         return copy.refuses() ? "refusing" : "loading";

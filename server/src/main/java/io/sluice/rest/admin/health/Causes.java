@@ -18,9 +18,9 @@ public final class Causes {
 
     /** The one with the most copies comes first. */
     public static List<String> of(ClusterHealth health) {
-        Map<String, List<Copy>> byCause = new TreeMap<>();
+        Map<String, List<WantedCopy>> byCause = new TreeMap<>();
         health.shards().forEach(shard -> {
-            for (Copy copy : shard.copies()) {
+            for (WantedCopy copy : shard.copies()) {
                 NodeStatus node = copy.node() == null ? null : health.nodes().get(copy.node());
                 NodeStatus.CopyStatus status = copy.status();
                 if (node != null && status != null && copy.refuses())
@@ -44,9 +44,9 @@ public final class Causes {
         return "The blob store has not confirmed their checkpoints in time";
     }
 
-    private static String sentence(String cause, List<Copy> copies, int nodeCount) {
+    private static String sentence(String cause, List<WantedCopy> copies, int nodeCount) {
         List<String> nodes = copies.stream()
-                .map(Copy::node)
+                .map(WantedCopy::node)
                 .map(String::valueOf)
                 .distinct()
                 .sorted()

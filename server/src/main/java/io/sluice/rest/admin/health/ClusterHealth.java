@@ -56,7 +56,7 @@ public record ClusterHealth(
         return indices.values().stream().flatMap(List::stream);
     }
 
-    public Stream<Copy> copies() {
+    public Stream<WantedCopy> copies() {
         return shards().flatMap(shard -> shard.copies().stream());
     }
 
@@ -81,7 +81,7 @@ public record ClusterHealth(
         return node != null && node.problems().stream().anyMatch(NodeStatus.Problem::stopsWrites);
     }
 
-    public long count(Copy.State state) {
+    public long count(WantedCopy.State state) {
         return copies().filter(copy -> copy.state() == state).count();
     }
 
@@ -90,7 +90,7 @@ public record ClusterHealth(
     }
 
     public long active() {
-        return copies().filter(Copy::active).count();
+        return copies().filter(WantedCopy::active).count();
     }
 
     public long relocating() {
@@ -98,7 +98,7 @@ public record ClusterHealth(
     }
 
     public double activePercent() {
-        long inactive = count(Copy.State.INITIALIZING) + count(Copy.State.UNASSIGNED);
+        long inactive = count(WantedCopy.State.INITIALIZING) + count(WantedCopy.State.UNASSIGNED);
         return inactive == 0 ? 100 : 100.0 * active() / (active() + inactive);
     }
 }

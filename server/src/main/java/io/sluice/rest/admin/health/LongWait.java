@@ -104,7 +104,7 @@ public final class LongWait implements Predicate<ClusterHealth> {
     }
 
     /** The controller passes such a shard from node to node, so the node that met the damage may no longer have it. */
-    private static @Nullable String damageOf(Copy primary, ClusterHealth health) {
+    private static @Nullable String damageOf(WantedCopy primary, ClusterHealth health) {
         if (primary.active()) return null;
         ShardId shard = primary.index().shard(primary.shard());
         return health.nodes().values().stream()
@@ -115,7 +115,7 @@ public final class LongWait implements Predicate<ClusterHealth> {
                 .orElse(null);
     }
 
-    private @Nullable String causeOn(Copy copy, ClusterHealth health) {
+    private @Nullable String causeOn(WantedCopy copy, ClusterHealth health) {
         if ((copy.primary() || needsReplicas) && copy.failure() != null)
             return "on " + copy.node() + ", " + copy.failure();
         NodeStatus node = copy.node() == null ? null : health.nodes().get(copy.node());

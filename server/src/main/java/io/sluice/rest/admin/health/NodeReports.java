@@ -36,7 +36,7 @@ public final class NodeReports {
     public record DocCounts(Map<String, JsonNode> byNode) {
         public static final DocCounts NONE = new DocCounts(Map.of());
 
-        public @Nullable Docs of(Copy copy) {
+        public @Nullable Docs of(WantedCopy copy) {
             JsonNode node = copy.node() == null ? null : byNode.get(copy.node());
             JsonNode docs = node == null
                     ? null
@@ -53,7 +53,7 @@ public final class NodeReports {
         @Nullable
         Docs of(ShardHealth shard) {
             return shard.copies().stream()
-                    .filter(Copy::serving)
+                    .filter(WantedCopy::serving)
                     .map(this::of)
                     .filter(Objects::nonNull)
                     .findFirst()

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param writer what the primary's node says about its writing side
  * @param loans how many replicas it is lent for being hot
  */
-public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int loans) {
+public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus writer, int loans) {
 
     /** One node's status, by shard. */
     record NodeShards(
@@ -44,25 +44,32 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int
         NodeShards primaryNode = orders.primary() == null ? null : nodes.get(orders.primary());
         PrimaryStatus writer =
                 primaryNode == null ? null : primaryNode.primaries().get(shard);
-        List<Copy> copies = new ArrayList<>();
+        List<WantedCopy> copies = new ArrayList<>();
         copies.add(asPrimary(judgeCopy(index, number, orders.primary(), orders, nodes), writer, orders.handOver()));
         int surplus = orders.replicas().size() - index.replicas();
         for (String node : orders.replicas()) {
-            Copy copy = judgeCopy(index, number, node, orders, nodes);
+            WantedCopy copy = judgeCopy(index, number, node, orders, nodes);
             boolean replacesAnother = surplus > 0
-                    && copy.state() == Copy.State.INITIALIZING
+                    && copy.state() == WantedCopy.State.INITIALIZING
                     && orders.loading().contains(node);
             if (replacesAnother) surplus--;
             copies.add(
                     replacesAnother
-                            ? new Copy(index, number, false, Copy.State.RELOCATING, node, copy.reason(), copy.status())
+                            ? new WantedCopy(
+                                    index,
+                                    number,
+                                    false,
+                                    WantedCopy.State.RELOCATING,
+                                    node,
+                                    copy.reason(),
+                                    copy.status())
                             : copy);
         }
         while (copies.size() <= index.replicas()) copies.add(judgeCopy(index, number, null, orders, nodes));
         return new ShardHealth(copies, writer, orders.goal().loans());
     }
 
-    private static Copy judgeCopy(
+    private static WantedCopy judgeCopy(
             IndexMetadata index,
             int number,
             @Nullable String node,
@@ -70,11 +77,11 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int
             Map<String, NodeShards> nodes) {
         NodeShards answer = node == null ? null : nodes.get(node);
         if (answer == null) {
-            return new Copy(
+            return new WantedCopy(
                     index,
                     number,
                     false,
-                    Copy.State.UNASSIGNED,
+                    WantedCopy.State.UNASSIGNED,
                     null,
                     node == null ? whyUnplaced(index.shard(number), nodes) : node + " does not answer",
                     null);
@@ -88,11 +95,11 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int
                 || orders.loading().contains(node)) reason = "loading";
         else if (!status.serving())
             reason = "refuses searches: not shown to be fresh in the last " + Freshness.LIMIT_MILLIS / 1000 + " s";
-        return new Copy(
+        return new WantedCopy(
                 index,
                 number,
                 false,
-                reason == null ? Copy.State.STARTED : Copy.State.INITIALIZING,
+                reason == null ? WantedCopy.State.STARTED : WantedCopy.State.INITIALIZING,
                 node,
                 reason,
                 status);
@@ -108,42 +115,46 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int
                 .orElse("no node to hold it");
     }
 
-    private static Copy asPrimary(Copy copy, @Nullable PrimaryStatus writer, boolean handOver) {
+    private static WantedCopy asPrimary(WantedCopy copy, @Nullable PrimaryStatus writer, boolean handOver) {
         PrimaryState progress = writer == null ? PrimaryState.TAKING_OVER : writer.state();
         if (copy.node() == null || progress == PrimaryState.ACTIVE) {
-            return new Copy(copy.index(), copy.shard(), true, copy.state(), copy.node(), copy.reason(), copy.status());
+            return new WantedCopy(
+                    copy.index(), copy.shard(), true, copy.state(), copy.node(), copy.reason(), copy.status());
         }
         boolean planned = handOver && progress == PrimaryState.TAKING_OVER && copy.serving();
-        return new Copy(
+        return new WantedCopy(
                 copy.index(),
                 copy.shard(),
                 true,
-                planned ? Copy.State.RELOCATING : Copy.State.INITIALIZING,
+                planned ? WantedCopy.State.RELOCATING : WantedCopy.State.INITIALIZING,
                 copy.node(),
                 progress.name().toLowerCase(Locale.ROOT).replace('_', ' '),
                 copy.status());
     }
 
-    public Copy primary() {
+    public WantedCopy primary() {
         return copies.getFirst();
     }
 
     public int active() {
-        return primary().active() ? (int) copies.stream().filter(Copy::active).count() : 0;
+        return primary().active()
+                ? (int) copies.stream().filter(WantedCopy::active).count()
+                : 0;
     }
 
     /** Whether a move has yet to end, which it does when the copy that was replaced is gone. */
     boolean relocating() {
-        return primary().state() == Copy.State.RELOCATING
+        return primary().state() == WantedCopy.State.RELOCATING
                 || copies.size() > primary().index().replicas() + 1 + loans;
     }
 
     Status status() {
         boolean takesWrites = primary().active() || (writer != null && writer.state() == PrimaryState.ACTIVE);
-        if (!takesWrites || copies.stream().noneMatch(Copy::serving)) return Status.RED;
-        boolean whole = primary().state() == Copy.State.STARTED
+        if (!takesWrites || copies.stream().noneMatch(WantedCopy::serving)) return Status.RED;
+        boolean whole = primary().state() == WantedCopy.State.STARTED
                 && copies.stream()
-                        .allMatch(copy -> copy.state() == Copy.State.STARTED || copy.state() == Copy.State.RELOCATING);
+                        .allMatch(copy -> copy.state() == WantedCopy.State.STARTED
+                                || copy.state() == WantedCopy.State.RELOCATING);
         return whole ? Status.GREEN : Status.YELLOW;
     }
 
@@ -168,7 +179,7 @@ public record ShardHealth(List<Copy> copies, @Nullable PrimaryStatus writer, int
     /** The newest checkpoint that any node knows of. */
     public CheckpointId latest() {
         CheckpointId latest = writer == null ? CheckpointId.NONE : writer.published();
-        for (Copy copy : copies) {
+        for (WantedCopy copy : copies) {
             CopyStatus status = copy.status();
             if (status != null && status.latest().isAfter(latest)) latest = status.latest();
         }

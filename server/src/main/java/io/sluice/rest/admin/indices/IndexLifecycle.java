@@ -12,8 +12,8 @@ import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.Copy;
 import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.rest.admin.health.WantedCopy;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -70,7 +70,7 @@ public final class IndexLifecycle implements IndexCreator {
                     return health.await(
                                     IndexExpression.lenient(List.of(name)),
                                     now -> now.indices().isEmpty()
-                                            || (enough.test(now) && now.count(Copy.State.INITIALIZING) == 0),
+                                            || (enough.test(now) && now.count(WantedCopy.State.INITIALIZING) == 0),
                                     timeout)
                             .thenCombine(acknowledged, (last, known) -> new Outcome(known, enough.test(last)));
                 });

@@ -15,9 +15,9 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.Copy;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.LongWait;
+import io.sluice.rest.admin.health.WantedCopy;
 import io.sluice.security.Role;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.source.Wildcards;
@@ -211,7 +211,7 @@ public record SnapshotEndpoints(
                 now -> now.activePrimaries() == now.shards().count();
         Predicate<ClusterHealth> done = allExist.negate()
                 .or(serving.and(now -> now.copies()
-                        .noneMatch(copy -> copy.state() == Copy.State.INITIALIZING && copy.failure() == null)));
+                        .noneMatch(copy -> copy.state() == WantedCopy.State.INITIALIZING && copy.failure() == null)));
         IndexExpression restored = IndexExpression.lenient(indices);
         CompletableFuture<ClusterHealth> loaded = health.await(restored, done, LongWait.LONGEST);
         return LongWait.unlessHeldUp(health, restored, "the restore", loaded)

@@ -33,7 +33,7 @@ class ClusterHealthTest {
     void greenNeedsEveryCopyToServe() {
         assertThat(health(false, "b").status()).isEqualTo(Status.GREEN);
         assertThat(health(false).status()).isEqualTo(Status.YELLOW);
-        assertThat(health(false).count(Copy.State.UNASSIGNED)).isOne();
+        assertThat(health(false).count(WantedCopy.State.UNASSIGNED)).isOne();
     }
 
     @Test

@@ -1,0 +1,57 @@
+package io.sluice.index.codec.stored;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import org.jspecify.annotations.Nullable;
+
+/** Brings values into the form that one new segment stores. */
+final class ValuePacker implements AutoCloseable {
+    static final int LEVEL = 3;
+
+    final @Nullable Dictionary dictionary;
+    private final int leastBytes;
+    private @Nullable ZstdCompressCtx context;
+    private long packed;
+
+    ValuePacker(@Nullable Dictionary dictionary, int leastBytes) {
+        this.dictionary = dictionary;
+        this.leastBytes = leastBytes;
+    }
+
+    Value pack(Value value) {
+        if (isInForm(value)) return value;
+        byte[] bytes = value.bytes();
+        if (context == null) context = open();
+        byte[] stored = context.compress(bytes);
+        packed++;
+        if (stored.length >= bytes.length) return Value.plain(bytes);
+        return new Value(
+                dictionary == null ? Packing.ZSTD : Packing.ZSTD_WITH_DICTIONARY, stored, bytes.length, dictionary);
+    }
+
+    private boolean isInForm(Value value) {
+        return switch (value.packing) {
+            case PLAIN -> value.length < leastBytes;
+            case ZSTD -> dictionary == null;
+            case ZSTD_WITH_DICTIONARY -> dictionary != null && dictionary.equals(value.dictionary);
+        };
+    }
+
+    private ZstdCompressCtx open() {
+        ZstdCompressCtx opened = new ZstdCompressCtx()
+                .setLevel(LEVEL)
+                .setMagicless(true)
+                .setContentSize(false)
+                .setDictID(false);
+        return dictionary == null ? opened : opened.loadDict(dictionary.forPacking());
+    }
+
+    /** How many values it did not take over as they were. */
+    long packed() {
+        return packed;
+    }
+
+    @Override
+    public void close() {
+        if (context != null) context.close();
+    }
+}

@@ -1,0 +1,127 @@
+package io.sluice.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.ValueFormat;
+import io.sluice.query.clause.Queries;
+import io.sluice.query.limit.QueryScope;
+import io.sluice.query.score.FunctionScoreQuery;
+import io.sluice.query.score.ScoreFunction;
+import io.sluice.query.score.ScoreFunction.Curve;
+import io.sluice.query.score.ScoreFunction.Modifier;
+import io.sluice.query.score.Scoring;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a {@code function_score} query. */
+record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
+    Query functionScore(JsonOptions options) {
+        JsonNode inner = options.get("query");
+        Query query = inner == null ? MatchAllDocsQuery.INSTANCE : compiler.query(inner);
+        List<Scoring.Part> parts = new ArrayList<>();
+        for (JsonNode entry : options.list("functions")) {
+            JsonOptions function = QueryScope.options(entry, "function_score");
+            JsonNode filter = function.get("filter");
+            Scoring.Part part = part(function, filter == null ? null : filter(filter));
+            function.finish();
+            if (part == null) throw options.error("has an entry in [functions] with no function");
+            parts.add(part);
+        }
+        Scoring.Part alone = part(options, null);
+        if (alone != null && !parts.isEmpty())
+            throw options.error("may have [functions] or a single function, not both");
+        if (alone != null) parts.add(alone);
+        scope.countClause();
+        Scoring.Fold fold = options.choice("score_mode", Scoring.Fold.MULTIPLY);
+        // OpenSearch takes a lone function as it is, where an average would divide its weight out again.
+        if (parts.size() == 1 && parts.getFirst().filter() == null) fold = Scoring.Fold.FIRST;
+        double maxBoost = options.number("max_boost", Float.MAX_VALUE);
+        return new FunctionScoreQuery(
+                query,
+                new Scoring(parts, fold, options.choice("boost_mode", Scoring.Blend.MULTIPLY), (float) maxBoost),
+                (float) options.number("min_score", Double.NEGATIVE_INFINITY));
+    }
+
+    /** Null if it leaves nothing out. Its boost means nothing. */
+    private @Nullable Query filter(JsonNode json) {
+        Query filter = compiler.query(json);
+        return (filter instanceof BoostQuery boosted ? boosted.getQuery() : filter) instanceof MatchAllDocsQuery
+                ? null
+                : filter;
+    }
+
+    private Scoring.@Nullable Part part(JsonOptions options, @Nullable Query filter) {
+        List<ScoreFunction> functions = new ArrayList<>();
+        JsonNode fieldValue = options.get("field_value_factor");
+        if (fieldValue != null) functions.add(fieldValue(QueryScope.options(fieldValue, "field_value_factor")));
+        for (Curve curve : Curve.values()) {
+            String name = curve.name().toLowerCase(Locale.ROOT);
+            JsonNode decay = options.get(name);
+            if (decay != null) functions.add(decay(curve, decay, QueryScope.options(decay, name)));
+        }
+        if (functions.size() > 1) throw options.error("has two functions in one entry");
+        if (functions.isEmpty() && options.get("weight") == null) return null;
+        scope.countClause();
+        return new Scoring.Part(
+                filter,
+                functions.isEmpty() ? new ScoreFunction.Constant(1) : functions.getFirst(),
+                Queries.factor(options, "weight", 1));
+    }
+
+    private ScoreFunction fieldValue(JsonOptions options) {
+        String name = options.requireText("field");
+        float factor = (float) options.number("factor", 1);
+        Modifier modifier = options.choice("modifier", Modifier.NONE);
+        double missing = options.number("missing", Double.NaN);
+        options.finish();
+        if (scope.field(name) == null && !Double.isNaN(missing))
+            return new ScoreFunction.Constant(modifier.apply(missing * factor));
+        return new ScoreFunction.FieldValue(numeric(name), factor, modifier, missing);
+    }
+
+    private ScoreFunction decay(Curve curve, JsonNode body, JsonOptions outer) {
+        outer.onlyDefault("multi_value_mode", "min");
+        String name = body.propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(key -> !key.equals("multi_value_mode"))
+                .findFirst()
+                .orElseThrow(() -> outer.error("must name a field"));
+        JsonOptions options =
+                QueryScope.options(outer.require(name), curve.name().toLowerCase(Locale.ROOT));
+        outer.finish();
+        MappedField field = numeric(name);
+        ValueFormat format = field.format(null, null);
+        boolean date = field.type().equals("date");
+        double origin = date && options.get("origin") == null
+                ? (double) scope.now()
+                : format.parse(format.asInDocuments(options.require("origin")), scope::now);
+        double scale = distance(format, date, options.require("scale"));
+        double offset = options.text("offset", "0").equals("0") ? 0 : distance(format, date, options.require("offset"));
+        double decay = options.number("decay", 0.5);
+        options.finish();
+        if (!(scale > 0 && offset >= 0 && decay > 0 && decay < 1))
+            throw options.error("needs scale > 0, offset >= 0 and 0 < decay < 1");
+        return new ScoreFunction.Decay(field, curve, origin, offset, scale, decay);
+    }
+
+    /** A span of time such as {@code 10d} is the date that long after the epoch. */
+    private static double distance(ValueFormat format, boolean date, JsonNode value) {
+        return format.parse(date ? TextNode.valueOf("now+" + value.asText()) : value, () -> 0);
+    }
+
+    private MappedField numeric(String name) {
+        MappedField field = scope.field(name);
+        if (field == null) throw QueryScope.failure("Unable to find a field mapper for field [" + name + "]");
+        if (field.requireDocValues() == MappedField.DocValues.KEYWORD)
+            throw QueryScope.failure(field + " is not numeric");
+        return field;
+    }
+}

@@ -1,0 +1,107 @@
+package io.sluice.query;
+
+import io.sluice.query.limit.OpenClauses;
+import io.sluice.query.limit.PhraseWatch;
+import io.sluice.query.limit.WatchedPositions;
+import java.io.IOException;
+import java.util.function.LongConsumer;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MultiPhraseQuery;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryCache;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A searcher whose clauses claim their memory, and whose phrases can be stopped within one document. Lucene stops only between
+ * documents. It starts with no cache.
+ */
+public class StoppableSearcher extends IndexSearcher {
+    private final OpenClauses open;
+
+    /** @param listener is told of further bytes, or of none, on any thread that searches, and throws to stop the work */
+    public StoppableSearcher(IndexReader reader, LongConsumer listener) {
+        this(reader, new OpenClauses(listener, Long.MAX_VALUE));
+    }
+
+    /** @param open is shared by the searchers of one request */
+    public StoppableSearcher(IndexReader reader, OpenClauses open) {
+        super(reader);
+        this.open = open;
+        setQueryCache(null);
+    }
+
+    /** One for the same request. */
+    public StoppableSearcher on(IndexReader reader) {
+        return new StoppableSearcher(reader, open);
+    }
+
+    @Override
+    public Weight createWeight(Query query, ScoreMode mode, float boost) throws IOException {
+        Weight weight = ClaimingWeight.of(query, stoppableWeight(query, mode, boost), mode, open);
+        QueryCache cache = getQueryCache();
+        return cache == null || mode.needsScores() ? weight : cache.doCache(weight, getQueryCachingPolicy());
+    }
+
+    private Weight stoppableWeight(Query query, ScoreMode mode, float boost) throws IOException {
+        PhraseWatch watch = watchOf(query);
+        if (watch == null) return query.createWeight(this, mode, boost);
+        IndexSearcher watched = new IndexSearcher(WatchedPositions.of(getIndexReader(), watch));
+        watched.setSimilarity(getSimilarity());
+        // A weight remembers its terms' places in every segment that it has seen. Without scores, a new one reads
+        // nothing.
+        if (!mode.needsScores() && query instanceof MultiPhraseQuery)
+            return new OnTwinSegments(query, () -> query.createWeight(watched, mode, boost), watched);
+        Weight weight = query.createWeight(watched, mode, boost);
+        return new OnTwinSegments(weight.getQuery(), () -> weight, watched);
+    }
+
+    private @Nullable PhraseWatch watchOf(Query query) {
+        return switch (query) {
+            case PhraseQuery _ -> PhraseWatch.ofPlainPhrase(open.listener());
+            case MultiPhraseQuery phrase -> PhraseWatch.of(phrase, open.listener());
+            // Unlike other queries, it weighs its inner one without asking the searcher.
+            case BoostQuery boosted -> watchOf(boosted.getQuery());
+            default -> null;
+        };
+    }
+
+    /** Runs a phrase's weight on another searcher's view of the same segments. */
+    private static final class OnTwinSegments extends Weight {
+        private final IOSupplier<Weight> weight;
+        private final IndexSearcher twin;
+
+        OnTwinSegments(Query query, IOSupplier<Weight> weight, IndexSearcher twin) {
+            super(query);
+            this.weight = weight;
+            this.twin = twin;
+        }
+
+        @Override
+        public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext segment) throws IOException {
+            return weight.get().scorerSupplier(twinOf(segment));
+        }
+
+        @Override
+        public Explanation explain(LeafReaderContext segment, int doc) throws IOException {
+            return weight.get().explain(twinOf(segment), doc);
+        }
+
+        @Override
+        public boolean isCacheable(LeafReaderContext segment) {
+            return true;
+        }
+
+        private LeafReaderContext twinOf(LeafReaderContext segment) {
+            return twin.getLeafContexts().get(segment.ord);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package io.sluice.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.field.Bounds;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.query.clause.Queries;
+import io.sluice.query.limit.QueryScope;
+import io.sluice.query.pattern.Fuzziness;
+import io.sluice.query.pattern.Patterns;
+import io.sluice.query.pattern.Regexps;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/** The queries that look for values as they are given, with no analysis. */
+record TermQueries(QueryScope scope) {
+    /** These differ only for fields whose values are ranges, and there are none. */
+    private enum Relation {
+        INTERSECTS,
+        WITHIN,
+        CONTAINS
+    }
+
+    Query term(String name, JsonOptions options) {
+        String value = options.requireText("value");
+        boolean ignoreCase = options.flag("case_insensitive", false);
+        return on(
+                name,
+                field -> ignoreCase && !field.type().equals("boolean")
+                        ? Patterns.wildcard(field, Patterns.escape(value), true)
+                        : field.termQuery(value, scope::now));
+    }
+
+    Query terms(JsonNode body, JsonOptions options) {
+        List<String> names = body.propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(key -> !key.equals("boost") && !key.equals("_name"))
+                .toList();
+        if (names.size() != 1) throw options.error("must name exactly one field");
+        String name = names.getFirst();
+        if (!body.get(name).isArray())
+            throw options.error(
+                    "needs an array of values. Only a search may have a lookup in its place, with [index], [id] and [path]");
+        return anyOf(name, options.texts(name));
+    }
+
+    Query ids(JsonOptions options) {
+        return anyOf("_id", options.texts("values"));
+    }
+
+    Query range(String name, JsonOptions options) {
+        String above = options.text("gt");
+        String below = options.text("lt");
+        boolean includeFrom = options.flag("include_lower", true) && above == null;
+        boolean includeTo = options.flag("include_upper", true) && below == null;
+        var bounds = new Bounds(
+                bound(options, "from", "gt", "gte"),
+                includeFrom,
+                bound(options, "to", "lt", "lte"),
+                includeTo,
+                options.text("format"),
+                options.text("time_zone"));
+        options.choice("relation", Relation.INTERSECTS);
+        if (bounds.from() == null && bounds.to() == null) return exists(name);
+        return on(name, field -> field.rangeQuery(bounds, scope::now));
+    }
+
+    Query prefix(String name, JsonOptions options) {
+        String value = options.requireText("value");
+        boolean ignoreCase = options.flag("case_insensitive", false);
+        options.onlyDefault("rewrite", "constant_score");
+        return on(
+                name,
+                field -> ignoreCase
+                        ? Patterns.wildcard(field, Patterns.escape(value) + "*", true)
+                        : Patterns.prefix(field, value));
+    }
+
+    Query wildcard(String name, JsonOptions options) {
+        String pattern = options.requireText(options.get("wildcard") == null ? "value" : "wildcard");
+        boolean ignoreCase = options.flag("case_insensitive", false);
+        options.onlyDefault("rewrite", "constant_score");
+        return on(name, field -> Patterns.wildcard(field, pattern, ignoreCase));
+    }
+
+    Query regexp(String name, JsonOptions options) {
+        String pattern = options.requireText("value");
+        int syntax = Regexps.syntax(options);
+        boolean ignoreCase = options.flag("case_insensitive", false);
+        options.onlyDefault("rewrite", "constant_score");
+        // A pattern that needs more than Lucene's default is refused, whatever this allows.
+        options.integer("max_determinized_states", 1, 1, Integer.MAX_VALUE);
+        return on(name, field -> Regexps.compile(field, pattern, syntax, ignoreCase));
+    }
+
+    Query fuzzy(String name, JsonOptions options) {
+        String value = options.requireText("value");
+        Fuzziness fuzziness = Fuzziness.read(options, "prefix_length", "max_expansions", "transpositions")
+                .withDistance(options.text("fuzziness", "AUTO"));
+        return on(name, field -> Patterns.fuzzy(field, value, fuzziness));
+    }
+
+    /** The name may be a pattern, or an object, which exists if one of its fields does. */
+    Query exists(String name) {
+        if (name.equals("_index") || name.equals("_version")) return exists("_seq_no");
+        if (name.equals("_routing")) return on(name, field -> Patterns.prefix(field, ""));
+        List<MappedField> fields = scope.schema().fieldsMatching(name);
+        if (fields.isEmpty() && scope.field(name) == null)
+            fields = scope.schema().fieldsMatching(name + ".*");
+        for (int i = 0; i < Math.max(1, fields.size()); i++) scope.countClause();
+        List<Query> queries = fields.stream().map(MappedField::existsQuery).toList();
+        return new ConstantScoreQuery(queries.size() == 1 ? queries.getFirst() : Queries.any(queries));
+    }
+
+    private Query anyOf(String name, List<String> values) {
+        int limit = scope.schema().rules().maxTerms();
+        if (values.size() > limit) {
+            throw SluiceException.illegalArgument("The number of terms [" + values.size()
+                    + "] used in the Terms Query request has exceeded the allowed maximum of [" + limit
+                    + "]. This maximum can be set by changing the [index.max_terms_count] index level setting.");
+        }
+        return on(name, field -> values.isEmpty() ? MatchNoDocsQuery.INSTANCE : field.termsQuery(values, scope::now));
+    }
+
+    private Query on(String name, Function<MappedField, Query> builder) {
+        scope.countClause();
+        MappedField field = scope.field(name);
+        return field == null ? MatchNoDocsQuery.INSTANCE : scope.charged(builder.apply(field));
+    }
+
+    private static @Nullable String bound(JsonOptions options, String... names) {
+        String found = null;
+        for (String name : names) {
+            String given = options.text(name);
+            if (given == null) continue;
+            if (found != null) throw options.error("may have only one of " + Arrays.toString(names));
+            found = given;
+        }
+        return found;
+    }
+}

@@ -1,0 +1,152 @@
+package io.sluice.query.limit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.field.MappedField;
+import java.util.function.Supplier;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.search.AutomatonQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/** What all the parts of one query share: the schema, the clock, and the count of clauses so far. */
+public final class QueryScope {
+    private static final int MAX_TEXT_LENGTH = 32_000;
+
+    /** Room for all the {@code FurtherReading}s of a query that has as many clauses as it may. */
+    private static final int MAX_FURTHER_CLAUSES = 4_096;
+
+    private final Schema schema;
+    private final long nowMillis;
+    private final Meter meter = Meter.forTexts(RequestWork::claim);
+    private boolean usedNow;
+    private int clauses;
+    private int furtherClauses;
+    private int unclaimedFurtherLists;
+    private boolean inFurtherReading;
+    private long automatonBytes;
+    private final PhraseMemory phrases = new PhraseMemory();
+
+    private final boolean compact;
+    private boolean spelledOut;
+
+    /** @param compact see {@link #maySpellOut} */
+    public QueryScope(Schema schema, long nowMillis, boolean compact) {
+        this.compact = compact;
+        this.schema = schema;
+        this.nowMillis = nowMillis;
+    }
+
+    public static JsonOptions options(JsonNode body, String type) {
+        return new JsonOptions(body, "[" + type + "] query", SluiceException::parsing);
+    }
+
+    /** For a query that is well formed but does not fit the index. */
+    public static SluiceException failure(String reason) {
+        return new SluiceException(400, "query_shard_exception", "failed to create query: " + reason);
+    }
+
+    /** Text that will be analyzed, and so held token by token in memory. */
+    public static String text(JsonOptions options) {
+        String text = options.requireText("query");
+        if (text.length() > MAX_TEXT_LENGTH)
+            throw options.error("has a text of more than " + MAX_TEXT_LENGTH + " characters");
+        return text;
+    }
+
+    public Schema schema() {
+        return schema;
+    }
+
+    /** For all the texts that the query analyzes. */
+    public Meter meter() {
+        return meter;
+    }
+
+    public long now() {
+        usedNow = true;
+        return nowMillis;
+    }
+
+    public boolean usedNow() {
+        return usedNow;
+    }
+
+    /** Null if the field is unmapped, and so matches nothing. */
+    @Nullable
+    public MappedField field(String name) {
+        MappedField field = schema.field(name);
+        if (field == null && Schema.isReserved(name)) throw failure("queries on [" + name + "] are not supported");
+        return field;
+    }
+
+    public Analyzer analyzer(String name) {
+        return schema.rules().analyzers().requireAnalyzer(name, QueryScope::failure);
+    }
+
+    /** Called before each leaf is built, so that an oversized query is refused before it takes time or memory. */
+    public void countClause() {
+        if (inFurtherReading) furtherClauses++;
+        else clauses++;
+        int most = IndexSearcher.getMaxClauseCount();
+        if (clauses > most || furtherClauses > (spelledOut ? most : MAX_FURTHER_CLAUSES))
+            throw new IndexSearcher.TooManyClauses();
+        claimFurtherLists();
+    }
+
+    /** Builds the query of a {@code FurtherReading}, whose clauses are counted apart. */
+    public <T extends @Nullable Query> T further(Supplier<T> reading) {
+        int before = lists();
+        inFurtherReading = true;
+        try {
+            return reading.get();
+        } finally {
+            inFurtherReading = false;
+            unclaimedFurtherLists += lists() - before;
+            claimFurtherLists();
+        }
+    }
+
+    /** They are free only while the limit on clauses would have had room for them. */
+    private void claimFurtherLists() {
+        if (clauses + furtherClauses <= IndexSearcher.getMaxClauseCount()) return;
+        phrases.onFurtherTerms(unclaimedFurtherLists);
+        unclaimedFurtherLists = 0;
+    }
+
+    /**
+     * Asked by a sloppy phrase that would take a clause for each combination of its synonyms, and so score as in OpenSearch. A query
+     * that has too many clauses then is compiled again, compactly.
+     */
+    public boolean maySpellOut() {
+        spelledOut = !compact;
+        return spelledOut;
+    }
+
+    public boolean hasSpelledOut() {
+        return spelledOut;
+    }
+
+    /** About how many lists of documents the query reads at once, apart from those of long phrases. */
+    public int lists() {
+        return clauses + furtherClauses + phrases.freeTerms();
+    }
+
+    public PhraseMemory phrases() {
+        return phrases;
+    }
+
+    /** Each pattern is limited, and so must be their sum: the time to build an automaton follows its size. */
+    public Query charged(Query leaf) {
+        if (!(leaf instanceof AutomatonQuery pattern)) return leaf;
+        automatonBytes += pattern.ramBytesUsed();
+        RequestWork.claim(pattern.ramBytesUsed());
+        if (automatonBytes > Automatons.MAX_BYTES)
+            throw failure("its patterns are too complex together. Use fewer, or name fewer fields");
+        return leaf;
+    }
+}

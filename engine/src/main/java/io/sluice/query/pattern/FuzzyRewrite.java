@@ -1,0 +1,62 @@
+package io.sluice.query.pattern;
+
+import io.sluice.query.clause.BlendedTerm;
+import io.sluice.query.clause.Queries;
+import io.sluice.query.limit.RequestWork;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
+import org.jspecify.annotations.Nullable;
+
+/** Lucene's usual expansion of a fuzzy word, into {@link BlendedTerm}s. */
+final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
+    private final int maxExpansions;
+
+    FuzzyRewrite(int maxExpansions) {
+        this.maxExpansions = maxExpansions;
+    }
+
+    @Override
+    public Query rewrite(IndexSearcher searcher, MultiTermQuery word) throws IOException {
+        Map<Query, Query> known = searcher instanceof Expansions own ? own.expansions() : new HashMap<>();
+        Query expanded = known.get(word);
+        if (expanded != null) return expanded;
+        RequestWork.checkIn();
+        expanded = distinct(FuzzyQuery.defaultRewriteMethod(maxExpansions)
+                .rewrite(searcher, word)
+                .rewrite(searcher));
+        known.put(word, expanded);
+        return expanded;
+    }
+
+    private static Query distinct(Query query) {
+        return switch (query) {
+            case BooleanQuery any ->
+                Queries.any(any.clauses().stream()
+                        .map(BooleanClause::query)
+                        .map(FuzzyRewrite::distinct)
+                        .toList());
+            case BoostQuery boosted -> new BoostQuery(distinct(boosted.getQuery()), boosted.getBoost());
+            case TermQuery term -> new BlendedTerm(term.getTerm(), term.getTermStates());
+            default -> query;
+        };
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof FuzzyRewrite rewrite && maxExpansions == rewrite.maxExpansions;
+    }
+
+    @Override
+    public int hashCode() {
+        return maxExpansions;
+    }
+}

@@ -1,0 +1,62 @@
+package io.sluice.query.score;
+
+import java.io.IOException;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
+
+/** The functions of a {@link FunctionScoreQuery} in one shard. A higher score from its query never gives a lower result. */
+public final class Rescoring {
+    /** Documents must be asked for in order. */
+    public interface Cursor {
+        float score(int doc, float queryScore) throws IOException;
+    }
+
+    private final Scoring scoring;
+    private final @Nullable Weight[] filters;
+
+    public Rescoring(Scoring scoring, IndexSearcher searcher) throws IOException {
+        this.scoring = scoring;
+        this.filters = new Weight[scoring.parts().size()];
+        for (int i = 0; i < filters.length; i++) {
+            Query filter = scoring.parts().get(i).filter();
+            if (filter != null)
+                filters[i] = searcher.createWeight(searcher.rewrite(filter), ScoreMode.COMPLETE_NO_SCORES, 1);
+        }
+    }
+
+    public Cursor open(LeafReaderContext segment) throws IOException {
+        ScoreFunction.Values[] values = new ScoreFunction.Values[filters.length];
+        @Nullable DocIdSetIterator[] applying = new DocIdSetIterator[filters.length];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = scoring.parts().get(i).function().open(segment.reader());
+            Weight weight = filters[i];
+            if (weight == null) continue;
+            Scorer filter = weight.scorer(segment);
+            applying[i] = filter == null ? DocIdSetIterator.empty() : filter.iterator();
+        }
+        return (doc, queryScore) -> score(doc, queryScore, values, applying);
+    }
+
+    private float score(int doc, float queryScore, ScoreFunction.Values[] values, @Nullable DocIdSetIterator[] applying)
+            throws IOException {
+        double folded = 1;
+        double weights = 0;
+        boolean any = false;
+        for (int i = 0; i < values.length && !(any && scoring.fold() == Scoring.Fold.FIRST); i++) {
+            DocIdSetIterator filter = applying[i];
+            if (filter != null && (filter.docID() < doc ? filter.advance(doc) : filter.docID()) != doc) continue;
+            float weight = scoring.parts().get(i).weight();
+            double value = values[i].of(doc) * weight;
+            folded = any ? scoring.fold().apply(folded, value) : value;
+            weights += weight;
+            any = true;
+        }
+        return scoring.score(queryScore, folded, weights);
+    }
+}

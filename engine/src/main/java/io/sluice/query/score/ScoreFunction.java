@@ -1,0 +1,143 @@
+package io.sluice.query.score;
+
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.field.MappedField;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.document.LongPoint;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PointValues;
+import org.apache.lucene.index.SortedNumericDocValues;
+
+/** A number for each document, which {@code function_score} folds into its score. */
+public sealed interface ScoreFunction {
+    /** Documents must be asked for in order. */
+    interface Values {
+        double of(int doc) throws IOException;
+    }
+
+    Values open(LeafReader segment) throws IOException;
+
+    /** No document of the shard gets more. It is not a number if some document might get an error, or less than zero. */
+    double most(IndexReader shard) throws IOException;
+
+    private static double valid(double value) {
+        return value >= 0 && Double.isFinite(value) ? value : Double.NaN;
+    }
+
+    record Constant(double value) implements ScoreFunction {
+        @Override
+        public double most(IndexReader shard) {
+            return valid(value);
+        }
+
+        @Override
+        public Values open(LeafReader segment) {
+            return _ -> value;
+        }
+    }
+
+    enum Modifier {
+        NONE,
+        LOG,
+        LOG1P,
+        LOG2P,
+        LN,
+        LN1P,
+        LN2P,
+        SQUARE,
+        SQRT,
+        RECIPROCAL;
+
+        public double apply(double value) {
+            return switch (this) {
+                case NONE -> value;
+                case LOG -> Math.log10(value);
+                case LOG1P -> Math.log10(value + 1);
+                case LOG2P -> Math.log10(value + 2);
+                case LN -> Math.log(value);
+                case LN1P -> Math.log1p(value);
+                case LN2P -> Math.log1p(value + 1);
+                case SQUARE -> value * value;
+                case SQRT -> Math.sqrt(value);
+                case RECIPROCAL -> 1 / value;
+            };
+        }
+    }
+
+    /** A field's smallest value, scaled. {@code missing} is NaN if a document must have a value. */
+    record FieldValue(MappedField field, float factor, Modifier modifier, double missing) implements ScoreFunction {
+        @Override
+        public double most(IndexReader shard) throws IOException {
+            double most = 0;
+            for (LeafReaderContext segment : shard.leaves()) {
+                LeafReader reader = segment.reader();
+                PointValues points = reader.getPointValues(field.name());
+                if (points == null && reader.getFieldInfos().fieldInfo(field.name()) != null) return Double.NaN;
+                if (points == null || points.getDocCount() < reader.maxDoc()) most = Math.max(most, at(missing));
+                if (points == null) continue;
+                for (byte[] end : List.of(points.getMinPackedValue(), points.getMaxPackedValue()))
+                    most = Math.max(most, at(field.decode(LongPoint.decodeDimension(end, 0))));
+            }
+            return most;
+        }
+
+        /** From zero up, every modifier only rises or only falls, so its values at the ends bound the rest. */
+        private double at(double value) {
+            return valid(modifier.apply(valid(value * factor)));
+        }
+
+        @Override
+        public Values open(LeafReader segment) throws IOException {
+            SortedNumericDocValues values = DocValues.getSortedNumeric(segment, field.name());
+            return doc -> {
+                double value = values.advanceExact(doc) ? field.decode(values.nextValue()) : missing;
+                if (Double.isNaN(value))
+                    throw SluiceException.illegalArgument(
+                            "Missing value for " + field + " in [field_value_factor]; set [missing]");
+                double result = modifier.apply(value * factor);
+                if (result < 0)
+                    throw SluiceException.illegalArgument(
+                            "[field_value_factor] must not produce negative scores, but got " + result + " for "
+                                    + value);
+                return result;
+            };
+        }
+    }
+
+    enum Curve {
+        GAUSS,
+        EXP,
+        LINEAR
+    }
+
+    /** Falls from 1 within {@code offset} of the origin to {@code decay} at {@code scale} beyond. The nearest value counts. */
+    record Decay(MappedField field, Curve curve, double origin, double offset, double scale, double decay)
+            implements ScoreFunction {
+        @Override
+        public double most(IndexReader shard) {
+            return Double.isFinite(origin + offset + scale) ? 1 : Double.NaN;
+        }
+
+        @Override
+        public Values open(LeafReader segment) throws IOException {
+            SortedNumericDocValues values = DocValues.getSortedNumeric(segment, field.name());
+            double logDecay = Math.log(decay);
+            return doc -> {
+                if (!values.advanceExact(doc)) return 1;
+                double nearest = Double.POSITIVE_INFINITY;
+                for (int i = values.docValueCount(); i > 0; i--)
+                    nearest = Math.min(nearest, Math.abs(field.decode(values.nextValue()) - origin));
+                double scales = Math.max(0, nearest - offset) / scale;
+                return switch (curve) {
+                    case GAUSS -> Math.exp(logDecay * scales * scales);
+                    case EXP -> Math.exp(logDecay * scales);
+                    case LINEAR -> Math.max(0, 1 - (1 - decay) * scales);
+                };
+            };
+        }
+    }
+}

@@ -1,0 +1,399 @@
+package io.sluice.query.text;
+
+import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.Trait;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedTerms;
+import io.sluice.mapping.field.MappedText;
+import io.sluice.query.clause.CrossFieldsQuery;
+import io.sluice.query.clause.FurtherReading;
+import io.sluice.query.clause.Queries;
+import io.sluice.query.limit.QueryScope;
+import io.sluice.query.limit.QueryTokens;
+import io.sluice.query.limit.RequestWork;
+import io.sluice.query.pattern.Fuzziness;
+import io.sluice.query.pattern.Patterns;
+import io.sluice.query.phrase.PhrasePrefixQuery;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.QueryBuilder;
+import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
+import org.jspecify.annotations.Nullable;
+
+/** Lucene's walk over analyzed text, with each term looked up as its field's type demands. Used once. */
+final class FieldQueryBuilder extends QueryBuilder {
+    /** In hundreds of fields it takes long enough to outlast a search. */
+    private static final int LONG_TEXT = 1_000;
+
+    /** Of a cut graph, for which a sloppy phrase runs one by one. */
+    private static final int MOST_READINGS = 64;
+
+    private final TextMatcher matcher;
+    private final MappedField field;
+    private final Map<MappedField, Float> group;
+    private final float tieBreaker;
+    private @Nullable Query lastTermQuery;
+    private String lastTerm = "";
+    private int phraseExpansions;
+    private boolean sawGraph;
+    private boolean spellingOut;
+
+    /** The group is the field alone, or the fields in which each term is looked up as if they were one. */
+    FieldQueryBuilder(
+            TextMatcher matcher,
+            MappedField field,
+            Analyzer analyzer,
+            Map<MappedField, Float> group,
+            float tieBreaker) {
+        super(analyzer);
+        this.matcher = matcher;
+        this.field = field;
+        this.group = group;
+        this.tieBreaker = tieBreaker;
+        setEnableGraphQueries(!Trait.SHINGLED.isOf(analyzer));
+        boolean phrases = matcher.synonymPhrases();
+        for (MappedField member : group.keySet()) phrases &= hasPositions(member);
+        setAutoGenerateMultiTermSynonymsPhraseQuery(phrases);
+    }
+
+    /** Null if the text has no terms. */
+    @Nullable
+    Query build(MatchType type, String text, int slop) {
+        if (type == MatchType.PHRASE_PREFIX && !field.type().equals("text")) {
+            throw new IllegalArgumentException("Can only use phrase prefix queries on text fields, not on " + field);
+        }
+        phraseExpansions = type == MatchType.PHRASE_PREFIX ? matcher.maxExpansions() : 0;
+        Query query = type.isPhrase()
+                ? createPhraseQuery(field.name(), text, slop)
+                : createBooleanQuery(field.name(), text, matcher.operator());
+        if (query == null) return null;
+        if (type == MatchType.PHRASE_PREFIX) return PhrasePrefixQuery.from(query, matcher.maxExpansions());
+        // Among synonyms of several words, OpenSearch does not ask whether the last word is finished.
+        return type == MatchType.BOOL_PREFIX && field instanceof MappedTerms && (sawGraph || endsInAToken(text))
+                ? withLastWord(query, this::asPrefix)
+                : query;
+    }
+
+    /** For the text before a {@code *}. Its last word is a prefix, and so is each synonym of that. Null if it has no terms. */
+    @Nullable
+    Query buildWildcard(String text) {
+        Query query = createBooleanQuery(field.name(), text, matcher.operator());
+        return query == null
+                ? null
+                : withLastWord(
+                        query, word -> word instanceof SynonymQuery synonyms ? asPrefixes(synonyms) : asPrefix(word));
+    }
+
+    @Override
+    protected @Nullable Query createFieldQuery(
+            Analyzer analyzer, BooleanClause.Occur operator, String name, String text, boolean quoted, int slop) {
+        Meter meter = matcher.scope().meter();
+        if (text.length() > LONG_TEXT) RequestWork.checkIn();
+        meter.addText(analyzer, text.length());
+        return meter.run(() -> {
+            IndexedText indexed =
+                    field instanceof MappedText words ? IndexedText.ifUnlike(analyzer, words, text, meter) : null;
+            WordGraph graph = Trait.CUTS_BRANCHES.isOf(analyzer) && !Trait.SHIFTS_NODES.isOf(analyzer)
+                    ? WordGraph.ifCut(
+                            analyzer, name, text, matcher.scope(), word -> indexed != null && indexed.addsSynonym(word))
+                    : null;
+            return quoted ? phrase(text, graph, indexed, slop) : words(text, graph, indexed, operator);
+        });
+    }
+
+    private @Nullable Query phrase(String text, @Nullable WordGraph graph, @Nullable IndexedText indexed, int slop) {
+        // Documents that were indexed through such filters have the positions of the spoiled graph.
+        boolean asLucene =
+                graph == null || (field instanceof MappedText words && Trait.CUTS_BRANCHES.isOf(words.analyzer()));
+        Query mended = graph != null && asLucene ? matcher.scope().further(() -> phraseOf(graph, slop)) : null;
+        Query usual = graph != null && !asLucene
+                ? phraseOf(graph, slop)
+                : super.createFieldQuery(analyzer, BooleanClause.Occur.MUST, field.name(), text, true, slop);
+        List<Query> any = new ArrayList<>();
+        if (usual != null) any.add(usual);
+        if (mended != null && !mended.equals(usual)) any.add(new FurtherReading(mended));
+        if (any.isEmpty()) return null;
+        PhraseQuery own = indexed == null || indexed.isFoundByPhrase(slop) ? null : asIndexed(indexed);
+        if (own != null && !own.equals(usual) && !own.equals(mended))
+            any.add(Queries.boost(new FurtherReading(own), asOneWord(own)));
+        return Queries.best(any, 0);
+    }
+
+    private @Nullable Query words(
+            String text, @Nullable WordGraph graph, @Nullable IndexedText indexed, BooleanClause.Occur operator) {
+        Query usual = graph == null
+                ? super.createFieldQuery(analyzer, operator, field.name(), text, false, 0)
+                : new GraphWords(operator, word -> queryOf(word, false, 0), this::waysOf).build(graph);
+        if (usual == null) return null;
+        if (group.size() > 1 && Trait.TANGLES_PATHS.isOf(analyzer)) return orOwnWordsInAnyField(usual, text, graph);
+        PhraseQuery own = ownWords(indexed, graph);
+        return own == null ? usual : new OrOwnWords(usual, own, asOneWord(own), wordsOf(own));
+    }
+
+    private Query orOwnWordsInAnyField(Query usual, String text, @Nullable WordGraph graph) {
+        List<Query> any = new ArrayList<>();
+        int fewestWords = Integer.MAX_VALUE;
+        for (var member : group.entrySet()) {
+            if (!(member.getKey() instanceof MappedText words)) continue;
+            PhraseQuery own = new FieldQueryBuilder(matcher, words, analyzer, Map.of(words, 1f), 0)
+                    .ownWords(
+                            IndexedText.ifUnlike(
+                                    analyzer, words, text, matcher.scope().meter()),
+                            graph);
+            if (own == null) continue;
+            any.add(Queries.boost(own, member.getValue() * asOneWord(own)));
+            fewestWords = Math.min(fewestWords, wordsOf(own));
+        }
+        return any.isEmpty() ? usual : new OrOwnWords(usual, Queries.best(any, 0), 1, fewestWords);
+    }
+
+    private static int wordsOf(PhraseQuery own) {
+        return (int) IntStream.of(own.getPositions()).distinct().count();
+    }
+
+    private @Nullable PhraseQuery ownWords(@Nullable IndexedText indexed, @Nullable WordGraph graph) {
+        return indexed == null || (graph == null && indexed.isFoundByWords()) ? null : asIndexed(indexed);
+    }
+
+    /** Indexing through a spoiled graph can tear a wording and all its synonyms apart. It is then also searched as it is indexed. */
+    private List<Query> waysOf(List<Wording> ways) {
+        sawGraph = true;
+        boolean phrases = getAutoGenerateMultiTermSynonymsPhraseQuery();
+        List<Query> any = new ArrayList<>();
+        for (Wording way : ways) any.add(queryOf(way, phrases, 0));
+        if (phrases && field instanceof MappedText words && Trait.CUTS_BRANCHES.isOf(words.analyzer())) {
+            for (int i = 0; i < ways.size(); i++) {
+                Wording way = ways.get(i);
+                // What stood in a gap is not known, and the words would close up without it.
+                if (way.words() < 2 || way.words() < way.end() - way.start()) continue;
+                IndexedText indexed = IndexedText.of(way, words, matcher.scope().meter());
+                PhraseQuery torn = ways.stream().anyMatch(indexed::has) ? null : asIndexed(indexed);
+                if (torn == null) continue;
+                // Beside its way it would count, once Lucene has made one list of all optional clauses.
+                any.set(
+                        i,
+                        Queries.best(List.of(any.get(i), Queries.boost(new FurtherReading(torn), asOneWord(torn))), 0));
+            }
+        }
+        return any;
+    }
+
+    private @Nullable PhraseQuery asIndexed(IndexedText indexed) {
+        PhraseQuery phrase = group.size() == 1 && hasPositions(field) ? indexed.exactly() : null;
+        if (phrase == null) return null;
+        QueryScope scope = matcher.scope();
+        return scope.further(() -> {
+            scope.countClause();
+            for (int number = 1; number <= phrase.getTerms().length; number++)
+                scope.phrases().onToken(number, 1, 1);
+            return phrase;
+        });
+    }
+
+    /** The boost with which a text as indexed adds hits, and leaves the scores of the others. */
+    private static float asOneWord(PhraseQuery own) {
+        return 1f / own.getTerms().length;
+    }
+
+    private @Nullable Query phraseOf(WordGraph graph, int slop) {
+        Wording row = GraphPhrase.asRow(graph.stretches());
+        if (row != null) return row.isGap() ? null : queryOf(row, true, slop);
+        spellingOut = slop > 0
+                && graph.readingCount() <= MOST_READINGS
+                && matcher.scope().maySpellOut();
+        if (spellingOut) {
+            return Queries.best(
+                    graph.readings().stream()
+                            .filter(reading -> !reading.isGap())
+                            .map(reading -> queryOf(reading, true, slop))
+                            .toList(),
+                    0);
+        }
+        try {
+            return phrases(other -> graphPhrase(other, slop).build(graph.stretches()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private GraphPhrase graphPhrase(String name, int slop) {
+        return new GraphPhrase(matcher.scope(), name, slop, phraseExpansions);
+    }
+
+    private Query queryOf(Wording words, boolean quoted, int slop) {
+        return Objects.requireNonNull(
+                createFieldQuery(words.tokens(), BooleanClause.Occur.MUST, field.name(), quoted, slop));
+    }
+
+    @Override
+    protected @Nullable Query createFieldQuery(
+            TokenStream tokens, BooleanClause.Occur operator, String name, boolean quoted, int slop) {
+        var counted = new QueryTokens(tokens, matcher.scope(), group.size(), quoted);
+        return super.createFieldQuery(counted, operator, name, quoted, slop);
+    }
+
+    @Override
+    protected Query analyzeGraphBoolean(String name, TokenStream stream, BooleanClause.Occur operator)
+            throws IOException {
+        // Lucene fails on a graph that a filter such as [unique] has left with no path to its end.
+        if (Trait.TANGLES_PATHS.isOf(analyzer)
+                && !new GraphTokenStreamFiniteStrings(stream).getFiniteStrings().hasNext())
+            return analyzeMultiBoolean(name, stream, operator);
+        sawGraph = true;
+        return super.analyzeGraphBoolean(name, stream, operator);
+    }
+
+    /** One word with its synonyms is no list of clauses for {@code minimum_should_match}, even after a stop word. */
+    @Override
+    protected Query analyzeMultiBoolean(String name, TokenStream stream, BooleanClause.Occur operator)
+            throws IOException {
+        var words = (BooleanQuery) super.analyzeMultiBoolean(name, stream, operator);
+        return words.clauses().size() == 1 ? words.clauses().getFirst().query() : words;
+    }
+
+    @Override
+    protected Query newTermQuery(Term term, float boost) {
+        if (group.size() > 1) return acrossFields(List.of(term.bytes()));
+        String text = term.text();
+        Fuzziness fuzziness = matcher.fuzziness();
+        lastTerm = text;
+        lastTermQuery = matcher.leaf(() -> fuzziness == null
+                ? field.termQuery(text, matcher.scope()::now)
+                : Patterns.fuzzy(field, text, fuzziness));
+        return lastTermQuery;
+    }
+
+    @Override
+    protected Query newSynonymQuery(String name, TermAndBoost[] terms) {
+        if (group.size() > 1)
+            return acrossFields(Stream.of(terms).map(TermAndBoost::term).toList());
+        matcher.scope().countClause();
+        return super.newSynonymQuery(name, terms);
+    }
+
+    @Override
+    protected Query analyzePhrase(String name, TokenStream stream, int slop) throws IOException {
+        Query phrase = phrases(other -> super.analyzePhrase(other, stream, slop));
+        // Once its prefix is expanded, Lucene counts each word of a phrase as a clause.
+        if (spellingOut && phraseExpansions > 0 && phrase instanceof PhraseQuery words) {
+            for (int i = 1; i < words.getTerms().length; i++) matcher.scope().countClause();
+        }
+        return phrase;
+    }
+
+    @Override
+    protected Query analyzeMultiPhrase(String name, TokenStream stream, int slop) throws IOException {
+        Query phrase = phrases(other -> super.analyzeMultiPhrase(other, stream, slop));
+        return phraseExpansions > 0 ? phrase : Queries.scoringEveryMatch(phrase);
+    }
+
+    @Override
+    protected Query analyzeGraphPhrase(TokenStream stream, String name, int slop) throws IOException {
+        spellingOut =
+                slop > 0 && GraphPhrase.hasFewPaths(stream) && matcher.scope().maySpellOut();
+        if (spellingOut) return super.analyzeGraphPhrase(stream, name, slop);
+        return phrases(other -> graphPhrase(other, slop).build(stream));
+    }
+
+    private interface PhraseBuilder {
+        Query build(String field) throws IOException;
+    }
+
+    private Query phrases(PhraseBuilder builder) throws IOException {
+        List<Query> phrases = new ArrayList<>();
+        for (var member : group.entrySet()) {
+            if (!hasPositions(member.getKey())) {
+                throw new IllegalArgumentException(
+                        member.getKey() + " was indexed without position data; cannot run a phrase query");
+            }
+            matcher.scope().countClause();
+            phrases.add(
+                    Queries.boost(builder.build(member.getKey().name()), group.size() == 1 ? 1 : member.getValue()));
+        }
+        return Queries.best(phrases, tieBreaker);
+    }
+
+    private Query acrossFields(List<BytesRef> alternatives) {
+        List<Query> queries = new ArrayList<>();
+        List<CrossFieldsQuery.Member> blended = new ArrayList<>();
+        group.forEach((member, boost) -> {
+            for (BytesRef alternative : alternatives) {
+                Query query = matcher.leaf(() -> member.termQuery(alternative.utf8ToString(), matcher.scope()::now));
+                if (query instanceof TermQuery term) blended.add(new CrossFieldsQuery.Member(term.getTerm(), boost));
+                else queries.add(Queries.boost(query, boost));
+            }
+        });
+        if (!blended.isEmpty()) queries.add(new CrossFieldsQuery(blended, tieBreaker));
+        return Queries.best(queries, tieBreaker);
+    }
+
+    private static Query withLastWord(Query query, UnaryOperator<Query> change) {
+        if (query instanceof OrOwnWords readings) {
+            Query last = lastWord(readings.usual);
+            return readings.withEach(words -> lastWord(words).equals(last) ? withLastWord(words, change) : words);
+        }
+        if (!(query instanceof BooleanQuery bool) || bool.clauses().isEmpty()) return change.apply(query);
+        List<BooleanClause> clauses = bool.clauses();
+        return new BooleanQuery.Builder()
+                .add(clauses.subList(0, clauses.size() - 1))
+                .add(change.apply(clauses.getLast().query()), clauses.getLast().occur())
+                .build();
+    }
+
+    private static Query lastWord(Query query) {
+        return query instanceof BooleanQuery bool && !bool.clauses().isEmpty()
+                ? bool.clauses().getLast().query()
+                : query;
+    }
+
+    private Query asPrefix(Query lastWord) {
+        if (lastWord.equals(lastTermQuery)) return Patterns.prefix(field, lastTerm);
+        boolean synonymPhrases = (lastWord instanceof BooleanQuery || lastWord instanceof DisjunctionMaxQuery)
+                && getAutoGenerateMultiTermSynonymsPhraseQuery();
+        return synonymPhrases ? PhrasePrefixQuery.from(lastWord, matcher.maxExpansions()) : lastWord;
+    }
+
+    private Query asPrefixes(SynonymQuery synonyms) {
+        var any = new BooleanQuery.Builder();
+        for (Term term : synonyms.getTerms())
+            any.add(matcher.leaf(() -> Patterns.prefix(field, term.text())), BooleanClause.Occur.SHOULD);
+        return any.build();
+    }
+
+    /** A word that has something after it, even a space, is finished, and is no prefix. */
+    private boolean endsInAToken(String text) {
+        try (TokenStream tokens = analyzer.tokenStream(field.name(), text)) {
+            OffsetAttribute offsets = tokens.addAttribute(OffsetAttribute.class);
+            tokens.reset();
+            int lastEnd = -1;
+            while (tokens.incrementToken()) lastEnd = offsets.endOffset();
+            tokens.end();
+            return lastEnd == offsets.endOffset();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean hasPositions(MappedField field) {
+        return field instanceof MappedTerms terms && terms.indexed() && terms.hasPositions();
+    }
+}

@@ -1,0 +1,302 @@
+package io.sluice.search.aggregation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.search.aggregation.Aggregation.Binding;
+import io.sluice.search.aggregation.Aggregation.Reader;
+import io.sluice.search.aggregation.Aggregation.Tally;
+import io.sluice.search.column.MatchBatch;
+import io.sluice.search.syntax.Options;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.SimpleCollector;
+import org.jspecify.annotations.Nullable;
+
+/** The named aggregations at one level of a request. Immutable. */
+public final class Aggregations {
+    private static final Tally[] NO_TALLIES = {};
+    private static final int MAX_PER_LEVEL = 1_000;
+
+    /** Lists of terms, ranges and filters all take up to about this many times their text, once they are bound. */
+    private static final int BOUND_BYTES_PER_CHARACTER = 32;
+
+    private static final Reader IGNORING = new Reader() {
+        @Override
+        public void collect(int doc, Tally tally) {}
+
+        @Override
+        public boolean tookAll(MatchBatch batch, Tally tally) {
+            return true;
+        }
+    };
+
+    private record Named(
+            String name, Aggregation aggregation, @Nullable JsonNode meta) {}
+
+    public static final Aggregations NONE = new Aggregations(List.of(), Json.object());
+
+    private final List<Named> members;
+    private final JsonNode definitions;
+    private final boolean additive;
+    private volatile @Nullable String text;
+
+    private Aggregations(List<Named> members, JsonNode definitions) {
+        this.members = members;
+        this.definitions = definitions;
+        this.additive = members.stream().allMatch(member -> member.aggregation().isAdditive());
+    }
+
+    /** Takes the {@code aggs} or {@code aggregations} of a search body. */
+    public static Aggregations parse(JsonOptions body) {
+        return parse(body, true);
+    }
+
+    private static Aggregations parse(JsonOptions parent, boolean topLevel) {
+        JsonNode brief = parent.get("aggs");
+        JsonNode full = parent.get("aggregations");
+        if (brief != null && full != null) throw SluiceException.parsing("give [aggs] or [aggregations], not both");
+        JsonNode definitions = brief != null ? brief : full;
+        if (definitions == null) return NONE;
+        if (!definitions.isObject() || definitions.size() > MAX_PER_LEVEL) {
+            throw SluiceException.parsing("[aggs] must be an object with at most " + MAX_PER_LEVEL + " aggregations");
+        }
+        return new Aggregations(
+                definitions
+                        .propertyStream()
+                        .map(entry -> named(entry.getKey(), entry.getValue(), topLevel))
+                        .toList(),
+                definitions);
+    }
+
+    private static Named named(String name, JsonNode definition, boolean topLevel) {
+        if (name.isEmpty() || name.chars().anyMatch(c -> c == '[' || c == ']' || c == '>')) {
+            throw SluiceException.parsing("Invalid aggregation name [" + name
+                    + "]. Aggregation names can contain any character except '[', ']', and '>'");
+        }
+        JsonOptions options = Options.of(name, definition);
+        Aggregations children = parse(options, false);
+        List<String> types = definition
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(key -> !Set.of("aggs", "aggregations", "meta").contains(key))
+                .toList();
+        if (types.size() != 1)
+            throw SluiceException.parsing("aggregation [" + name + "] needs exactly one type, but has " + types);
+        String type = types.getFirst();
+        if (type.equals("global") && !topLevel) {
+            throw SluiceException.illegalArgument(
+                    "Aggregation [" + name + "] is global, so it can only be defined as a top level aggregation");
+        }
+        return new Named(name, create(type, options.require(type), children), options.get("meta"));
+    }
+
+    private static Aggregation create(String type, JsonNode body, Aggregations children) {
+        if (type.equals("filter")) return SingleBucket.filter(body, children);
+        JsonOptions options = Options.of(type, body);
+        Aggregation aggregation = switch (type) {
+            case "terms" -> new Terms(options, children);
+            case "range", "date_range" -> new Ranges(type, options, children);
+            case "histogram" ->
+                new Histogram(
+                        type,
+                        new EvenGrid(options.number("interval", 0), options.number("offset", 0)),
+                        options,
+                        children);
+            case "date_histogram" -> new Histogram(type, DateGrid.parse(options), options, children);
+            case "filters" -> new Filters(options, children);
+            case "missing" -> SingleBucket.missing(options, children);
+            case "global" -> SingleBucket.global(children);
+            case "min", "max", "sum", "avg", "stats", "value_count" ->
+                childless(type, children, new Metric(type, options));
+            case "extended_stats" -> childless(type, children, new ExtendedStats(type, options));
+            case "top_hits" -> childless(type, children, new TopHits(options));
+            case "cardinality" -> childless(type, children, new Cardinality(options));
+            default -> throw SluiceException.parsing("the aggregation type [" + type + "] is not supported");
+        };
+        options.finish();
+        return aggregation;
+    }
+
+    private static Aggregation childless(String type, Aggregations children, Aggregation metric) {
+        if (children.isEmpty()) return metric;
+        throw SluiceException.illegalArgument("an aggregation of type [" + type + "] cannot accept sub-aggregations");
+    }
+
+    public boolean isEmpty() {
+        return members.isEmpty();
+    }
+
+    /** See {@link Aggregation#isAdditive}. */
+    public boolean isAdditive() {
+        return additive;
+    }
+
+    /** What {@link #bind} makes, anew for each shard. */
+    public long bindingBytes() {
+        return BOUND_BYTES_PER_CHARACTER * (1L + text().length());
+    }
+
+    /** Two with the same text have buckets that can be added to each other. */
+    public String text() {
+        String known = text;
+        if (known == null) text = known = definitions.toString();
+        return known;
+    }
+
+    /** Whether some of them ignore the query, and so must be shown every document. */
+    public boolean hasGlobal() {
+        return members.stream().anyMatch(member -> isGlobal(member.aggregation()));
+    }
+
+    private static boolean isGlobal(Aggregation aggregation) {
+        return aggregation instanceof SingleBucket single && single.isGlobal();
+    }
+
+    public TallyBucket newBucket(Workspace workspace) {
+        workspace.charge(Workspace.BYTES_PER_BUCKET * (1L + members.size()));
+        Tally[] tallies = members.isEmpty() ? NO_TALLIES : new Tally[members.size()];
+        for (int i = 0; i < tallies.length; i++)
+            tallies[i] = members.get(i).aggregation().newTally(workspace);
+        return new TallyBucket(this, tallies);
+    }
+
+    /** Counts a shard's few matches into a search's bucket, for all but the global aggregations. */
+    public Collector collector(Scope scope, TallyBucket root) throws IOException {
+        Bound bound = bind(scope, false);
+        MatchBatch batch = MatchBatch.ofThisThread();
+        batch.clear();
+        return new SimpleCollector() {
+            private @Nullable LeafReaderContext segment;
+            private @Nullable Filler filler;
+
+            @Override
+            protected void doSetNextReader(LeafReaderContext next) {
+                segment = next;
+                filler = null;
+            }
+
+            @Override
+            public void collect(int doc) throws IOException {
+                batch.add(doc);
+                if (batch.isFull()) countBatch();
+            }
+
+            @Override
+            public void finish() throws IOException {
+                // Most of a shard's small segments hold no match, and opening their values would be the main cost.
+                if (batch.size() > 0) countBatch();
+            }
+
+            private void countBatch() throws IOException {
+                if (filler == null) filler = bound.open(Objects.requireNonNull(segment));
+                filler.collect(batch, root, scope.pulse());
+                batch.clear();
+            }
+
+            @Override
+            public ScoreMode scoreMode() {
+                return ScoreMode.COMPLETE_NO_SCORES;
+            }
+        };
+    }
+
+    /** For a search's bucket: either the global aggregations or the others. */
+    public Bound bind(Scope scope, boolean global) throws IOException {
+        return bind(scope, aggregation -> isGlobal(aggregation) == global);
+    }
+
+    Bound bind(Scope scope) throws IOException {
+        return bind(scope, _ -> true);
+    }
+
+    /** It keeps nothing of what binding makes. */
+    Bound boundAnewEachTime(Scope scope) {
+        Scope bare = scope.withBlankConditions();
+        return segment -> bind(bare.withBlankConditions()).open(segment);
+    }
+
+    private Bound bind(Scope scope, Predicate<Aggregation> wanted) throws IOException {
+        List<Binding> bindings = new ArrayList<>(members.size());
+        for (Named member : members) {
+            bindings.add(
+                    wanted.test(member.aggregation()) ? member.aggregation().bind(scope) : _ -> IGNORING);
+        }
+        return segment -> {
+            Reader[] readers = new Reader[bindings.size()];
+            for (int i = 0; i < readers.length; i++)
+                readers[i] = bindings.get(i).open(segment);
+            return new Filler(readers);
+        };
+    }
+
+    /** These aggregations on one shard. */
+    @FunctionalInterface
+    public interface Bound {
+        Filler open(LeafReaderContext segment) throws IOException;
+    }
+
+    /** Puts one segment's documents into buckets. */
+    public static final class Filler {
+        private final Reader[] readers;
+
+        private Filler(Reader[] readers) {
+            this.readers = readers;
+        }
+
+        void collect(int doc, TallyBucket bucket) throws IOException {
+            bucket.count++;
+            collectChildren(doc, bucket);
+        }
+
+        public void collect(MatchBatch batch, TallyBucket bucket, Runnable pulse) throws IOException {
+            bucket.count += batch.size();
+            batch.forgetNumbers();
+            for (int i = 0; i < readers.length; i++) {
+                pulse.run();
+                if (readers[i].tookAll(batch, bucket.tallies[i])) continue;
+                int[] docs = batch.docs();
+                for (int at = 0; at < batch.size(); at++) readers[i].collect(docs[at], bucket.tallies[i]);
+            }
+        }
+
+        void collectChildren(int doc, TallyBucket bucket) throws IOException {
+            for (int i = 0; i < readers.length; i++) readers[i].collect(doc, bucket.tallies[i]);
+        }
+    }
+
+    /** The number that a path such as {@code in_stock>price.avg} names in each bucket, or null if it names none. */
+    @Nullable
+    ToDoubleFunction<TallyBucket> metric(String path) {
+        for (int i = 0; i < members.size(); i++) {
+            Named member = members.get(i);
+            if (!path.startsWith(member.name())) continue;
+            String rest = path.substring(member.name().length()).replaceFirst("^\\[(.*)]$", ".$1");
+            ToDoubleFunction<Tally> metric = member.aggregation().metric(rest);
+            int position = i;
+            if (metric != null) return bucket -> metric.applyAsDouble(bucket.tallies[position]);
+        }
+        return null;
+    }
+
+    void render(Tally[] tallies, Output output) throws IOException {
+        for (int i = 0; i < tallies.length; i++) {
+            Named member = members.get(i);
+            output.json.writeObjectFieldStart(
+                    output.typedKeys ? member.aggregation().type(output) + "#" + member.name() : member.name());
+            if (member.meta() != null) output.json.writeObjectField("meta", member.meta());
+            tallies[i].render(output);
+            output.json.writeEndObject();
+        }
+    }
+}

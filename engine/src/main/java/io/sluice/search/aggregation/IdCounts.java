@@ -1,0 +1,134 @@
+package io.sluice.search.aggregation;
+
+import io.sluice.search.column.MatchBatch;
+import io.sluice.search.column.PackedTerms;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.util.LongHeap;
+
+/** A count for each term id: in a hash table while few have been counted, and then in an array. */
+final class IdCounts {
+    /** Clearing and reading so many slots of an array costs about as much as one step in the table. */
+    private static final int SLOTS_PER_HASHING = 48;
+
+    private static final int BYTES_PER_HASHED = 24;
+
+    @FunctionalInterface
+    interface Visitor {
+        void accept(int id, int count);
+    }
+
+    private final Workspace workspace;
+    private IntIntHashMap few = new IntIntHashMap();
+    private int[] all = {};
+    private int highestId;
+    private long hashings;
+    private long chargedBytes;
+
+    /** No count can be further from zero. */
+    private long documents;
+
+    IdCounts(Workspace workspace) {
+        this.workspace = workspace;
+    }
+
+    long documents() {
+        return documents;
+    }
+
+    void count(PackedTerms column, MatchBatch batch) {
+        documents += batch.size();
+        if (usesArray(column.highestId(), batch.size())) column.count(batch, all);
+        else column.forEachId(batch, id -> few.addTo(id, 1));
+        charge(all.length);
+    }
+
+    void add(IdCounts other, int sign) {
+        documents += other.documents;
+        if (!usesArray(other.highestId, other.size(workspace.isForKeeping()))) {
+            other.forEach((id, count) -> few.addTo(id, sign * count));
+        } else if (other.all.length == 0) {
+            other.forEach((id, count) -> all[id] += sign * count);
+        } else {
+            int[] mine = all;
+            int[] theirs = other.all;
+            for (int id = 0; id < theirs.length; id++) mine[id] += sign * theirs[id];
+        }
+        charge(all.length);
+    }
+
+    /** How many counts there are, or more if time matters more than room. */
+    private int size(boolean exactly) {
+        if (!exactly) return all.length + few.size();
+        int size = few.size();
+        for (int count : all) size += count == 0 ? 0 : 1;
+        return size;
+    }
+
+    private void charge(long slots) {
+        long bytes = Integer.BYTES * slots + (long) BYTES_PER_HASHED * few.size();
+        workspace.charge(bytes - chargedBytes);
+        chargedBytes = bytes;
+    }
+
+    /** Counts that are kept take the form that is smaller, and others the one that is quicker. */
+    private boolean usesArray(int highest, int steps) {
+        highestId = Math.max(highestId, highest);
+        hashings = (workspace.isForKeeping() ? few.size() : hashings) + steps;
+        int slotsPerHashing = workspace.isForKeeping() ? BYTES_PER_HASHED / Integer.BYTES : SLOTS_PER_HASHING;
+        if (all.length == 0 && hashings <= highestId / slotsPerHashing) return false;
+        if (all.length <= highestId) {
+            charge(highestId + 1L);
+            all = Arrays.copyOf(all, highestId + 1);
+            for (IntIntHashMap.IntIntCursor entry : few) all[entry.key] += entry.value;
+            few = new IntIntHashMap();
+        }
+        return true;
+    }
+
+    /** Returns the count, and makes it zero. */
+    int take(int id) {
+        if (id >= all.length) return few.remove(id);
+        int count = all[id];
+        all[id] = 0;
+        return count;
+    }
+
+    private void forEach(Visitor visitor) {
+        for (IntIntHashMap.IntIntCursor entry : few) {
+            if (entry.value != 0) visitor.accept(entry.key, entry.value);
+        }
+        for (int id = 0; id < all.length; id++) {
+            if (all[id] != 0) visitor.accept(id, all[id]);
+        }
+    }
+
+    /** The least of the so many greatest counts, and at least one. */
+    int leastOfTop(int size) {
+        if (size >= all.length + few.size()) return 1;
+        LongHeap top = new LongHeap(size, 1);
+        for (int[] counts : List.of(all, few.values().toArray())) {
+            for (int count : counts) {
+                if (count > top.top()) top.updateTop(count);
+            }
+        }
+        return (int) top.top();
+    }
+
+    /** Passes the counts from {@code least} up, which is above zero, and returns the sum of the others. */
+    long forEachFrom(int least, Visitor visitor) {
+        long sum = 0;
+        for (IntIntHashMap.IntIntCursor entry : few) {
+            if (entry.value >= least) visitor.accept(entry.key, entry.value);
+            else sum += entry.value;
+        }
+        int[] counts = all;
+        for (int id = 0; id < counts.length; id++) {
+            int count = counts[id];
+            if (count >= least) visitor.accept(id, count);
+            else sum += count;
+        }
+        return sum;
+    }
+}

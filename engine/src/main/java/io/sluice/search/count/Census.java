@@ -1,0 +1,99 @@
+package io.sluice.search.count;
+
+import io.sluice.search.aggregation.Aggregations;
+import io.sluice.search.aggregation.Scope;
+import io.sluice.search.aggregation.TallyBucket;
+import io.sluice.search.aggregation.Workspace;
+import io.sluice.search.column.MatchBatch;
+import io.sluice.search.column.Thresholds;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.MathUtil;
+
+/**
+ * Counts one search's matches in some shards into its bucket. Aggregations that are <i>additive</i> can be counted in parts and
+ * added up, so for large segments they are kept, corrected and shared among threads. Others are counted in one pass.
+ */
+public final class Census {
+    /** A smaller segment is counted as quickly as it is corrected. */
+    private static final int LEAST_DOCS = 4_096;
+
+    /** The segments of a tier differ in size by up to this factor. */
+    private static final int TIER_FACTOR = 16;
+
+    /** Shards wait to be counted side by side only while their bindings take less than this. */
+    private static final long MOST_WAITING_BYTES = 4 << 20;
+
+    private final Aggregations aggregations;
+    private final TallyBucket root;
+    private final Workspace workspace;
+    private final KeptCounts kept;
+    private final List<Tier> tiers = new ArrayList<>();
+    private final Helpers helpers;
+    private int waitingShards;
+
+    public Census(Aggregations aggregations, TallyBucket root, Workspace workspace, KeptCounts kept, Helpers helpers) {
+        // Each thread opens them for itself.
+        this.helpers = shardsAtOnce(aggregations) > 1 ? helpers : Helpers.NONE;
+        this.aggregations = aggregations;
+        this.root = root;
+        this.workspace = workspace;
+        this.kept = kept;
+    }
+
+    /** What a census of so many shards holds at once, apart from its buckets. */
+    public static long bindingBytes(Aggregations aggregations, int shards) {
+        return Math.min(shards, shardsAtOnce(aggregations)) * aggregations.bindingBytes();
+    }
+
+    private static long shardsAtOnce(Aggregations aggregations) {
+        return Math.max(1, MOST_WAITING_BYTES / aggregations.bindingBytes());
+    }
+
+    /**
+     * Counts a shard, or leaves that to {@link #finish}.
+     *
+     * @param identity equal only for the same copy of a shard under the same mapping
+     * @param global whether to count for the global aggregations, or for the others
+     */
+    public void add(Object identity, Scope scope, Query query, boolean global) throws IOException {
+        ShardCount shard = new ShardCount(aggregations, global, query, scope);
+        int leastDocs = Thresholds.size(LEAST_DOCS, 2);
+        Map<Integer, Tier> bySize = new TreeMap<>();
+        for (LeafReaderContext segment : shard.segments()) {
+            int docs = segment.reader().maxDoc();
+            if (docs < leastDocs || !aggregations.isAdditive()) {
+                shard.count(segment, 0, docs, root, MatchBatch.ofThisThread());
+                continue;
+            }
+            bySize.computeIfAbsent(
+                            MathUtil.log(docs / leastDocs, TIER_FACTOR),
+                            tier -> new Tier(
+                                    shard,
+                                    new KeptCounts.Key(shard.question(identity), tier),
+                                    kept,
+                                    aggregations,
+                                    root,
+                                    workspace))
+                    .segments
+                    .add(segment);
+        }
+        tiers.addAll(bySize.values());
+        if (++waitingShards >= shardsAtOnce(aggregations)) finish();
+    }
+
+    public void finish() throws IOException {
+        Crew.run(
+                tiers.stream().<Crew.Chore>map(tier -> own -> tier.addKept(own)).toList(), helpers);
+        List<Crew.Chore> chores = new ArrayList<>();
+        for (Tier tier : tiers) tier.addChores(chores);
+        Crew.run(chores, helpers);
+        tiers.clear();
+        waitingShards = 0;
+    }
+}

@@ -1,0 +1,104 @@
+package io.sluice.search.count;
+
+import io.sluice.index.reader.ChangeLog;
+import io.sluice.index.reader.LiveSegment;
+import io.sluice.search.aggregation.Aggregations;
+import io.sluice.search.aggregation.Scope;
+import io.sluice.search.aggregation.TallyBucket;
+import io.sluice.search.column.MatchBatch;
+import io.sluice.search.match.Condition;
+import io.sluice.search.match.Conditions;
+import io.sluice.search.match.Scan;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Query;
+
+/** A query and aggregations, bound to one shard. If they are additive, threads may count at once into buckets of their own. */
+final class ShardCount {
+    private final Aggregations aggregations;
+    private final boolean global;
+    private final Query query;
+    private final Scope scope;
+    private final Condition condition;
+    private final Condition fixedPart;
+    private final Aggregations.Bound bound;
+    private boolean readClock;
+
+    ShardCount(Aggregations aggregations, boolean global, Query query, Scope scope) throws IOException {
+        this.aggregations = aggregations;
+        this.global = global;
+        this.query = query;
+        this.scope = scope;
+        this.condition = scope.conditions().of(query);
+        this.fixedPart = FixedPart.of(condition);
+        this.bound = aggregations.bind(
+                scope.with(scope.conditions(), scope.candidates(), () -> {
+                    readClock = true;
+                    return scope.nowMillis().getAsLong();
+                }),
+                global);
+    }
+
+    List<LeafReaderContext> segments() {
+        return scope.searcher().getLeafContexts();
+    }
+
+    KeptCounts.Question question(Object shard) {
+        return new KeptCounts.Question(
+                shard, query, aggregations.text(), global, scope.conditions().meanings());
+    }
+
+    /** Whether a count of this segment stays true for as long as its documents do not change. */
+    boolean lasts(LeafReaderContext segment) {
+        return !readClock && scope.conditions().dependOnlyOnTheDocument(segment);
+    }
+
+    void count(LeafReaderContext segment, int from, int to, TallyBucket bucket, MatchBatch batch) throws IOException {
+        Scan scan = new Scan(condition, segment, from, to, scope.pulse());
+        if (aggregations.isEmpty()) {
+            bucket.addDocuments(scan.count(Long.MAX_VALUE, batch));
+            return;
+        }
+        // Most of a shard's small segments hold no match, and opening their values would be the main cost.
+        if (!scan.next(batch)) return;
+        Aggregations.Filler filler = bound.open(segment);
+        do filler.collect(batch, bucket, scope.pulse());
+        while (scan.next(batch));
+    }
+
+    /** Counts the changed documents of a segment as they were, and as they are. */
+    void countChanges(
+            LeafReaderContext segment, ChangeLog.Since since, TallyBucket were, TallyBucket are, MatchBatch batch)
+            throws IOException {
+        // Most changes are to documents that the search's words or keywords rule out, and their old values are costly
+        // to open.
+        int[] docs = since.docs();
+        int possible = fixedPart.open(segment, docs.length).keep(docs, docs.length);
+        if (possible == 0) return;
+        ChangeLog.Changes changes = since.among(Arrays.copyOf(docs, possible), LiveSegment.of(segment.reader()));
+        countAmong(changes.amended(), segment, scope.conditions(), are, batch);
+        LiveSegment before = changes.before();
+        if (before.equals(segment.reader())) countAmong(changes.gone(), segment, scope.conditions(), were, batch);
+        else countAmong(changes.gone(), before.getContext(), scope.conditions().on(before), were, batch);
+    }
+
+    private void countAmong(
+            int[] docs, LeafReaderContext segment, Conditions conditions, TallyBucket bucket, MatchBatch batch)
+            throws IOException {
+        if (docs.length == 0) return;
+        scope.pulse().run();
+        // Other threads may be using the shard's own.
+        Conditions own = conditions.copy();
+        batch.clear();
+        for (int doc : docs) batch.add(doc);
+        Condition matching = conditions.equals(scope.conditions()) ? condition : own.of(query);
+        batch.narrow(matching.open(segment, docs.length).keep(batch.docs(), batch.size()));
+        if (batch.size() == 0) return;
+        aggregations
+                .bind(scope.with(own, batch.size(), scope.nowMillis()), global)
+                .open(segment)
+                .collect(batch, bucket, scope.pulse());
+    }
+}

@@ -1,0 +1,144 @@
+package io.sluice.search.highlight;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Trait;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedKeyword;
+import io.sluice.mapping.field.MappedTerms;
+import io.sluice.mapping.field.MappedText;
+import io.sluice.query.WantedText;
+import io.sluice.query.limit.RequestWork;
+import io.sluice.search.request.Highlight;
+import io.sluice.source.SourcePaths;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.uhighlight.Passage;
+import org.apache.lucene.search.uhighlight.PassageFormatter;
+import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
+import org.apache.lucene.search.uhighlight.WholeBreakIterator;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code highlight} of each hit of one search in one index. Threads share it. */
+public final class Highlighter {
+    private static final int MAX_TEXT_LENGTH = 1_000_000;
+
+    /** For one hit. Long tags around many matches could otherwise fill the heap. */
+    private static final int MAX_MARKED_LENGTH = 4_000_000;
+
+    /** What keeping track of a match is counted as, beside its tags. */
+    private static final int LENGTH_PER_MATCH = 64;
+
+    /** In the tree, and written out in blocks that are then joined. */
+    private static final int BYTES_FOR_A_SHOWN_CHARACTER = 8;
+
+    /** Each {@code top_hits} has its own, in each shard. */
+    private static final int BYTES_FOR_A_TARGET = 80;
+
+    /** Lucene gives each value that has matches as one passage, and {@link Fragments} does the rest. */
+    private static final PassageFormatter UNFORMATTED = new PassageFormatter() {
+        @Override
+        public Object format(Passage[] passages, String content) {
+            return passages;
+        }
+    };
+
+    private record Target(MappedField field, Highlight options, Query wanted) {}
+
+    private final Schema schema;
+    private final Map<String, Target> targets = new LinkedHashMap<>();
+
+    /** The compiler is given a {@code highlight_query}, or null for the search's own query. */
+    public Highlighter(List<Highlight> highlights, Schema schema, Function<@Nullable JsonNode, Query> compiler) {
+        this.schema = schema;
+        record Wanted(@Nullable JsonNode query, boolean anyField) {}
+        Map<Wanted, Query> compiled = new HashMap<>();
+        int fieldsAtOnce = 1
+                + highlights.stream()
+                        .mapToInt(options -> options.matchedFields().size())
+                        .max()
+                        .orElse(0);
+        for (Highlight options : highlights) {
+            Query wanted = compiled.computeIfAbsent(
+                    new Wanted(options.query(), !options.requireFieldMatch()),
+                    key -> WantedText.of(compiler.apply(key.query()), key.anyField(), fieldsAtOnce));
+            for (MappedField field : schema.fieldsMatching(options.pattern())) {
+                if (field instanceof MappedTerms
+                        && targets.put(field.name(), new Target(field, options, wanted)) == null)
+                    RequestWork.claim(BYTES_FOR_A_TARGET);
+            }
+        }
+    }
+
+    /**
+     * The fragments by field name. A field that has none is left out. The check is run now and then, and the claim is told what
+     * each fragment takes. Either may stop the work.
+     */
+    public ObjectNode highlight(byte[] source, Runnable check, LongConsumer claim) throws IOException {
+        JsonNode tree = Json.parse(source);
+        ObjectNode all = Json.object();
+        long markedLength = 0;
+        for (Target target : targets.values()) {
+            check.run();
+            List<String> values = SourcePaths.valuesAndNulls(tree, schema.sourcePaths(target.field()))
+                    .flatMap(value -> Stream.ofNullable(textOf(value, target.field())))
+                    .toList();
+            if (values.isEmpty()) continue;
+            String text = String.join(String.valueOf(Fragments.BETWEEN_VALUES), values);
+            if (text.length() > MAX_TEXT_LENGTH) {
+                throw SluiceException.illegalArgument(
+                        "a hit's [" + target.field().name() + "] has more than the " + MAX_TEXT_LENGTH
+                                + " characters that can be highlighted");
+            }
+            Passage[] matches = matches(target, text, check);
+            int perMatch = LENGTH_PER_MATCH
+                    + target.options().preTag().length()
+                    + target.options().postTag().length();
+            for (Passage value : matches) markedLength += value.getLength() + (long) perMatch * value.getNumMatches();
+            if (markedLength > MAX_MARKED_LENGTH)
+                throw CandidateLimit.tooManyMatches(target.field().name());
+            boolean html = target.field() instanceof MappedText words && Trait.STRIPS_HTML.isOf(words.analyzer());
+            boolean whole =
+                    target.field().type().equals("keyword") || target.options().fragments() == 0;
+            for (String fragment : new Fragments(text, target.options(), whole, html).of(matches)) {
+                claim.accept((long) BYTES_FOR_A_SHOWN_CHARACTER * fragment.length());
+                all.withArrayProperty(target.field().name()).add(fragment);
+            }
+        }
+        return all;
+    }
+
+    /** Null if the field leaves the value out. */
+    private static @Nullable String textOf(JsonNode value, MappedField field) {
+        if (value.isNull()) return field.indexedText(value);
+        return field instanceof MappedKeyword keyword && keyword.isTooLong(value.asText()) ? null : value.asText();
+    }
+
+    private Passage[] matches(Target target, String text, Runnable check) throws IOException {
+        Highlight options = target.options();
+        try (Analyzer ofFields = schema.offsetAnalyzer();
+                Analyzer analyzer = new CandidateLimit(ofFields, target.wanted(), check)) {
+            UnifiedHighlighter.Builder builder = UnifiedHighlighter.builderWithoutSearcher(analyzer)
+                    .withBreakIterator(WholeBreakIterator::new)
+                    .withFormatter(UNFORMATTED)
+                    .withMaxNoHighlightPassages(0)
+                    .withMaskedFieldsFunc(_ -> Set.copyOf(options.matchedFields()));
+            if (!options.requireFieldMatch()) builder.withFieldMatcher(_ -> true);
+            Object found = new StoppableHighlighter(builder, check)
+                    .highlightWithoutSearcher(target.field().name(), target.wanted(), text, MAX_TEXT_LENGTH);
+            return found instanceof Passage[] passages ? passages : new Passage[0];
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.sluice.search.highlight;
+
+import io.sluice.query.limit.WatchedPositions;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.uhighlight.LabelledCharArrayMatcher;
+import org.apache.lucene.search.uhighlight.OffsetsEnum;
+import org.apache.lucene.search.uhighlight.PhraseHelper;
+import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
+
+/** Lucene's highlighter, which here checks in as it matches phrases and patterns. One text can take minutes. For one text. */
+final class StoppableHighlighter extends UnifiedHighlighter {
+    private static final int TRIES_BETWEEN_CHECKS = 1_024;
+
+    private final Runnable check;
+    private int tries;
+
+    /** @param check throws to stop the work */
+    StoppableHighlighter(Builder builder, Runnable check) {
+        // OpenSearch marks each word of a phrase by itself.
+        super(builder.withWeightMatches(false));
+        this.check = check;
+    }
+
+    @Override
+    protected PhraseHelper getPhraseHelper(String field, Query query, Set<HighlightFlag> flags) {
+        return new PhraseHelper(
+                query, field, getFieldMatcher(field), this::requiresRewrite, this::preSpanQueryRewrite, false) {
+            @Override
+            public void createOffsetsEnumsForSpans(LeafReader text, int doc, List<OffsetsEnum> found)
+                    throws IOException {
+                super.createOffsetsEnumsForSpans(WatchedPositions.checking(text, check), doc, found);
+            }
+        };
+    }
+
+    @Override
+    protected LabelledCharArrayMatcher[] getAutomata(String field, Query query, Set<HighlightFlag> flags) {
+        return Stream.of(super.getAutomata(field, query, flags))
+                .map(this::checking)
+                .toArray(LabelledCharArrayMatcher[]::new);
+    }
+
+    private LabelledCharArrayMatcher checking(LabelledCharArrayMatcher pattern) {
+        return LabelledCharArrayMatcher.wrap(pattern.getLabel(), (characters, offset, length) -> {
+            if (++tries % TRIES_BETWEEN_CHECKS == 0) check.run();
+            return pattern.match(characters, offset, length);
+        });
+    }
+}

@@ -1,0 +1,314 @@
+package io.sluice.search.lucene;
+
+import io.sluice.binary.Encoder;
+import io.sluice.index.document.StoredDocuments;
+import io.sluice.query.limit.OpenClauses;
+import io.sluice.query.limit.PhraseMemory;
+import io.sluice.search.aggregation.Aggregations;
+import io.sluice.search.aggregation.Scope;
+import io.sluice.search.aggregation.SegmentTerms;
+import io.sluice.search.aggregation.TallyBucket;
+import io.sluice.search.aggregation.Workspace;
+import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.count.Census;
+import io.sluice.search.count.KeptCounts;
+import io.sluice.search.hit.Hit;
+import io.sluice.search.hit.Matches;
+import io.sluice.search.message.Findings;
+import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.NodeQuery;
+import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.message.Task;
+import io.sluice.search.request.SearchRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryCachingPolicy;
+import org.apache.lucene.search.UsageTrackingQueryCachingPolicy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Searches several shards as one. Any thread may call it.
+ *
+ * <p>It keeps what outlasts a refresh: compiled requests, and for each segment its looked-up terms, the matches of frequent filters,
+ * facet columns, counts, totals, and the documents that could lead a repeated search. They are corrected for later changes. Scores
+ * are never kept, since every checkpoint changes the statistics behind them.
+ */
+public final class LuceneSearch {
+    private static final int FILTER_HISTORY = 4_096;
+    /** A longer page must not fill the disk's queue. */
+    private static final int MAX_PREFETCHED = 100;
+
+    private static final int MAX_COUNTED_WITH_HITS = 100_000;
+
+    /** A smaller segment is soon merged away, and is as quick to search as to look up. */
+    private static final int MIN_DOCS_TO_CACHE = 2_000;
+
+    private final MemoryShares memory;
+    private final Plans plans;
+    private final Kept keptHits;
+    private final SegmentTerms terms;
+    private final SegmentColumns columns;
+    private final KeptCounts kept;
+    private final FilterCache filters;
+    private final QueryCachingPolicy frequentFilters = new UsageTrackingQueryCachingPolicy(FILTER_HISTORY);
+
+    /** It is timeless if the same request would find the same at any time. */
+    public record Result(Findings findings, boolean timeless) {}
+
+    public LuceneSearch(MemoryShares memory) {
+        this.memory = memory;
+        this.keptHits = Kept.within(memory);
+        this.plans = new Plans(memory.plans());
+        this.terms = new SegmentTerms(memory.facetTerms());
+        this.kept = new KeptCounts(memory.keptCounts());
+        this.columns = new SegmentColumns(memory.columns(), kept::dropUsersOf);
+        this.filters = new FilterCache(memory.filters(), MIN_DOCS_TO_CACHE);
+    }
+
+    public KeptCounts keptCounts() {
+        return kept;
+    }
+
+    /** The shards are in the order of their ranks. */
+    public Result search(Task task, List<OpenShard> shards, Share share, int countLimit, Pulse pulse)
+            throws IOException {
+        return PhraseMemory.searching(readersOf(shards), () -> search(new Run(task, shards, pulse), share, countLimit));
+    }
+
+    private static List<DirectoryReader> readersOf(List<OpenShard> shards) {
+        return shards.stream().map(OpenShard::reader).toList();
+    }
+
+    private Result search(Run run, Share share, int countLimit) throws IOException {
+        Task task = run.task;
+        SearchRequest request = task.body().request();
+        // A scroll counts and aggregates on its first page only.
+        boolean firstPage = task.after() == null;
+        Aggregations aggregations = firstPage ? task.body().aggregations() : Aggregations.NONE;
+        TallyBucket root = aggregations.isEmpty() ? null : run.count(aggregations, plan -> plan.query);
+        TallyBucket counted = request.postFilter() == null ? root : null;
+        // Counting apart from the hits lets those be found without visiting every match.
+        if (counted == null && firstPage && countLimit > MAX_COUNTED_WITH_HITS)
+            counted = run.count(Aggregations.NONE, plan -> plan.hitQuery);
+        Matches matches = run.find(counted != null || !firstPage ? SearchRequest.COUNT_NONE : countLimit);
+        List<Hit> hits = switch (share) {
+            case WHOLE -> run.fetch(matches.hits(), request.from());
+            case FETCH_ALL -> run.fetch(matches.hits(), 0);
+            case FETCH_BEST -> fetchBest(run, matches.hits());
+            case FETCH_LATER -> matches.hits();
+        };
+        Encoder buckets = new Encoder();
+        if (root != null) root.writeTo(buckets, share == Share.WHOLE);
+        // A scroll's later pages do not aggregate, so their plans have not shown whether they read the clock.
+        if (firstPage) run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
+        boolean timeless = true;
+        for (Plan plan : run.compiled.values()) timeless &= !plan.usesClock();
+        return new Result(
+                new Findings(
+                        new Matches(
+                                counted != null ? counted.count() : matches.total(),
+                                counted == null && matches.atLeast(),
+                                matches.maxScore(),
+                                hits),
+                        buckets.toBytes()),
+                timeless);
+    }
+
+    private static List<Hit> fetchBest(Run run, List<Hit> found) throws IOException {
+        int best = Math.min(NodeQuery.LIKELY_HITS, found.size());
+        List<Hit> hits = new ArrayList<>(run.fetch(found.subList(0, best), 0));
+        hits.addAll(found.subList(best, found.size()));
+        return hits;
+    }
+
+    /** Renders hits that an earlier search found in these same readers. */
+    public List<Hit> fetch(Task task, List<OpenShard> shards, List<Hit> hits, Pulse pulse) throws IOException {
+        return PhraseMemory.searching(readersOf(shards), () -> new Run(task, shards, pulse).fetch(hits, 0));
+    }
+
+    /** One shard in one search. */
+    private static final class Part {
+        final Object identity;
+        final Plan plan;
+        final ShardScanner scanner;
+        private @Nullable StoredDocuments documents;
+
+        Part(OpenShard shard, Plan plan, ShardScanner scanner) {
+            this.identity = List.of(shard.index(), shard.reader().directory());
+            this.plan = plan;
+            this.scanner = scanner;
+        }
+
+        StoredDocuments documents() throws IOException {
+            if (documents == null) documents = new StoredDocuments(scanner.getIndexReader());
+            return documents;
+        }
+
+        Hit fetch(Hit hit, Pulse pulse) throws IOException {
+            Explanation explanation =
+                    plan.request.contents().explain() ? scanner.explain(plan.query.whole, hit.doc()) : null;
+            return hit.withJson(plan.renderer.render(hit, scanner.getIndexReader(), documents(), explanation, pulse));
+        }
+    }
+
+    private final class Run {
+        private final Task task;
+        private final SearchRequest request;
+        private final Pulse pulse;
+        private final OpenClauses open;
+        private int largestSegment;
+        private final Map<IndexRef, Plan> compiled = new LinkedHashMap<>();
+        private final Map<Integer, Part> byRank = new LinkedHashMap<>();
+
+        /** They are claimed only once. Each helper would open them for itself, and each waiting shard keep its own. */
+        private volatile boolean hasLargeFilters;
+
+        Run(Task task, List<OpenShard> shards, Pulse pulse) {
+            this.task = task;
+            this.request = task.body().request();
+            this.pulse = pulse;
+            this.open = new OpenClauses(pulse::beatAndHold, memory.openClauses());
+            for (OpenShard shard : shards) {
+                ShardScanner scanner = new ShardScanner(shard.rank(), shard.reader(), keptHits, columns, open, pulse);
+                scanner.setQueryCache(filters.claimingIn(open));
+                scanner.setQueryCachingPolicy(frequentFilters);
+                for (LeafReaderContext segment : scanner.getLeafContexts())
+                    largestSegment = Math.max(largestSegment, segment.reader().maxDoc());
+                byRank.put(
+                        shard.rank(),
+                        new Part(
+                                shard,
+                                compiled.computeIfAbsent(shard.index(), index -> plans.of(task, index, shard.schema())),
+                                scanner));
+            }
+        }
+
+        TallyBucket count(Aggregations aggregations, Function<Plan, Conjunction> queries) throws IOException {
+            Workspace workspace = new Workspace(memory.oneSearch(), pulse::hold);
+            TallyBucket root = aggregations.newBucket(workspace);
+            pulse.hold(Census.bindingBytes(aggregations, byRank.size()));
+            Census census = new Census(aggregations, root, workspace, kept, this::lend);
+            for (Part part : byRank.values()) {
+                Conjunction query = queries.apply(part.plan);
+                Shortlist few = part.scanner.shortlist(query);
+                Scope scope = scope(part, query.whole, few == null ? Long.MAX_VALUE : few.size(), workspace);
+                if (few == null) census.add(part.identity, scope, query.whole, false);
+                else few.replay(aggregations.collector(scope, root), pulse);
+                if (hasLargeFilters) census.finish();
+            }
+            census.finish();
+            if (aggregations.hasGlobal()) countGlobal(aggregations, root, workspace);
+            return root;
+        }
+
+        /** The bucket's own count stays that of the query. */
+        private void countGlobal(Aggregations aggregations, TallyBucket root, Workspace workspace) throws IOException {
+            long matches = root.count();
+            Census census = new Census(aggregations, root, workspace, kept, this::lend);
+            for (Part part : byRank.values()) {
+                Query everything = part.plan.everything;
+                census.add(part.identity, scope(part, everything, Long.MAX_VALUE, workspace), everything, true);
+                if (hasLargeFilters) census.finish();
+            }
+            census.finish();
+            root.addDocuments(matches - root.count());
+        }
+
+        private boolean lend(BooleanSupplier step) {
+            return hasRoomForHelpers() && pulse.helpers().lend(() -> hasRoomForHelpers() && step.getAsBoolean());
+        }
+
+        private boolean hasRoomForHelpers() {
+            return !hasLargeFilters && open.bytesForAnotherThread(largestSegment) <= memory.oneHelper();
+        }
+
+        private Scope scope(Part part, Query counted, long candidates, Workspace workspace) {
+            Plan plan = part.plan;
+            return new Scope(
+                    plan.indexName,
+                    plan.schema,
+                    part.scanner.conditions(),
+                    candidates,
+                    new OpenFilters(plan, part.scanner, () -> hasLargeFilters = true)::compile,
+                    plan::now,
+                    terms,
+                    workspace,
+                    pulse::beat,
+                    hits -> new BucketHits(new Plan(hits, plan), counted, part.scanner, pulse));
+        }
+
+        Matches find(int countLimit) throws IOException {
+            List<Matches> found = new ArrayList<>();
+            boolean hasValues = !request.sort().isEmpty() || request.collapse() != null;
+            for (Plan plan : compiled.values()) {
+                for (List<ShardScanner> shards : groups(plan)) {
+                    long docs = 0;
+                    for (ShardScanner shard : shards)
+                        docs += shard.getIndexReader().maxDoc();
+                    pulse.hold(Math.min(request.window(), docs)
+                            * Hit.memoryBytes(request.sort().size()));
+                    try (ShardGroup group = new ShardGroup(shards)) {
+                        found.add(new HitFinder(plan, group, task.after(), task.mixedSort()).find(countLimit));
+                    }
+                    // Every group's hits are kept until they are merged.
+                    if (hasValues)
+                        pulse.hold(found.getLast().hits().stream()
+                                .mapToLong(Hit::textBytes)
+                                .sum());
+                }
+            }
+            Matches best = Matches.merge(found, request);
+            // Their sort values are encoded too.
+            if (hasValues) pulse.hold(2 * best.memoryBytes());
+            return best;
+        }
+
+        private List<List<ShardScanner>> groups(Plan plan) {
+            long room = HitFinder.needsSingleShards(request, task.after()) ? -1 : IndexWriter.MAX_DOCS;
+            List<List<ShardScanner>> groups = new ArrayList<>();
+            long docs = 0;
+            for (Part part : byRank.values()) {
+                if (!part.plan.equals(plan)) continue;
+                docs += part.scanner.getIndexReader().maxDoc();
+                if (groups.isEmpty() || docs > room) {
+                    groups.add(new ArrayList<>());
+                    docs = part.scanner.getIndexReader().maxDoc();
+                }
+                groups.getLast().add(part.scanner);
+            }
+            return groups;
+        }
+
+        List<Hit> fetch(List<Hit> hits, int from) throws IOException {
+            List<Hit> fetched = new ArrayList<>(hits);
+            for (int i = from; i < Math.min(hits.size(), from + MAX_PREFETCHED); i++) {
+                Hit hit = hits.get(i);
+                Objects.requireNonNull(byRank.get(hit.rank())).documents().prefetch(hit.doc());
+            }
+            long bytes = 0;
+            for (int i = from; i < hits.size(); i++) {
+                pulse.beat();
+                fetched.set(
+                        i,
+                        Objects.requireNonNull(byRank.get(hits.get(i).rank())).fetch(hits.get(i), pulse));
+                bytes += fetched.get(i).json().length;
+                // A hit is kept, and then encoded in a buffer that doubles and is copied.
+                pulse.hold(4L * fetched.get(i).json().length);
+                // One hit is always allowed, so that any document can be read.
+                if (i > from) memory.requireRoomForAnswer(bytes);
+            }
+            return fetched;
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.sluice.search.lucene;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.query.CompiledQuery;
+import io.sluice.query.QueryCompiler;
+import io.sluice.query.clause.FilterClause;
+import io.sluice.search.message.IndexRef;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.search.request.SortKey;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.lucene.queries.function.FunctionMatchQuery;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.DoubleValuesSource;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.RamUsageEstimator;
+import org.jspecify.annotations.Nullable;
+
+/** A request compiled for one version of one index. Threads share it. */
+final class Plan {
+    final SearchRequest request;
+    final String indexName;
+    final Schema schema;
+
+    /** What aggregations count. */
+    final Conjunction query;
+
+    /** That and the post filter. */
+    final Conjunction hitQuery;
+
+    /** What global aggregations count: all that the alias shows. */
+    final Query everything;
+
+    final List<SortColumn> sort;
+    final @Nullable MappedField collapse;
+    final HitRenderer renderer;
+
+    private final long nowMillis;
+    private final Map<JsonNode, CompiledQuery> filters = new ConcurrentHashMap<>();
+    private final AtomicLong phraseBytes = new AtomicLong();
+    private volatile boolean usesClock;
+
+    /** Whether {@link Plans} has taken it. */
+    volatile boolean remembered;
+
+    Plan(SearchRequest request, IndexRef index, Schema schema, long nowMillis) {
+        this.request = request;
+        this.indexName = index.name();
+        this.schema = schema;
+        this.nowMillis = nowMillis;
+        JsonNode aliasFilter =
+                index.filter() == null ? null : Json.parse(index.filter().getBytes(StandardCharsets.UTF_8));
+        this.everything = compile(aliasFilter);
+        Query counted = scoringAtLeast(request.minScore(), filtered(compile(request.query()), aliasFilter));
+        this.hitQuery = new Conjunction(filtered(counted, request.postFilter()), needsScores());
+        this.query = request.postFilter() == null ? hitQuery : new Conjunction(counted, false);
+        this.sort = columns(request);
+        this.collapse = request.collapse() == null ? null : collapseField(request.collapse(), schema);
+        this.renderer = new HitRenderer(index.name(), request, schema, collapse, this::compile);
+    }
+
+    /** For the hits of a search's buckets. The request says only how to sort and show them. */
+    Plan(SearchRequest request, Plan search) {
+        this.request = request;
+        this.indexName = search.indexName;
+        this.schema = search.schema;
+        this.nowMillis = search.nowMillis;
+        this.everything = search.everything;
+        this.query = search.query;
+        this.hitQuery = search.query;
+        this.sort = search.columns(request);
+        this.collapse = null;
+        this.renderer = new HitRenderer(
+                indexName, request, schema, null, json -> search.compile(json != null ? json : search.request.query()));
+    }
+
+    private List<SortColumn> columns(SearchRequest sorted) {
+        List<SortColumn> columns = new ArrayList<>(sorted.sort().size());
+        for (SortKey key : sorted.sort()) columns.add(SortColumn.of(key, schema, this::now));
+        return columns;
+    }
+
+    boolean needsScores() {
+        return request.window() > 0
+                && (request.sort().isEmpty()
+                        || request.trackScores()
+                        || request.sort().stream().anyMatch(key -> key.field().equals(SortKey.SCORE)));
+    }
+
+    private Query compile(@Nullable JsonNode json) {
+        return json == null ? MatchAllDocsQuery.INSTANCE : compiled(json).query();
+    }
+
+    private CompiledQuery compiled(JsonNode json) {
+        CompiledQuery compiled = QueryCompiler.compile(schema, json, nowMillis);
+        if (compiled.usesNow()) usesClock = true;
+        phraseBytes.addAndGet(compiled.phraseBytes());
+        return compiled;
+    }
+
+    private Query filtered(Query base, @Nullable JsonNode filter) {
+        return filter == null ? base : both(base, compile(filter));
+    }
+
+    private static Query scoringAtLeast(float minScore, Query base) {
+        if (Float.isNaN(minScore)) return base;
+        return both(
+                base, new FunctionMatchQuery(DoubleValuesSource.fromQuery(base), score -> (float) score >= minScore));
+    }
+
+    private static Query both(Query scored, Query filter) {
+        return new BooleanQuery.Builder()
+                .add(scored, Occur.MUST)
+                .add(FilterClause.of(filter))
+                .build();
+    }
+
+    private static MappedField collapseField(String name, Schema schema) {
+        MappedField field = schema.field(name);
+        if (field == null)
+            throw SluiceException.illegalArgument("no mapping found for `" + name + "` in order to collapse on");
+        field.requireDocValues();
+        return field;
+    }
+
+    /** The query of a filter aggregation. */
+    CompiledQuery filter(JsonNode json) {
+        return filters.computeIfAbsent(json, this::compiled);
+    }
+
+    /** What its queries take, those of its aggregations included. The request and the schema are not its own. */
+    long memoryBytes() {
+        return Stream.concat(
+                                        Stream.of(hitQuery.whole),
+                                        filters.values().stream().map(CompiledQuery::query))
+                                .mapToLong(RamUsageEstimator::sizeOf)
+                                .sum()
+                        // A highlighted field has a query of its own, or the search's compiled again.
+                        * (1 + request.contents().highlights().size())
+                // A plan that is remembered claims them no more, so only a modest one may be.
+                + phraseBytes.get()
+                + renderer.memoryBytes();
+    }
+
+    long now() {
+        usesClock = true;
+        return nowMillis;
+    }
+
+    /** Whether the same request may mean something else later. It is known once the plan has run. */
+    boolean usesClock() {
+        return usesClock;
+    }
+}

@@ -1,0 +1,182 @@
+package io.sluice.search.match;
+
+import io.sluice.query.StoppableSearcher;
+import io.sluice.query.clause.FilterClause;
+import io.sluice.query.clause.FurtherReading;
+import io.sluice.query.score.FunctionScoreQuery;
+import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.term.Lexicon;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.Weight;
+
+/** Makes the conditions of one search of one shard, and remembers what they were made from. One thread makes them. */
+public final class Conditions {
+    private final StoppableSearcher searcher;
+    private final Lexicon lexicon;
+    private final SegmentColumns columns;
+    private final Map<Query, Query> rewritten;
+    private final List<Weight> weights = new ArrayList<>();
+
+    public Conditions(StoppableSearcher searcher, Lexicon lexicon, SegmentColumns columns) {
+        this(searcher, lexicon, columns, new HashMap<>(4));
+    }
+
+    private Conditions(
+            StoppableSearcher searcher, Lexicon lexicon, SegmentColumns columns, Map<Query, Query> rewritten) {
+        this.searcher = searcher;
+        this.lexicon = lexicon;
+        this.columns = columns;
+        this.rewritten = rewritten;
+    }
+
+    /** For the same shard. It remembers nothing. */
+    public Conditions blank() {
+        return new Conditions(searcher, lexicon, columns);
+    }
+
+    /** For another thread. */
+    public Conditions copy() {
+        return new Conditions(searcher, lexicon, columns, new HashMap<>(rewritten));
+    }
+
+    /** The same queries, as this shard rewrote them, for a reader that no cache may learn from. */
+    public Conditions on(LeafReader segment) {
+        return new Conditions(
+                searcher.on(segment), new Lexicon(segment), columns.withoutNumbers(), new HashMap<>(rewritten));
+    }
+
+    public IndexSearcher searcher() {
+        return searcher;
+    }
+
+    public Lexicon lexicon() {
+        return lexicon;
+    }
+
+    public SegmentColumns columns() {
+        return columns;
+    }
+
+    /** The queries so far whose meaning may differ between shards, each with this one's: a fuzzy word, for one, stands for the nearest that the shard has. */
+    public Map<Query, Query> meanings() {
+        return Map.copyOf(rewritten);
+    }
+
+    /** Whether, given those meanings, only a document's own values decide if it matches. A least score fails this. */
+    public boolean dependOnlyOnTheDocument(LeafReaderContext segment) {
+        for (Weight weight : weights) {
+            if (!weight.isCacheable(segment)) return false;
+        }
+        return true;
+    }
+
+    public Condition of(Query query) throws IOException {
+        if (isPlain(query)) return compile(query);
+        Query meaning = rewritten.get(query);
+        if (meaning == null) {
+            meaning = searcher.rewrite(query);
+            rewritten.put(query, meaning);
+        }
+        return FunctionScoreQuery.hasMinimum(meaning) ? whole(meaning) : compile(meaning);
+    }
+
+    /** Whether it means the same in every shard. Rewriting a range would read the bounds of every segment. */
+    private static boolean isPlain(Query query) {
+        return switch (query) {
+            case TermQuery _, SynonymQuery _, MatchAllDocsQuery _ -> true;
+            case ConstantScoreQuery constant -> isPlain(constant.getQuery());
+            case FilterClause filter -> isPlain(filter.query());
+            case BoostQuery boosted -> isPlain(boosted.getQuery());
+            case FunctionScoreQuery rescored -> rescored.keepsEveryMatch() && isPlain(rescored.query());
+            case DisjunctionMaxQuery best -> {
+                for (Query one : best) {
+                    if (!isPlain(one)) yield false;
+                }
+                yield true;
+            }
+            case BooleanQuery bool -> {
+                for (BooleanClause clause : bool) {
+                    if (!isPlain(clause.query())) yield false;
+                }
+                yield bool.getMinimumNumberShouldMatch() <= 1;
+            }
+            default -> NumberRange.of(query) != null;
+        };
+    }
+
+    private Condition compile(Query query) throws IOException {
+        return switch (query) {
+            case TermQuery term -> new Condition.HasTerm(lexicon.find(term.getTerm()));
+            case MatchAllDocsQuery _ -> new Condition.Everything();
+            case ConstantScoreQuery constant -> compile(constant.getQuery());
+            case FilterClause filter -> compile(filter.query());
+            case FurtherReading further -> compile(further.query());
+            case BoostQuery boosted -> compile(boosted.getQuery());
+            case FunctionScoreQuery rescored when rescored.keepsEveryMatch() -> compile(rescored.query());
+            case SynonymQuery synonyms ->
+                any(synonyms.getTerms().stream().<Query>map(TermQuery::new).toList());
+            case DisjunctionMaxQuery best -> any(best.getDisjuncts());
+            case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> all(bool);
+            default -> whole(query);
+        };
+    }
+
+    private Condition whole(Query query) throws IOException {
+        Weight weight = searcher.createWeight(query, ScoreMode.COMPLETE_NO_SCORES, 1);
+        NumberRange range = NumberRange.of(query);
+        if (range != null) return new Condition.InRange(range, weight, columns);
+        weights.add(weight);
+        return new Condition.Other(weight);
+    }
+
+    private Condition any(Collection<Query> queries) throws IOException {
+        List<Condition> members = new ArrayList<>();
+        for (Query query : queries) {
+            Condition member = compile(query);
+            if (member instanceof Condition.Any inner) members.addAll(inner.members());
+            else members.add(member);
+        }
+        return members.size() == 1 ? members.getFirst() : new Condition.Any(members);
+    }
+
+    private Condition all(BooleanQuery bool) throws IOException {
+        List<Condition> required = new ArrayList<>();
+        List<Condition> excluded = new ArrayList<>();
+        for (Occur occur : List.of(Occur.FILTER, Occur.MUST)) {
+            for (Query query : bool.getClauses(occur)) {
+                Condition clause = compile(query);
+                if (clause instanceof Condition.All inner) {
+                    required.addAll(inner.required());
+                    excluded.addAll(inner.excluded());
+                } else {
+                    required.add(clause);
+                }
+            }
+        }
+        if (required.isEmpty() || bool.getMinimumNumberShouldMatch() == 1)
+            required.add(any(bool.getClauses(Occur.SHOULD)));
+        for (Query query : bool.getClauses(Occur.MUST_NOT)) excluded.add(compile(query));
+        if (required.size() > 1) required.removeIf(Condition.Everything.class::isInstance);
+        if (required.isEmpty()) required.add(new Condition.Everything());
+        return required.size() == 1 && excluded.isEmpty() ? required.getFirst() : new Condition.All(required, excluded);
+    }
+}

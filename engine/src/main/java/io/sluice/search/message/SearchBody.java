@@ -1,0 +1,114 @@
+package io.sluice.search.message;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.query.limit.Automatons;
+import io.sluice.query.limit.RequestWork;
+import io.sluice.search.aggregation.Aggregations;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.search.syntax.Options;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A search body as it travels between nodes, with its meaning. Bodies with the same bytes are equal. */
+public final class SearchBody {
+    private static final int MAX_BYTES = 4 << 20;
+
+    /** A tree of small JSON values takes about this many times its text. */
+    private static final int MEMORY_PER_BYTE = 24;
+
+    private final byte[] bytes;
+    private final int hash;
+    private final SearchRequest request;
+    private final Aggregations aggregations;
+    private final List<TermsLookup> lookups;
+    private final List<String> aggregatedFields;
+    private int automatonBytes;
+    private volatile boolean repeats;
+
+    /** Parses it. {@link SearchBodies} does so once for a body that repeats. */
+    public SearchBody(byte[] bytes) {
+        requireSmall(bytes);
+        this.bytes = bytes;
+        this.hash = Arrays.hashCode(bytes);
+        JsonNode json = Json.parse(bytes);
+        JsonOptions options = Options.of("search", json.isMissingNode() ? Json.object() : json);
+        this.request = SearchRequest.parse(options);
+        this.aggregations = RequestWork.reportingTo(
+                this::countAutomaton, () -> Automatons.sharingEffort(() -> Aggregations.parse(options)));
+        options.finish();
+        this.lookups = TermsLookup.in(json);
+        this.aggregatedFields = aggregations.isEmpty()
+                ? List.of()
+                : json.findValuesAsText("field").stream().distinct().toList();
+    }
+
+    private void countAutomaton(long size) {
+        if (automatonBytes + size > Automatons.MAX_BYTES)
+            throw SluiceException.illegalArgument(
+                    "the patterns of the aggregations are too complex together. Use fewer, or simpler ones");
+        automatonBytes += (int) size;
+    }
+
+    /** What it holds beyond its text as a tree. */
+    public int automatonBytes() {
+        return automatonBytes;
+    }
+
+    public static void requireSmall(byte[] bytes) {
+        if (bytes.length > MAX_BYTES) {
+            throw SluiceException.illegalArgument(
+                    "the search body has " + bytes.length + " bytes, and the limit is " + MAX_BYTES);
+        }
+    }
+
+    /** The caller must not change them. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public SearchRequest request() {
+        return request;
+    }
+
+    public Aggregations aggregations() {
+        return aggregations;
+    }
+
+    /** The fields that its aggregations name, and perhaps others. */
+    public List<String> aggregatedFields() {
+        return aggregatedFields;
+    }
+
+    /** What must be fetched and put into the body before any shard can run it. */
+    public List<TermsLookup> lookups() {
+        return lookups;
+    }
+
+    /** Whether it has come more than once lately, so that what is made from it is worth keeping. */
+    public boolean repeats() {
+        return repeats;
+    }
+
+    void cameAgain() {
+        repeats = true;
+    }
+
+    /** An estimate, for the caches that hold it. */
+    public int memoryBytes() {
+        return 512 + bytes.length * MEMORY_PER_BYTE + automatonBytes;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SearchBody body && hash == body.hash && Arrays.equals(bytes, body.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return hash;
+    }
+}

@@ -1,0 +1,72 @@
+package io.sluice.search.gather;
+
+import io.sluice.search.message.NodeQuery;
+import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.request.SearchRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/** Words one search's calls: what each fetches, and how far it counts. */
+final class CallWording {
+    /** Reading this many hits that miss the page costs about as much as a second round of calls. */
+    private static final int MAX_WASTED_FETCHES = 30;
+
+    private interface Sharing {
+        Share of(int shards, int calls);
+    }
+
+    private final Search search;
+    private final Sharing sharing;
+    private final IntUnaryOperator countLimitOfShards;
+
+    private CallWording(Search search, Sharing sharing, IntUnaryOperator countLimitOfShards) {
+        this.search = search;
+        this.sharing = sharing;
+        this.countLimitOfShards = countLimitOfShards;
+    }
+
+    /** With {@code oneRound}, every hit is fetched along with the query. With {@code fullCounts}, each call counts as far as the request says. */
+    static CallWording of(Search search, boolean oneRound, boolean fullCounts) {
+        return new CallWording(
+                search,
+                (shards, calls) -> share(search, oneRound, shards, calls),
+                fullCounts ? _ -> search.task().body().request().countLimit() : search::countLimitFor);
+    }
+
+    /** A relay's, for what {@link #forRelay} has asked of it. */
+    static CallWording relayed(Search section, NodeQuery asked) {
+        int limit = section.task().body().request().countLimit();
+        return new CallWording(
+                section,
+                (_, _) -> asked.share(),
+                shards -> limit <= 0 ? limit : (int) Math.min(limit, (long) shards * asked.countLimit()));
+    }
+
+    /** @param calls how many the whole search makes */
+    NodeQuery forNode(List<Target> targets, int calls, boolean patient) {
+        return query(targets, calls, countLimitOfShards.applyAsInt(targets.size()), patient);
+    }
+
+    /** Its count limit is that of one shard, since only the relay knows how they will be divided. */
+    NodeQuery forRelay(List<Target> targets, int calls) {
+        return query(targets, calls, countLimitOfShards.applyAsInt(1), false);
+    }
+
+    private NodeQuery query(List<Target> targets, int calls, int countLimit, boolean patient) {
+        List<ShardRef> shards = new ArrayList<>(targets.size());
+        for (Target target : targets) shards.add(target.shard());
+        return new NodeQuery(search.task(), shards, sharing.of(shards.size(), calls), countLimit, patient);
+    }
+
+    private static Share share(Search search, boolean oneRound, int shards, int calls) {
+        if (shards == search.shards().size()) return Share.WHOLE;
+        SearchRequest request = search.task().body().request();
+        if (oneRound || (long) request.window() * calls - request.size() <= MAX_WASTED_FETCHES) return Share.FETCH_ALL;
+        boolean fewFromEach = request.window() <= calls;
+        return fewFromEach && (long) NodeQuery.LIKELY_HITS * calls - request.size() <= MAX_WASTED_FETCHES
+                ? Share.FETCH_BEST
+                : Share.FETCH_LATER;
+    }
+}

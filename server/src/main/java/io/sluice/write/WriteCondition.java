@@ -1,0 +1,74 @@
+package io.sluice.write;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.error.SluiceException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What must hold of a document for a write to be applied.
+ *
+ * @param value an external version, or a sequence number
+ */
+public record WriteCondition(Kind kind, long value, long term) {
+    public static final WriteCondition NONE = new WriteCondition(Kind.NONE, 0, 0);
+    public static final WriteCondition ABSENT = new WriteCondition(Kind.ABSENT, 0, 0);
+
+    public enum Kind {
+        NONE,
+        ABSENT,
+        EXTERNAL,
+        EXTERNAL_GTE,
+        SEQ_NO
+    }
+
+    static WriteCondition readFrom(Decoder in) {
+        return new WriteCondition(in.choice(Kind.values()), in.number(), in.number());
+    }
+
+    void writeTo(Encoder out) {
+        out.number(kind.ordinal()).number(value).number(term);
+    }
+
+    /** Only an external version is compared with a delete marker; for the rest a deleted document is absent. */
+    public boolean allows(@Nullable Document current) {
+        if (current == null) return kind != Kind.SEQ_NO;
+        Revision revision = current.revision();
+        return switch (kind) {
+            case NONE -> true;
+            case ABSENT -> current.deleted();
+            case EXTERNAL -> value > revision.version();
+            case EXTERNAL_GTE -> value >= revision.version();
+            case SEQ_NO -> !current.deleted() && revision.seqNo() == value && revision.term() == term;
+        };
+    }
+
+    public Outcome.Conflict conflictWith(@Nullable Document current) {
+        return new Outcome.Conflict(
+                current == null || (kind == Kind.SEQ_NO && current.deleted()) ? null : current.revision());
+    }
+
+    public long versionAfter(@Nullable Document current) {
+        if (kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_GTE) return value;
+        if (current == null) return 1;
+        if (current.revision().version() == Long.MAX_VALUE) {
+            throw SluiceException.illegalArgument("[" + current.id() + "] is at the highest possible version");
+        }
+        return current.revision().version() + 1;
+    }
+
+    /** Why the condition failed, in OpenSearch's words. */
+    public String explain(Outcome.Conflict conflict) {
+        Revision found = conflict.current();
+        String required = "required seqNo [" + value + "], primary term [" + term + "]. ";
+        if (found == null) return required + "but no document was found";
+        String current = "current version [" + found.version() + "]";
+        return switch (kind) {
+            case NONE, ABSENT -> "document already exists (" + current + ")";
+            case EXTERNAL -> current + " is higher or equal to the one provided [" + value + "]";
+            case EXTERNAL_GTE -> current + " is higher than the one provided [" + value + "]";
+            case SEQ_NO ->
+                required + "current document has seqNo [" + found.seqNo() + "] and primary term [" + found.term() + "]";
+        };
+    }
+}

@@ -1,0 +1,102 @@
+package io.sluice.write.primary;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.shard.Snapshot;
+import io.sluice.write.Document;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a primary knows beside its documents, and hands to the next one as a snapshot's writer state. It changes only by
+ * log records and by expiry, so replay rebuilds it. Not thread-safe.
+ */
+final class WriteLedger {
+
+    private final DeleteMarkers markers;
+    private final Receipts receipts = new Receipts();
+    private long lastRecord;
+    private long maxSeqNo = -1;
+    private long mappingVersion;
+    private boolean gapAllowed;
+    private boolean hasGap;
+
+    WriteLedger(@Nullable Snapshot base, long nowMillis) {
+        markers = new DeleteMarkers(nowMillis);
+        if (base == null) return;
+        maxSeqNo = base.maxSeqNo();
+        mappingVersion = base.mappingVersion();
+        Decoder in = new Decoder(base.writerState());
+        in.readFormat("writer state");
+        lastRecord = in.number();
+        markers.readFrom(in, nowMillis);
+        receipts.readFrom(in, nowMillis);
+    }
+
+    byte[] writerState(long nowMillis) {
+        Encoder out = new Encoder().format().number(lastRecord);
+        markers.writeTo(out, nowMillis);
+        receipts.writeTo(out, nowMillis);
+        return out.toBytes();
+    }
+
+    void record(LogRecord record, long nowMillis) throws IOException {
+        if (gapAllowed && record.number() > lastRecord + 1) {
+            hasGap = true;
+        } else if (record.number() != lastRecord + 1) {
+            throw new CorruptDataException(
+                    "log record " + record.number() + " follows " + lastRecord + ": some are missing");
+        }
+        gapAllowed = false;
+        lastRecord = record.number();
+        usedMapping(record.mappingVersion());
+        receipts.add(record.stamp(), record.receipt(), nowMillis);
+        for (Logged write : record.written()) {
+            Document document = write.document();
+            // Edits need a document, so they outdate no marker, and must not if a replay gives them up.
+            if (write.edits() == null) markers.record(document, nowMillis);
+            maxSeqNo = document.revision().seqNo();
+        }
+    }
+
+    /** The next record may come after some that an operator has given up. */
+    void allowGap() {
+        gapAllowed = true;
+    }
+
+    /** Whether records have been left out since the base. */
+    boolean hasGap() {
+        return hasGap;
+    }
+
+    void usedMapping(long version) {
+        mappingVersion = Math.max(mappingVersion, version);
+    }
+
+    /** Returns whether the change is worth a checkpoint. */
+    boolean expire(long nowMillis, long keepMarkersMillis) throws IOException {
+        receipts.expire(nowMillis);
+        return markers.expire(nowMillis, keepMarkersMillis);
+    }
+
+    DeleteMarkers markers() {
+        return markers;
+    }
+
+    Receipts receipts() {
+        return receipts;
+    }
+
+    long lastRecord() {
+        return lastRecord;
+    }
+
+    long maxSeqNo() {
+        return maxSeqNo;
+    }
+
+    long mappingVersion() {
+        return mappingVersion;
+    }
+}
