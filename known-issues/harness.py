@@ -81,7 +81,7 @@ def until(condition, seconds=60, what="a condition"):
 
 
 def verdict(right, message):
-    print(("right: " if right else "BUG: ") + message, flush=True)
+    print(("right: " if right else "BUG: ") + message.replace("\n", " "), flush=True)
     sys.exit(0 if right else 1)
 
 

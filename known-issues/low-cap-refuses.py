@@ -5,7 +5,7 @@ and its replica refuses searches, though the cap would have room for the proofs 
 import threading
 import time
 
-from harness import CONTROL, QUICK, Cluster, verdict
+from harness import CONTROL, QUICK, Cluster, call, verdict
 
 with Cluster("--nodes", 4, *QUICK) as c:
     c.ok("PUT", "/items", {"settings": {"number_of_replicas": 3}})
@@ -13,9 +13,12 @@ with Cluster("--nodes", 4, *QUICK) as c:
     c.green()
     replicas = c.holders("items", kind="r")
 
+    # The thread outlives the cluster's folder, where the address is kept.
+    document = c.url(replicas[0]) + "/items/_doc/1"
+
     def write():
         while True:
-            c.call("PUT", "/items/_doc/1", {}, node=replicas[0])
+            call("PUT", document, {})
             time.sleep(0.1)
 
     threading.Thread(target=write, daemon=True).start()

@@ -25,4 +25,4 @@ An independent test of this put a bucket back by a minute, and the takeover wrot
 
 **Cost.** Two small calls for each slot, and a write to the page cache on three nodes. A witness that falls silent with the writer, and is not yet known to be gone, adds up to 0.5 s to the failover.
 
-**Test.** `FailedPrimaryTest.theOtherNodeKnowsThatALogHasLostItsLastSlot`, `DamagedLogIT.lostLastSlotsAreKnownFromTheWritersDisk`. `known-issues/lost-last-slot.py` shows what remains.
+**Test.** `FailedPrimaryTest.theOtherNodeKnowsThatALogHasLostItsLastSlot`, `DamagedLogIT.lostLastSlotsAreKnownFromTheWritersDisk`. What remains is an assumption in the promises. Commit b2c1feba has a case that shows it, `known-issues/lost-last-slot.py`.

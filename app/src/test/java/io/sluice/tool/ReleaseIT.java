@@ -51,7 +51,8 @@ class ReleaseIT {
                 run("./sluice down --dir 'my sluice/shop'");
             }
         }
-        assertThat(Pattern.compile("]\\((.*?)\\)").matcher(readme).results().map(link -> link.group(1)))
+        assertThat(readme).containsPattern("(?s)\n## Known issues\n.*\\| How to avoid it \\|");
+        assertThat(Pattern.compile("]\\((.*?)[#)]").matcher(readme).results().map(link -> link.group(1)))
                 .isNotEmpty()
                 .allSatisfy(link ->
                         assertThat(folder.resolve("my sluice").resolve(link)).isNotEmptyFile());
