@@ -102,357 +102,6 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [The baseline](baseline.md): the commit that speed is compared with.
 - [Modules](modules.md): how the code is divided.
 
-## Bugs
-
-Each file says who found the bug, how it showed, its cause, its fix and its test. The finders were models.
-
-- [A node that knew it was absent acknowledged changes](bugs/absent-node-acknowledges.md)
-- [A process that got its name back did not wait for a twin that was absent](bugs/absent-twin-misses-refresh.md)
-- [A node that had not joined acknowledged changes that it told to nobody](bugs/acknowledged-before-joining.md)
-- [An acknowledged move was never made](bugs/acknowledged-move-was-dropped.md)
-- [Aggregations were built anew for each shard, uncounted, and ended a node](bugs/aggregations-bound-uncounted.md)
-- [A search through an alias got a 404 when it had no time left to start again](bugs/alias-404-with-no-time-left.md)
-- [Aliases within their limit, and small writes, ended a node](bugs/alias-copies-end-node.md)
-- [The filters of aliases filled the heap](bugs/alias-filters-end-nodes.md)
-- [An alias or pattern got a 404 when one index behind it was deleted](bugs/alias-loses-index-404.md)
-- [Four more ways for one text or source to fill the heap](bugs/analysis-siblings.md)
-- [An aggregation's answer compiled synonyms on a network thread](bugs/answer-compiles-on-network-thread.md)
-- [A backup bucket took no copy once a cluster had started on it, and had no limit](bugs/backup-refuses-after-a-look.md)
-- [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
-- [Many bad items with new fields failed their whole bulk](bugs/bad-items-stall-bulk.md)
-- [`>5` on a query string's default field was taken for a word](bugs/bare-comparison-was-a-word.md)
-- [A write that waited for a blocked network thread overwrote a newer one](bugs/blocked-network-thread.md)
-- [A boolean's sort value was refused as text](bugs/boolean-search-after-text.md)
-- [A boosted `min_score` had hits, but a total of 0 and empty facets](bugs/boost-dropped-from-min-score.md)
-- [A boost made `query_string` ignore `minimum_should_match`](bugs/boost-drops-minimum-should-match.md)
-- [A `boosting` query lost its boost around a `function_score`](bugs/boosting-loses-its-boost.md)
-- [A node with an older mapping showed buckets as those of an unmapped field](bugs/buckets-shown-by-old-mapping.md)
-- [A bulk went on after a 429](bugs/bulk-after-a-429.md)
-- [An expected failure stopped a build by chance](bugs/busy-cluster-test-varies.md)
-- [The manual understated how long changes made during a merge delay a checkpoint](bugs/carry-over-delays-checkpoint.md)
-- [Writes that added a field failed for as long as one node could not write the catalog](bugs/catalog-fails-for-one-node.md)
-- [A node that could not write the catalog stayed primary if the one peer that it asked could not either](bugs/catalog-trial-asks-one-peer.md)
-- [A second list of synonyms lost an entry that the first one touched](bugs/chained-synonyms-lost-entry.md)
-- [With two `synonym_graph` filters at indexing, `match` missed its own text](bugs/chained-synonyms-match-misses.md)
-- [A second `synonym_graph` filter read its rules without the first](bugs/chained-synonyms.md)
-- [Two searches could spoil each other's look-up of an id](bugs/checked-ids-race.md)
-- [Checked merges of a wide index ended a node](bugs/checked-merge-ends-node.md)
-- [Checks were weaker than their promises](bugs/checks-weaker-than-promises.md)
-- [A failover onto a node that could not claim shards freed one every 8 s](bugs/claims-wait-for-a-trial-each.md)
-- [A cluster on a copy of a bucket called the original's nodes](bugs/clone-calls-original.md)
-- [A clone of a machine answered beside its original](bugs/clone-skips-the-lease.md)
-- [An outage of the store let a clone take a running cluster for gone](bugs/clone-wins-by-an-outage.md)
-- [A scroll or point in time went on reading a closed index](bugs/closed-index-read-by-view.md)
-- [Segments that were closed stayed in the heap, and ended a small node](bugs/closed-segments-end-node.md)
-- [`export` and `load` waited for ever on a connection that fell silent inside an answer](bugs/command-waits-for-half-an-answer.md)
-- [`status` and the other commands failed or stood with one node hung](bugs/commands-and-a-hung-node.md)
-- [A controller that alone cannot write the roll stays in office (open)](bugs/controller-cannot-write-roll.md)
-- [Two controllers stayed in office when one could not write its beat](bugs/controller-that-cannot-beat.md)
-- [A node without the store became the controller](bugs/controller-without-the-store.md)
-- [`copy-snapshot` did not check the manifests that it copied](bugs/copy-leaves-manifest-unchecked.md)
-- [`copy-snapshot` reported success for a backup that could not be restored](bugs/copy-trusts-present-objects.md)
-- [A node that kept restarting held up the first placement](bugs/crash-loop-holds-first-placement.md)
-- [A store request waited for ever for its credentials](bugs/credentials-hang.md)
-- [Copies of one checkpoint scored a `cross_fields` query differently](bugs/cross-fields-copies-differed.md)
-- [A crowd of large requests could all be refused](bugs/crowd-all-refused.md)
-- [A damaged owner record or head outlived its deleted index](bugs/damage-outlives-its-index.md)
-- [One damaged definition kept every node from starting](bugs/damaged-definition-stops-cluster.md)
-- [A damaged list of pins was never written again](bugs/damaged-pins-stay.md)
-- [A damaged copy of the roll stayed, and could bring back an old roll](bugs/damaged-roll-stays.md)
-- [The only way past a damaged log slot deleted the whole index](bugs/damaged-slot-no-way-out.md)
-- [A damaged snapshot record kept every shard's garbage](bugs/damaged-snapshot-keeps-garbage.md)
-- [A number for a date was read as milliseconds, whatever the field's format](bugs/date-number-read-as-millis.md)
-- [`YYYY-MM-DD` read 5 March as 5 January, and `yyyy-QQ` every quarter as the first](bugs/date-pattern-slips.md)
-- [`_delete_by_query` answers 409 after it has deleted documents](bugs/delete-by-query-409.md)
-- [A `_delete_by_query` that was held up deleted documents written since it began](bugs/delete-by-query-chose-late.md)
-- [`_delete_by_query` deleted 13 documents where a search showed 5](bugs/delete-by-query-drops-boost.md)
-- [A planned move failed a `_delete_by_query`](bugs/delete-by-query-failed-in-a-move.md)
-- [`_delete_by_query` deleted documents that did not match](bugs/delete-by-query-grows.md)
-- [A page of `_delete_by_query` landed after its alias had changed](bugs/delete-by-query-last-page.md)
-- [A `_delete_by_query` deleted documents written just after it began](bugs/delete-by-query-near-its-start.md)
-- [A page of `_delete_by_query` ignored an alias that had been added to exclude its index](bugs/delete-by-query-new-exclusion.md)
-- [`_delete_by_query` emptied the index that its alias had left](bugs/delete-by-query-old-alias.md)
-- [A `_delete_by_query` spared a document that a search had shown](bugs/delete-by-query-spared-shown.md)
-- [A `_delete_by_query` with many clauses on doc values could never finish](bugs/delete-by-query-thrashes.md)
-- [A `_delete_by_query` that failed midway had no `error`](bugs/delete-by-query-without-error.md)
-- [With no controller, deleting one index stopped the writes of all others](bugs/deletion-without-a-controller.md)
-- [One document on an n-gram field ended its primary](bugs/document-ends-every-node.md)
-- [A dropped node exited if it returned while the others lacked the coordinator](bugs/dropped-node-exits.md)
-- [A dropped node could not return while the coordinator was down (partly open)](bugs/dropped-node-needs-coordinator.md)
-- [The side that a partition had dropped used an old alias](bugs/dropped-side-returns.md)
-- [Words whose only synonym is a stop word counted as one](bugs/dropped-synonym-lowers-minimum.md)
-- [A point in time that had ended stopped cleanup for its whole keep-alive](bugs/ended-view-stops-cleanup.md)
-- [A query of only exclusions matched nothing when two of them were equal](bugs/equal-exclusions-match-nothing.md)
-- [A request that got 500s and 503s in turn never counted as failing](bugs/errors-amid-refusals-unseen.md)
-- [An exclusion dropped empty elements that it did not touch](bugs/exclusion-drops-empty-elements.md)
-- [An expelled node took its name back while it stopped](bugs/expelled-node-registers-again.md)
-- [An expired delete marker can return after a failover](bugs/expired-marker-returns.md)
-- [One accepted document failed the export of its index](bugs/export-deep-document.md)
-- [`export` failed on documents of 40 KB](bugs/export-page-too-large.md)
-- [`extended_stats` drifted over many values](bugs/extended-stats-drifts.md)
-- [A key that failed for all nodes moved a healthy node's primaries](bugs/failing-key-deposes-node.md)
-- [While the roll failed, a restarted node made refreshes take 10 s](bugs/failing-roll-slows-refreshes.md)
-- [One failing key stopped every search after a change of controller](bugs/failing-roll-stops-searches.md)
-- [While the roll failed, one side of a partition answered by an old alias](bugs/failing-roll-two-controllers.md)
-- [A filter aggregation on `now` kept its first answer](bugs/filter-aggregation-froze-now.md)
-- [Paging by score skipped hits when a filter required a searched word](bugs/filter-changed-rounding.md)
-- [`filter_path` emptied the error of a write or get by id](bugs/filter-path-empties-error.md)
-- [A long `filter_path` held a network thread for seconds](bugs/filter-path-stalled-node.md)
-- [A long filter under a `terms` aggregation got a 413, which 0.2.0 answered](bugs/filter-under-terms-refused.md)
-- [A node's first write to another could be applied after it had been given up](bugs/first-call-dated-by-a-guess.md)
-- [The first segments of many wide shards filled the heap](bugs/first-segments-end-node.md)
-- [A write was dropped if its client left during a first password check](bugs/first-write-dropped-on-disconnect.md)
-- [A frozen side that had been dropped took the roll back](bugs/frozen-side-retakes-roll.md)
-- [One full replica node made primaries rewrite their shards without end](bugs/full-replica-merges-without-end.md)
-- [Four fuzzy words could not be highlighted on a wide index](bugs/fuzzy-highlight-refused.md)
-- [A fuzzy search was not stopped by its `timeout`](bugs/fuzzy-outlives-timeout.md)
-- [One word of a synonym matched alone, beside a stop word](bugs/gap-splits-synonym.md)
-- [A search with aggregations outlasted its timeout while its gatherer waited for a mapping](bugs/gatherer-waits-past-timeout.md)
-- [A get through an alias got a 404 after five redirects](bugs/get-404-after-redirects.md)
-- [Gets with `stored_fields` ended a node](bugs/get-stored-fields-ends-node.md)
-- [On a busy store, one refused replica slowed its writer without end](bugs/giving-way-without-end.md)
-- [The rest of a gzip input was dropped in silence](bugs/gzip-silent-end.md)
-- [Nodes without the coordinator kept the restarted rest from electing a controller](bugs/half-the-nodes-block-restart.md)
-- [A drain was forgotten when a partition healed](bugs/heal-forgets-orders.md)
-- [Health stayed green with no controller, and a cut-off node stayed ready](bugs/health-and-readiness-without-a-controller.md)
-- [The endings in a text's further readings ended a node](bugs/hidden-endings-end-node.md)
-- [The high-level Java client's multi-gets found nothing, and its creates were refused](bugs/high-level-client-stand-ins.md)
-- [Highlighting a phrase ran on after the timeout](bugs/highlight-outlives-timeout.md)
-- [One text with many words under a prefix failed a highlighted search](bugs/highlighted-prefix-too-many-clauses.md)
-- [A test of idle cores failed now and then](bugs/idle-cores-test-races.md)
-- [A restore kept a setting that it was told to ignore](bugs/ignored-setting-needs-prefix.md)
-- [A text missed itself if it was indexed through a graph](bugs/indexed-synonyms-phrase.md)
-- [The Java clients threw on a missing index's error, and on `_stats`](bugs/java-clients-cannot-read-answers.md)
-- [A search with `now` could get the answer of an earlier one](bugs/joined-search-old-clock.md)
-- [A query string's `analyzer` lowercased a prefix on a keyword](bugs/keyword-prefix-analyzer.md)
-- [Reported lag was too low for a replica that heard late](bugs/lag-counted-from-hearing.md)
-- [A large document that fitted alone got a 413 beside others](bugs/large-document-refused-for-good.md)
-- [A damaged file of 32 MiB or more was served after a restart](bugs/large-file-served-unchecked.md)
-- [A change did not wait out a node that became absent during it](bugs/late-absence-skips-lease.md)
-- [A slot that was never lost got the marker of a lost one](bugs/late-marker-of-a-stored-slot.md)
-- [A late reply replaced the reason why a write was given up](bugs/late-reply-hides-reason.md)
-- [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
-- [A later item of a bulk let an earlier bad one in](bugs/later-item-admits-bad-one.md)
-- [A later item of a bulk made an earlier good one fail](bugs/later-item-refuses-good-one.md)
-- [Of two abandoned orders a few milliseconds apart, the later was dropped](bugs/later-order-dropped.md)
-- [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
-- [One-word searches of all fields in a wide index ended a node](bugs/lent-dictionaries-end-node.md)
-- [`load` doubled, overwrote or revived an item after it had skipped a line for its id](bugs/load-after-a-skipped-line.md)
-- [`load` could not be run again through an alias of two indices](bugs/load-again-through-alias.md)
-- [Behind a balancer, a try that `load` had given up overwrote a later line](bugs/load-behind-balancer.md)
-- [`load` cut `10.99` to 10 and exited with 0](bugs/load-cuts-fractions.md)
-- [`load` let a later line decide a new field's type](bugs/load-object-of-nulls.md)
-- [`load` missed a cut fraction that was quoted or copied](bugs/load-quoted-fraction.md)
-- [`load` lost one of two exported documents with one id, and exited with 0](bugs/load-skips-twin-id.md)
-- [`load` turned half a surrogate pair in an id into `?`](bugs/load-surrogate-id.md)
-- [`load` exited with 0, and a try that it had given up then overwrote a later line](bugs/load-try-in-doubt.md)
-- [The log could pass its limit by a batch for each shard](bugs/log-passes-its-limit.md)
-- [A `copy_to` target that could not be a field held up its bulks](bugs/long-copy-to-stalls.md)
-- [Long field names ended every node](bugs/long-field-names.md)
-- [A sort by long keywords ended a node](bugs/long-keywords-sort.md)
-- [`min_doc_count: 0` over long keywords ended a node](bugs/long-keywords-terms.md)
-- [A long phrase gets a 400 if it is highlighted (open)](bugs/long-own-phrase-highlight.md)
-- [One long phrase on a wide index ended a node](bugs/long-phrase-ends-nodes.md)
-- [A write with an overlong routing key created its index](bugs/long-routing-creates-index.md)
-- [Raising `refresh_interval` made a healthy shard refuse writes](bugs/longer-refresh-refused-writes.md)
-- [After a lost campaign, orders get a 503 until the coordinator returns (open)](bugs/lost-campaign-stalls-orders.md)
-- [A bucket that had lost its catalog was taken for an empty one](bugs/lost-catalog-starts-anew.md)
-- [A node went on claiming a shard that another had long taken](bugs/lost-claim-never-ends.md)
-- [A store that lost a log's last slots lost their writes in silence](bugs/lost-last-slot.md)
-- [Under a cap far below the need, replicas refuse searches (partly open)](bugs/low-cap-refuses.md)
-- [Lowercasing turned a regular expression's `\D` into `\d`](bugs/lowercase-inverts-regexp-class.md)
-- [One call with 30,000 alias actions held up every new field](bugs/many-aliases.md)
-- [Creating 1,000 shards got a healthy writer deposed](bugs/many-shards-deposed-a-writer.md)
-- [A `mapping` character filter with long rules was not metered](bugs/mapping-rules-unmetered.md)
-- [`PUT _mapping` took changes that spoil stored values](bugs/mapping-update-spoils-values.md)
-- [Rot in a file of delete markers was copied under a fresh checksum](bugs/marker-rot-kept.md)
-- [Hundreds of bad items, each mended by the next, failed their bulk](bugs/mended-bad-items-stall-bulk.md)
-- [A large merge was published that no replica had checked](bugs/merge-unchecked-after-outage.md)
-- [A multi-get of 70 KB ended a node](bugs/mget-copies-url-lists.md)
-- [On MinIO, a primary that falls silent inside a conditional PUT stalls its failover](bugs/minio-lock-stalls-failover.md)
-- [After MinIO restarted, cleanup never found an unfinished upload](bugs/minio-restart-hides-uploads.md)
-- [The changelog misstated how a sort's `missing` date is read](bugs/missing-date-change-unlisted.md)
-- [A log slot that had vanished read as the log's end](bugs/missing-log-slot.md)
-- [A lost owner record started the shard again, empty](bugs/missing-owner-empties-shard.md)
-- [A moving copy was dropped as soon as its replacement died](bugs/move-dropped-the-old-copy.md)
-- [A planned move turned an item's 4xx into a 503](bugs/move-turns-refusal-into-503.md)
-- [A planned move held writes while the shard flushed](bugs/move-waited-for-a-flush.md)
-- [A node that moved to another cluster joined the two](bugs/moved-node-joins-two-clusters.md)
-- [One bad value failed a whole `_msearch`](bugs/msearch-fails-whole.md)
-- [The high-level Java client's `_msearch` in a point in time was refused](bugs/msearch-point-in-time-refused.md)
-- [A process that got its name back did not wait out its twin](bugs/name-taken-back-skips-wait.md)
-- [`terms` and `cardinality` merged -0.0 with 0.0](bugs/negative-zero.md)
-- [A new field changed where the page of a point in time started (partly open)](bugs/new-field-moves-page.md)
-- [A cut-off node left a new index out of a pattern](bugs/new-index-missed-by-pattern.md)
-- [An answer that could never fit got a 500 or a 429](bugs/no-room-wrong-status.md)
-- [The high-level Java client could not use `flags` of `simple_query_string`](bugs/numeric-flags-refused.md)
-- [A 404 or 412 that a request cannot have ended the process](bugs/odd-store-error-ends-node.md)
-- [Refuted: a restore could make documents of 0.1.0 pass for current](bugs/old-documents-taken-for-current.md)
-- [An old index with very long field names does not open on the same heap (partly open)](bugs/old-long-names-do-not-open.md)
-- [A node of the last release held the upgraded cluster's election](bugs/old-node-takes-election.md)
-- [Documents of 0.1.0 sorted as infinitely far by a subfield or a `copy_to` target](bugs/old-places-sorted-as-far.md)
-- [A roll that was read long ago made healthy nodes refuse](bugs/old-roll-refuses.md)
-- [Each page of an older scroll compiled its mapping again for every shard](bugs/old-view-recompiles.md)
-- [A write that 0.1.0 left unpublished is replayed by the newest mapping](bugs/old-write-newest-mapping.md)
-- [One key that could not be deleted or read stopped all cleanup](bugs/one-bad-key-stops-cleanup.md)
-- [One node without the coordinator kept the restarted majority from starting](bugs/one-node-blocks-restart.md)
-- [One throttled replica all but stopped its writer](bugs/one-replica-stalls-writer.md)
-- [One value that hundreds of subfields showed ended a node](bugs/one-value-shown-by-many-fields.md)
-- [An order was dropped if the controller had just fallen silent (open)](bugs/order-dropped-by-silent-controller.md)
-- [An order was dropped if its client disconnected while the controller changed (partly open)](bugs/order-dropped-in-election.md)
-- [A drain whose client disconnected was dropped](bugs/order-dropped-on-disconnect.md)
-- [A drain that waited on a cut link undid its own end](bugs/order-held-on-a-link.md)
-- [Moves and drains were forgotten in a restart of the whole cluster](bugs/orders-forgotten-in-a-restart.md)
-- [A search that can never fit is told to try again](bugs/oversized-search-told-to-retry.md)
-- [A text searched as it was indexed lowered `minimum_should_match`](bugs/own-phrase-lowers-minimum.md)
-- [A phrase that was found as it was indexed had no highlight](bugs/own-words-hit-not-highlighted.md)
-- [A text missed itself if `stop`, `unique` or `shingle` followed the synonyms](bugs/own-words-lost-after-synonyms.md)
-- [One word met a `minimum_should_match` of 2](bugs/own-words-meet-any-minimum.md)
-- [Searching a text as it was indexed used up clauses](bugs/own-words-use-up-clauses.md)
-- [Searching a text "as it was indexed" gave wrong hits](bugs/own-words-wrong-hits.md)
-- [One unreadable owner record stopped the searches of a writer's other shards](bugs/owner-read-stops-searches.md)
-- [A page of another segment passed the checks of stored fields](bugs/page-of-another-segment.md)
-- [A search that allowed partial results got a 503 when its terms came late](bugs/partial-search-late-terms.md)
-- [A search that allowed partial results waited 30 s and then gave no part](bugs/partial-search-waits-for-silent-node.md)
-- [A right password with a NUL byte appended was accepted](bugs/password-with-a-zero.md)
-- [Facets with prefixes or fuzzy words were refused for memory that they never took](bugs/pattern-filters-refused.md)
-- [`\G` in a pattern matched at every place](bugs/pattern-last-match-anchor.md)
-- [A paused cluster woke and served beside its successor](bugs/paused-cluster-wakes.md)
-- [A drain that waited in a paused node undid its own end](bugs/paused-drain-undoes-its-end.md)
-- [A phrase ran on after its timeout, and took every search thread](bugs/phrase-outlives-timeout.md)
-- [Connections that sent probes and read nothing ended a node](bugs/pipelined-requests.md)
-- [The aggregations of a point in time followed the newest mapping](bugs/point-in-time-aggregations-new-mapping.md)
-- [A slow search used up its point in time's keep-alive](bugs/point-in-time-expires-under-search.md)
-- [Sixty points in time used up the memory mappings of a node](bugs/points-in-time-exhaust-mappings.md)
-- [Prefixes skipped `truncate`, and went through `pattern_replace`](bugs/prefix-normalizes-otherwise.md)
-- [One accepted number made `pretty` and `filter_path` a 500](bugs/pretty-huge-exponent.md)
-- [A move or failover gave the primary to a copy that lacked a large merge](bugs/primary-went-to-a-lagging-copy.md)
-- [A key from a test of the store closed a backup bucket](bugs/probe-key-closes-backup.md)
-- [Beside an operator, a query string counted several words as one](bugs/query-string-minimum-counts-runs.md)
-- [A catalog change that was queued when its node paused was made however late](bugs/queued-change-outlasts-a-pause.md)
-- [A long quoted text on a wide index got a 413](bugs/quoted-text-refused.md)
-- [A second outage of the store stopped searches early](bugs/read-dated-from-first-try.md)
-- [A read-only index took any settings that came with its block](bugs/read-only-took-settings.md)
-- [An item that followed its alias landed after later items of its id](bugs/redirected-item-overtaken.md)
-- [A refresh waited 10 s for a node that had stopped as planned](bugs/refresh-waits-for-stopped-node.md)
-- [A bulk's refused items held up other indices' new fields](bugs/refused-items-hold-catalog.md)
-- [A small bulk of new prices ended three nodes](bugs/rehearsal-ends-node.md)
-- [A repeated alias swap was acknowledged without its barrier](bugs/repeated-swap-skips-barrier.md)
-- [`*,*,…` in an `_msearch` header took memory without bound](bugs/repeated-wildcards.md)
-- [A replaced node woke and served beside its twin](bugs/replaced-node.md)
-- [A `=>` rule removed words that a query still needed](bugs/replacing-synonyms-among-forms.md)
-- [Acknowledged writes ended each node that replayed them](bugs/replay-ends-every-node.md)
-- [Bad items whose ids came again with a new field failed their whole bulk](bugs/resent-bad-items-stall-bulk.md)
-- [A node that restarted inside a partition acknowledged changes alone](bugs/restart-founds-cluster.md)
-- [A restart read every file before it served](bugs/restart-reads-every-file.md)
-- [A planned restart reset connections](bugs/restart-resets-connections.md)
-- [A waiting restore answered 200 with no shard restored](bugs/restore-answers-200-early.md)
-- [A deleted index did not fit the nodes that had just held it](bugs/restore-refused-for-room.md)
-- [A write landed by an alias's old meaning after a restore had changed it](bugs/restore-skips-barrier.md)
-- [A restore by the high-level client left out a snapshot's closed indices](bugs/restore-skips-closed.md)
-- [A restore dropped an alias, or refused a sound snapshot for one](bugs/restore-spoils-aliases.md)
-- [A restore of a damaged snapshot never answered](bugs/restore-waits-for-ever.md)
-- [A retry that was held up for ten minutes could apply twice](bugs/retry-held-for-ten-minutes.md)
-- [A side for which the roll failed answered by an old alias](bugs/roll-fails-on-one-side.md)
-- [The whole cluster depended on one key](bugs/roll-has-one-key.md)
-- [A change of the roll that had lost could undo the one that had won](bugs/roll-loser-comes-back.md)
-- [With no controller, reads of the roll starved the replicas under a low cap](bugs/roll-reads-starve-replicas.md)
-- [Rot in terms or doc values could outlive its disk](bugs/rot-became-permanent.md)
-- [Rot under a running node was searched](bugs/rot-reaches-search.md)
-- [A chain of token filters ended a node, or never ended](bugs/runaway-analysis.md)
-- [A long scroll had too many ids to clear it with](bugs/scroll-ids-without-end.md)
-- [A scroll ended early or repeated hits when its mapping changed](bugs/scroll-new-mapping.md)
-- [A scroll repeated or skipped hits at one `unsigned_long` (partly open)](bugs/scroll-rounds-unsigned.md)
-- [A scroll whose second page was lost got a 404 when it asked again](bugs/scroll-second-page.md)
-- [A scroll skipped a page when a request was sent again](bugs/scroll-skips-page.md)
-- [One search ended each node that had a copy](bugs/search-ends-every-copy.md)
-- [A search with `timeout=1s` waited up to 60 s](bugs/search-outlasts-timeout.md)
-- [Searches that each fit alone could all be refused](bugs/searches-all-refused.md)
-- [A second cluster started beside one that had no controller](bugs/second-cluster-unnoticed.md)
-- [A merge waited for ever after its replica moved](bugs/shared-dictionary-stops-merge.md)
-- [One filter for many aliases held up the catalog](bugs/shared-filter-stalls-catalog.md)
-- [A list that many analyzers named was compiled for each](bugs/shared-lists-compiled-again.md)
-- [`edge_ngram` cut a synonym that had a short word](bugs/short-gram-cuts-synonym.md)
-- [Silent connections shut out every user, or held the whole budget](bugs/silent-clients.md)
-- [A phrase with `slop` and several synonyms was refused](bugs/sloppy-synonyms-refused.md)
-- [On overloaded cores a planned hand-over holds writes for over 1 s (open)](bugs/slow-hand-over.md)
-- [A slow name server had healthy nodes taken for dead](bugs/slow-name-server.md)
-- [A search that took over 10 s could never answer](bugs/slow-search-never-answered.md)
-- [A slow search ran twice, and a slow page used up its scroll's keep-alive](bugs/slow-search-outlasts-its-hold.md)
-- [A slow search ran twice if a fast shard published meanwhile](bugs/slow-search-ran-twice.md)
-- [Ten small answers differed from OpenSearch's](bugs/small-differences.md)
-- [Replicas on a node with a smaller heap than their primaries' stopped serving](bugs/small-heap-replica.md)
-- [Small changes of mappings passed the catalog's limit without end](bugs/small-mapping-changes-add-up.md)
-- [Deleting `*,-monthly-*` also deleted the snapshots that it excluded](bugs/snapshot-exclusion-ignored.md)
-- [A starting node listed no nodes](bugs/sniff-lists-no-nodes.md)
-- [A returning replica never served, since its stale view filled the disk](bugs/stale-view-fills-disk.md)
-- [`lamp for*` found nothing](bugs/starred-stop-word-emptied-query.md)
-- [A client that read a large answer steadily was cut off](bugs/steady-reader-cut-off.md)
-- [A stopping node waited 30 s for a takeover that could not finish](bugs/stop-waits-for-stuck-takeover.md)
-- [A stop word before a synonym changed hits and ranking](bugs/stop-word-changes-synonym-query.md)
-- [A text missed itself if one of its stop words had a synonym](bugs/stop-word-synonym.md)
-- [A store that turned unsafe lost writes until its next test](bugs/store-turns-unsafe.md)
-- [Settings were stored with other text than was accepted](bugs/stored-settings-differ.md)
-- [A deletion that the store held up stalled requests for other indices](bugs/stuck-deletion-stalls-others.md)
-- [Deleting an index whose `begun/` marks were stuck sealed a healthy writer](bugs/stuck-mark-seals-writer.md)
-- [Two copies that could not be loaded held up every drain](bugs/stuck-moves-blocked-drains.md)
-- [One shard whose upload kept failing stopped every index on its writer](bugs/stuck-upload-stopped-its-writer.md)
-- [A write that failed everywhere kept a node's own failing log from being tried](bugs/stuck-write-hides-failing-log.md)
-- [A bucket with versioning suspended kept a marker for every deleted object](bugs/suspended-versioning-keeps-markers.md)
-- [An alias swap failed an item because another index had its id](bugs/swap-fails-item-with-shared-id.md)
-- [Each word with two equal forms doubled the lookup of a synonym](bugs/synonym-lookup-doubles.md)
-- [The fix for stop words in synonyms refused phrases, missed one, and could end a node](bugs/synonym-paths-multiply.md)
-- [A phrase with synonyms lost the gaps of its stop words](bugs/synonym-phrase-lost-gaps.md)
-- [A phrase over overlapping synonyms ran for minutes after its timeout](bugs/synonym-phrase-outlives-timeout.md)
-- [A text missed itself if a synonym started or ended with a stop word](bugs/synonym-stop-phrase.md)
-- [`synonym_graph` lost the gaps and branches of the filters before it](bugs/synonyms-after-other-filters.md)
-- [The compiled synonyms of many indices ended a node](bugs/synonyms-of-many-indices.md)
-- [Many `terms` filters in one search ended a node](bugs/terms-filters-end-node.md)
-- [One key that got 503 SlowDown stopped every other index](bugs/throttled-key-stops-node.md)
-- [Connections with thousands of tiny headers ended a node](bugs/tiny-headers-end-node.md)
-- [Searches that waited for a token starved replication](bugs/token-waits-stall-node.md)
-- [`truncate` cut regular expressions short](bugs/truncate-cuts-regexp.md)
-- [A replaced process could use the old catalog after a change was acknowledged](bugs/twin-missed-a-change.md)
-- [A replaced process answered without a refreshed write](bugs/twin-missed-a-refresh.md)
-- [A second cluster started on a bucket in use](bugs/two-clusters-one-bucket.md)
-- [One partition gave two controllers, and each side used old aliases](bugs/two-controllers.md)
-- [A text missed itself if two lists of synonyms shared one of its words](bugs/two-synonym-lists-share-a-word.md)
-- [Health said nothing of a definition that did not compile](bugs/uncompilable-definition-unreported.md)
-- [Analysis that yields little stopped a shard for minutes](bugs/uncounted-analysis-stalls-writes.md)
-- [Unfinished TLS handshakes had no limit](bugs/unfinished-handshakes.md)
-- [Filters with `match_phrase_prefix` ended a node](bugs/unfinished-phrase-filters-end-node.md)
-- [Four differences from OpenSearch were meant, but not listed](bugs/unlisted-differences.md)
-- [A copy that could not open its folder stopped its writer's cleanup](bugs/unopened-copy-stops-cleanup.md)
-- [A bad item failed the next update of its id, if a good item had asked for the same field](bugs/unparsed-bad-item-spoils-next.md)
-- [A 414 or 431 had no error body](bugs/unreadable-request-empty-error.md)
-- [Too many trailers, or a bad chunk, got no answer](bugs/unreadable-trailers-unanswered.md)
-- [A node ran without the flag that keeps JDK 25 from dropping locks](bugs/unsafe-compiler-flag.md)
-- [A deletion whose node died told nobody, and later writes were lost](bugs/untold-deletion-takes-writes.md)
-- [An update dropped a number that was the same double as the old one](bugs/update-drops-close-decimal.md)
-- [An update of a large array ended its primary, and then the next](bugs/update-ends-every-node.md)
-- [An update made rot on the primary's disk permanent](bugs/update-keeps-damage.md)
-- [A new node upgraded the bucket beside running old ones](bugs/upgrade-beside-old-nodes.md)
-- [Two fixes changed what an old index's definition meant](bugs/upgrade-changes-readings.md)
-- [The upgrade from 0.1.0 wrote half a surrogate pair as a question mark](bugs/upgrade-spoils-half-a-pair.md)
-- [`sluice user` commands that overlapped lost each other's changes](bugs/user-commands-race.md)
-- [`verify` called a sound bucket damaged when the store refused its keys](bugs/verify-calls-refusal-damage.md)
-- [`verify` passed a damaged definition or list of borrowed objects](bugs/verify-misses-needed-objects.md)
-- [Cleanup undid its own deletes in a bucket that had had versioning](bugs/versioned-objects-came-back.md)
-- [The watch over files took a failed open for damage](bugs/watch-takes-failed-open-for-damage.md)
-- [Dates with week fields were misread when two threads parsed at once](bugs/week-dates-race.md)
-- [Many wide filters on a large segment ended a node](bugs/wide-clauses-end-node.md)
-- [Wide unfinished phrases, each also searched as indexed, ended a node](bugs/wide-own-phrases-end-node.md)
-- [Searches at once over different wide indices ended a node](bugs/wide-searches-end-node.md)
-- [Small segments of a wide index filled the heap](bugs/wide-segments-end-node.md)
-- [A log's witnesses could all be lost with its writer's zone](bugs/witnesses-in-one-zone.md)
-- [A woken controller overwrote its successor's roll](bugs/woken-controller-overwrites-orders.md)
-- [A woken or cut-off node read by an old alias](bugs/woken-node-old-catalog.md)
-- [A small write compiled long synonyms on a network thread](bugs/write-compiles-on-network-thread.md)
-- [A write that waited on a cut link overwrote newer ones](bugs/write-held-on-a-link.md)
-- [A writer that ended while there was no controller stayed down](bugs/writer-ends-without-a-controller.md)
-- [Writes landed after a close, block or alias swap was acknowledged](bugs/writes-after-a-close.md)
-- [Wrong passwords kept out every user whom a node had not yet seen](bugs/wrong-passwords-lock-out.md)
-
 ## Figures of release 0.1.0
 
 - [Targets and results](figures-0.1.0/targets.md): the headline figures, misses included.
@@ -466,3 +115,416 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Running on many machines](figures-0.1.0/scale.md): 12, 48 and 300 machines through every fault.
 - [300 and 1,000 nodes, simulated](figures-0.1.0/simulated-scale.md): requests and the controller.
 - [Fault checks of release 0.1.0](figures-0.1.0/checks.md): the runs, and what they allowed.
+
+## Bugs
+
+Each file says who found the bug, how it showed, its cause, its fix and its test. The finders were models.
+
+### Writes and bulks
+
+- [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
+- [Many bad items with new fields failed their whole bulk](bugs/bad-items-stall-bulk.md)
+- [A write that waited for a blocked network thread overwrote a newer one](bugs/blocked-network-thread.md)
+- [A bulk went on after a 429](bugs/bulk-after-a-429.md)
+- [An expired delete marker can return after a failover](bugs/expired-marker-returns.md)
+- [A node's first write to another could be applied after it had been given up](bugs/first-call-dated-by-a-guess.md)
+- [A get through an alias got a 404 after five redirects](bugs/get-404-after-redirects.md)
+- [A late reply replaced the reason why a write was given up](bugs/late-reply-hides-reason.md)
+- [A later item of a bulk let an earlier bad one in](bugs/later-item-admits-bad-one.md)
+- [A later item of a bulk made an earlier good one fail](bugs/later-item-refuses-good-one.md)
+- [A write with an overlong routing key created its index](bugs/long-routing-creates-index.md)
+- [Hundreds of bad items, each mended by the next, failed their bulk](bugs/mended-bad-items-stall-bulk.md)
+- [An item that followed its alias landed after later items of its id](bugs/redirected-item-overtaken.md)
+- [Bad items whose ids came again with a new field failed their whole bulk](bugs/resent-bad-items-stall-bulk.md)
+- [A retry that was held up for ten minutes could apply twice](bugs/retry-held-for-ten-minutes.md)
+- [An alias swap failed an item because another index had its id](bugs/swap-fails-item-with-shared-id.md)
+- [A bad item failed the next update of its id, if a good item had asked for the same field](bugs/unparsed-bad-item-spoils-next.md)
+- [An update dropped a number that was the same double as the old one](bugs/update-drops-close-decimal.md)
+- [A small write compiled long synonyms on a network thread](bugs/write-compiles-on-network-thread.md)
+- [A write that waited on a cut link overwrote newer ones](bugs/write-held-on-a-link.md)
+- [Writes landed after a close, block or alias swap was acknowledged](bugs/writes-after-a-close.md)
+
+### Deleting by query
+
+- [`_delete_by_query` answers 409 after it has deleted documents](bugs/delete-by-query-409.md)
+- [A `_delete_by_query` that was held up deleted documents written since it began](bugs/delete-by-query-chose-late.md)
+- [`_delete_by_query` deleted 13 documents where a search showed 5](bugs/delete-by-query-drops-boost.md)
+- [A planned move failed a `_delete_by_query`](bugs/delete-by-query-failed-in-a-move.md)
+- [`_delete_by_query` deleted documents that did not match](bugs/delete-by-query-grows.md)
+- [A page of `_delete_by_query` landed after its alias had changed](bugs/delete-by-query-last-page.md)
+- [A `_delete_by_query` deleted documents written just after it began](bugs/delete-by-query-near-its-start.md)
+- [A page of `_delete_by_query` ignored an alias that had been added to exclude its index](bugs/delete-by-query-new-exclusion.md)
+- [`_delete_by_query` emptied the index that its alias had left](bugs/delete-by-query-old-alias.md)
+- [A `_delete_by_query` spared a document that a search had shown](bugs/delete-by-query-spared-shown.md)
+- [A `_delete_by_query` with many clauses on doc values could never finish](bugs/delete-by-query-thrashes.md)
+- [A `_delete_by_query` that failed midway had no `error`](bugs/delete-by-query-without-error.md)
+
+### The log, merges and failover
+
+- [The manual understated how long changes made during a merge delay a checkpoint](bugs/carry-over-delays-checkpoint.md)
+- [A failover onto a node that could not claim shards freed one every 8 s](bugs/claims-wait-for-a-trial-each.md)
+- [One full replica node made primaries rewrite their shards without end](bugs/full-replica-merges-without-end.md)
+- [Reported lag was too low for a replica that heard late](bugs/lag-counted-from-hearing.md)
+- [A slot that was never lost got the marker of a lost one](bugs/late-marker-of-a-stored-slot.md)
+- [The log could pass its limit by a batch for each shard](bugs/log-passes-its-limit.md)
+- [Raising `refresh_interval` made a healthy shard refuse writes](bugs/longer-refresh-refused-writes.md)
+- [A node went on claiming a shard that another had long taken](bugs/lost-claim-never-ends.md)
+- [A store that lost a log's last slots lost their writes in silence](bugs/lost-last-slot.md)
+- [Creating 1,000 shards got a healthy writer deposed](bugs/many-shards-deposed-a-writer.md)
+- [A large merge was published that no replica had checked](bugs/merge-unchecked-after-outage.md)
+- [A log slot that had vanished read as the log's end](bugs/missing-log-slot.md)
+- [A lost owner record started the shard again, empty](bugs/missing-owner-empties-shard.md)
+- [One unreadable owner record stopped the searches of a writer's other shards](bugs/owner-read-stops-searches.md)
+- [A second outage of the store stopped searches early](bugs/read-dated-from-first-try.md)
+- [A refresh waited 10 s for a node that had stopped as planned](bugs/refresh-waits-for-stopped-node.md)
+- [A merge waited for ever after its replica moved](bugs/shared-dictionary-stops-merge.md)
+- [A deletion that the store held up stalled requests for other indices](bugs/stuck-deletion-stalls-others.md)
+- [Deleting an index whose `begun/` marks were stuck sealed a healthy writer](bugs/stuck-mark-seals-writer.md)
+- [One shard whose upload kept failing stopped every index on its writer](bugs/stuck-upload-stopped-its-writer.md)
+- [A write that failed everywhere kept a node's own failing log from being tried](bugs/stuck-write-hides-failing-log.md)
+- [Searches that waited for a token starved replication](bugs/token-waits-stall-node.md)
+- [A log's witnesses could all be lost with its writer's zone](bugs/witnesses-in-one-zone.md)
+
+### The blob store and its cap
+
+- [A store request waited for ever for its credentials](bugs/credentials-hang.md)
+- [A request that got 500s and 503s in turn never counted as failing](bugs/errors-amid-refusals-unseen.md)
+- [A key that failed for all nodes moved a healthy node's primaries](bugs/failing-key-deposes-node.md)
+- [On a busy store, one refused replica slowed its writer without end](bugs/giving-way-without-end.md)
+- [Under a cap far below the need, replicas refuse searches (partly open)](bugs/low-cap-refuses.md)
+- [On MinIO, a primary that falls silent inside a conditional PUT stalls its failover](bugs/minio-lock-stalls-failover.md)
+- [A 404 or 412 that a request cannot have ended the process](bugs/odd-store-error-ends-node.md)
+- [One throttled replica all but stopped its writer](bugs/one-replica-stalls-writer.md)
+- [A store that turned unsafe lost writes until its next test](bugs/store-turns-unsafe.md)
+- [One key that got 503 SlowDown stopped every other index](bugs/throttled-key-stops-node.md)
+
+### Cleanup
+
+- [After MinIO restarted, cleanup never found an unfinished upload](bugs/minio-restart-hides-uploads.md)
+- [One key that could not be deleted or read stopped all cleanup](bugs/one-bad-key-stops-cleanup.md)
+- [A bucket with versioning suspended kept a marker for every deleted object](bugs/suspended-versioning-keeps-markers.md)
+- [A copy that could not open its folder stopped its writer's cleanup](bugs/unopened-copy-stops-cleanup.md)
+- [Cleanup undid its own deletes in a bucket that had had versioning](bugs/versioned-objects-came-back.md)
+
+### Damage and local disks
+
+- [Two searches could spoil each other's look-up of an id](bugs/checked-ids-race.md)
+- [A damaged owner record or head outlived its deleted index](bugs/damage-outlives-its-index.md)
+- [The only way past a damaged log slot deleted the whole index](bugs/damaged-slot-no-way-out.md)
+- [A damaged file of 32 MiB or more was served after a restart](bugs/large-file-served-unchecked.md)
+- [Rot in a file of delete markers was copied under a fresh checksum](bugs/marker-rot-kept.md)
+- [A page of another segment passed the checks of stored fields](bugs/page-of-another-segment.md)
+- [A restart read every file before it served](bugs/restart-reads-every-file.md)
+- [Rot in terms or doc values could outlive its disk](bugs/rot-became-permanent.md)
+- [Rot under a running node was searched](bugs/rot-reaches-search.md)
+- [A returning replica never served, since its stale view filled the disk](bugs/stale-view-fills-disk.md)
+- [An update made rot on the primary's disk permanent](bugs/update-keeps-damage.md)
+- [The watch over files took a failed open for damage](bugs/watch-takes-failed-open-for-damage.md)
+
+### Snapshots and restores
+
+- [A backup bucket took no copy once a cluster had started on it, and had no limit](bugs/backup-refuses-after-a-look.md)
+- [A damaged list of pins was never written again](bugs/damaged-pins-stay.md)
+- [A damaged snapshot record kept every shard's garbage](bugs/damaged-snapshot-keeps-garbage.md)
+- [A restore kept a setting that it was told to ignore](bugs/ignored-setting-needs-prefix.md)
+- [A key from a test of the store closed a backup bucket](bugs/probe-key-closes-backup.md)
+- [A waiting restore answered 200 with no shard restored](bugs/restore-answers-200-early.md)
+- [A deleted index did not fit the nodes that had just held it](bugs/restore-refused-for-room.md)
+- [A write landed by an alias's old meaning after a restore had changed it](bugs/restore-skips-barrier.md)
+- [A restore by the high-level client left out a snapshot's closed indices](bugs/restore-skips-closed.md)
+- [A restore dropped an alias, or refused a sound snapshot for one](bugs/restore-spoils-aliases.md)
+- [A restore of a damaged snapshot never answered](bugs/restore-waits-for-ever.md)
+- [Deleting `*,-monthly-*` also deleted the snapshots that it excluded](bugs/snapshot-exclusion-ignored.md)
+
+### The catalog and aliases
+
+- [A search through an alias got a 404 when it had no time left to start again](bugs/alias-404-with-no-time-left.md)
+- [An alias or pattern got a 404 when one index behind it was deleted](bugs/alias-loses-index-404.md)
+- [An aggregation's answer compiled synonyms on a network thread](bugs/answer-compiles-on-network-thread.md)
+- [Writes that added a field failed for as long as one node could not write the catalog](bugs/catalog-fails-for-one-node.md)
+- [A node that could not write the catalog stayed primary if the one peer that it asked could not either](bugs/catalog-trial-asks-one-peer.md)
+- [One damaged definition kept every node from starting](bugs/damaged-definition-stops-cluster.md)
+- [A bucket that had lost its catalog was taken for an empty one](bugs/lost-catalog-starts-anew.md)
+- [One call with 30,000 alias actions held up every new field](bugs/many-aliases.md)
+- [A cut-off node left a new index out of a pattern](bugs/new-index-missed-by-pattern.md)
+- [A catalog change that was queued when its node paused was made however late](bugs/queued-change-outlasts-a-pause.md)
+- [A read-only index took any settings that came with its block](bugs/read-only-took-settings.md)
+- [A bulk's refused items held up other indices' new fields](bugs/refused-items-hold-catalog.md)
+- [A repeated alias swap was acknowledged without its barrier](bugs/repeated-swap-skips-barrier.md)
+- [One filter for many aliases held up the catalog](bugs/shared-filter-stalls-catalog.md)
+- [Small changes of mappings passed the catalog's limit without end](bugs/small-mapping-changes-add-up.md)
+- [Settings were stored with other text than was accepted](bugs/stored-settings-differ.md)
+- [Health said nothing of a definition that did not compile](bugs/uncompilable-definition-unreported.md)
+- [A deletion whose node died told nobody, and later writes were lost](bugs/untold-deletion-takes-writes.md)
+- [A woken or cut-off node read by an old alias](bugs/woken-node-old-catalog.md)
+
+### Membership and the controller
+
+- [A node that knew it was absent acknowledged changes](bugs/absent-node-acknowledges.md)
+- [A process that got its name back did not wait for a twin that was absent](bugs/absent-twin-misses-refresh.md)
+- [A node that had not joined acknowledged changes that it told to nobody](bugs/acknowledged-before-joining.md)
+- [A cluster on a copy of a bucket called the original's nodes](bugs/clone-calls-original.md)
+- [A clone of a machine answered beside its original](bugs/clone-skips-the-lease.md)
+- [An outage of the store let a clone take a running cluster for gone](bugs/clone-wins-by-an-outage.md)
+- [A controller that alone cannot write the roll stays in office (open)](bugs/controller-cannot-write-roll.md)
+- [Two controllers stayed in office when one could not write its beat](bugs/controller-that-cannot-beat.md)
+- [A node without the store became the controller](bugs/controller-without-the-store.md)
+- [A node that kept restarting held up the first placement](bugs/crash-loop-holds-first-placement.md)
+- [A damaged copy of the roll stayed, and could bring back an old roll](bugs/damaged-roll-stays.md)
+- [With no controller, deleting one index stopped the writes of all others](bugs/deletion-without-a-controller.md)
+- [A dropped node exited if it returned while the others lacked the coordinator](bugs/dropped-node-exits.md)
+- [A dropped node could not return while the coordinator was down (partly open)](bugs/dropped-node-needs-coordinator.md)
+- [The side that a partition had dropped used an old alias](bugs/dropped-side-returns.md)
+- [An expelled node took its name back while it stopped](bugs/expelled-node-registers-again.md)
+- [While the roll failed, a restarted node made refreshes take 10 s](bugs/failing-roll-slows-refreshes.md)
+- [One failing key stopped every search after a change of controller](bugs/failing-roll-stops-searches.md)
+- [While the roll failed, one side of a partition answered by an old alias](bugs/failing-roll-two-controllers.md)
+- [A frozen side that had been dropped took the roll back](bugs/frozen-side-retakes-roll.md)
+- [Nodes without the coordinator kept the restarted rest from electing a controller](bugs/half-the-nodes-block-restart.md)
+- [Health stayed green with no controller, and a cut-off node stayed ready](bugs/health-and-readiness-without-a-controller.md)
+- [A change did not wait out a node that became absent during it](bugs/late-absence-skips-lease.md)
+- [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
+- [A node that moved to another cluster joined the two](bugs/moved-node-joins-two-clusters.md)
+- [A process that got its name back did not wait out its twin](bugs/name-taken-back-skips-wait.md)
+- [A roll that was read long ago made healthy nodes refuse](bugs/old-roll-refuses.md)
+- [One node without the coordinator kept the restarted majority from starting](bugs/one-node-blocks-restart.md)
+- [A paused cluster woke and served beside its successor](bugs/paused-cluster-wakes.md)
+- [A replaced node woke and served beside its twin](bugs/replaced-node.md)
+- [A node that restarted inside a partition acknowledged changes alone](bugs/restart-founds-cluster.md)
+- [A side for which the roll failed answered by an old alias](bugs/roll-fails-on-one-side.md)
+- [The whole cluster depended on one key](bugs/roll-has-one-key.md)
+- [A change of the roll that had lost could undo the one that had won](bugs/roll-loser-comes-back.md)
+- [With no controller, reads of the roll starved the replicas under a low cap](bugs/roll-reads-starve-replicas.md)
+- [A second cluster started beside one that had no controller](bugs/second-cluster-unnoticed.md)
+- [A slow name server had healthy nodes taken for dead](bugs/slow-name-server.md)
+- [A starting node listed no nodes](bugs/sniff-lists-no-nodes.md)
+- [A replaced process could use the old catalog after a change was acknowledged](bugs/twin-missed-a-change.md)
+- [A replaced process answered without a refreshed write](bugs/twin-missed-a-refresh.md)
+- [A second cluster started on a bucket in use](bugs/two-clusters-one-bucket.md)
+- [One partition gave two controllers, and each side used old aliases](bugs/two-controllers.md)
+- [A writer that ended while there was no controller stayed down](bugs/writer-ends-without-a-controller.md)
+
+### Orders, drains and moves
+
+- [An acknowledged move was never made](bugs/acknowledged-move-was-dropped.md)
+- [A drain was forgotten when a partition healed](bugs/heal-forgets-orders.md)
+- [Of two abandoned orders a few milliseconds apart, the later was dropped](bugs/later-order-dropped.md)
+- [After a lost campaign, orders get a 503 until the coordinator returns (open)](bugs/lost-campaign-stalls-orders.md)
+- [A moving copy was dropped as soon as its replacement died](bugs/move-dropped-the-old-copy.md)
+- [A planned move turned an item's 4xx into a 503](bugs/move-turns-refusal-into-503.md)
+- [A planned move held writes while the shard flushed](bugs/move-waited-for-a-flush.md)
+- [An order was dropped if the controller had just fallen silent (open)](bugs/order-dropped-by-silent-controller.md)
+- [An order was dropped if its client disconnected while the controller changed (partly open)](bugs/order-dropped-in-election.md)
+- [A drain whose client disconnected was dropped](bugs/order-dropped-on-disconnect.md)
+- [A drain that waited on a cut link undid its own end](bugs/order-held-on-a-link.md)
+- [Moves and drains were forgotten in a restart of the whole cluster](bugs/orders-forgotten-in-a-restart.md)
+- [A drain that waited in a paused node undid its own end](bugs/paused-drain-undoes-its-end.md)
+- [A move or failover gave the primary to a copy that lacked a large merge](bugs/primary-went-to-a-lagging-copy.md)
+- [On overloaded cores a planned hand-over holds writes for over 1 s (open)](bugs/slow-hand-over.md)
+- [A stopping node waited 30 s for a takeover that could not finish](bugs/stop-waits-for-stuck-takeover.md)
+- [Two copies that could not be loaded held up every drain](bugs/stuck-moves-blocked-drains.md)
+- [A woken controller overwrote its successor's roll](bugs/woken-controller-overwrites-orders.md)
+
+### Mappings
+
+- [A number for a date was read as milliseconds, whatever the field's format](bugs/date-number-read-as-millis.md)
+- [`YYYY-MM-DD` read 5 March as 5 January, and `yyyy-QQ` every quarter as the first](bugs/date-pattern-slips.md)
+- [A `copy_to` target that could not be a field held up its bulks](bugs/long-copy-to-stalls.md)
+- [`PUT _mapping` took changes that spoil stored values](bugs/mapping-update-spoils-values.md)
+- [Dates with week fields were misread when two threads parsed at once](bugs/week-dates-race.md)
+
+### Synonyms and analysis
+
+- [Four more ways for one text or source to fill the heap](bugs/analysis-siblings.md)
+- [A second `synonym_graph` filter read its rules without the first](bugs/chained-synonyms.md)
+- [A second list of synonyms lost an entry that the first one touched](bugs/chained-synonyms-lost-entry.md)
+- [With two `synonym_graph` filters at indexing, `match` missed its own text](bugs/chained-synonyms-match-misses.md)
+- [Words whose only synonym is a stop word counted as one](bugs/dropped-synonym-lowers-minimum.md)
+- [One word of a synonym matched alone, beside a stop word](bugs/gap-splits-synonym.md)
+- [The endings in a text's further readings ended a node](bugs/hidden-endings-end-node.md)
+- [A text missed itself if it was indexed through a graph](bugs/indexed-synonyms-phrase.md)
+- [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
+- [A long phrase gets a 400 if it is highlighted (open)](bugs/long-own-phrase-highlight.md)
+- [A `mapping` character filter with long rules was not metered](bugs/mapping-rules-unmetered.md)
+- [A text searched as it was indexed lowered `minimum_should_match`](bugs/own-phrase-lowers-minimum.md)
+- [A phrase that was found as it was indexed had no highlight](bugs/own-words-hit-not-highlighted.md)
+- [A text missed itself if `stop`, `unique` or `shingle` followed the synonyms](bugs/own-words-lost-after-synonyms.md)
+- [One word met a `minimum_should_match` of 2](bugs/own-words-meet-any-minimum.md)
+- [Searching a text as it was indexed used up clauses](bugs/own-words-use-up-clauses.md)
+- [Searching a text "as it was indexed" gave wrong hits](bugs/own-words-wrong-hits.md)
+- [`\G` in a pattern matched at every place](bugs/pattern-last-match-anchor.md)
+- [A `=>` rule removed words that a query still needed](bugs/replacing-synonyms-among-forms.md)
+- [A chain of token filters ended a node, or never ended](bugs/runaway-analysis.md)
+- [A list that many analyzers named was compiled for each](bugs/shared-lists-compiled-again.md)
+- [`edge_ngram` cut a synonym that had a short word](bugs/short-gram-cuts-synonym.md)
+- [A phrase with `slop` and several synonyms was refused](bugs/sloppy-synonyms-refused.md)
+- [`lamp for*` found nothing](bugs/starred-stop-word-emptied-query.md)
+- [A stop word before a synonym changed hits and ranking](bugs/stop-word-changes-synonym-query.md)
+- [A text missed itself if one of its stop words had a synonym](bugs/stop-word-synonym.md)
+- [Each word with two equal forms doubled the lookup of a synonym](bugs/synonym-lookup-doubles.md)
+- [The fix for stop words in synonyms refused phrases, missed one, and could end a node](bugs/synonym-paths-multiply.md)
+- [A phrase with synonyms lost the gaps of its stop words](bugs/synonym-phrase-lost-gaps.md)
+- [A phrase over overlapping synonyms ran for minutes after its timeout](bugs/synonym-phrase-outlives-timeout.md)
+- [A text missed itself if a synonym started or ended with a stop word](bugs/synonym-stop-phrase.md)
+- [`synonym_graph` lost the gaps and branches of the filters before it](bugs/synonyms-after-other-filters.md)
+- [A text missed itself if two lists of synonyms shared one of its words](bugs/two-synonym-lists-share-a-word.md)
+- [Analysis that yields little stopped a shard for minutes](bugs/uncounted-analysis-stalls-writes.md)
+- [Wide unfinished phrases, each also searched as indexed, ended a node](bugs/wide-own-phrases-end-node.md)
+
+### Queries
+
+- [`>5` on a query string's default field was taken for a word](bugs/bare-comparison-was-a-word.md)
+- [A boosted `min_score` had hits, but a total of 0 and empty facets](bugs/boost-dropped-from-min-score.md)
+- [A boost made `query_string` ignore `minimum_should_match`](bugs/boost-drops-minimum-should-match.md)
+- [A `boosting` query lost its boost around a `function_score`](bugs/boosting-loses-its-boost.md)
+- [Copies of one checkpoint scored a `cross_fields` query differently](bugs/cross-fields-copies-differed.md)
+- [A query of only exclusions matched nothing when two of them were equal](bugs/equal-exclusions-match-nothing.md)
+- [A query string's `analyzer` lowercased a prefix on a keyword](bugs/keyword-prefix-analyzer.md)
+- [Lowercasing turned a regular expression's `\D` into `\d`](bugs/lowercase-inverts-regexp-class.md)
+- [Prefixes skipped `truncate`, and went through `pattern_replace`](bugs/prefix-normalizes-otherwise.md)
+- [Beside an operator, a query string counted several words as one](bugs/query-string-minimum-counts-runs.md)
+- [`truncate` cut regular expressions short](bugs/truncate-cuts-regexp.md)
+
+### Searching
+
+- [An exclusion dropped empty elements that it did not touch](bugs/exclusion-drops-empty-elements.md)
+- [Four fuzzy words could not be highlighted on a wide index](bugs/fuzzy-highlight-refused.md)
+- [A fuzzy search was not stopped by its `timeout`](bugs/fuzzy-outlives-timeout.md)
+- [A search with aggregations outlasted its timeout while its gatherer waited for a mapping](bugs/gatherer-waits-past-timeout.md)
+- [Highlighting a phrase ran on after the timeout](bugs/highlight-outlives-timeout.md)
+- [One text with many words under a prefix failed a highlighted search](bugs/highlighted-prefix-too-many-clauses.md)
+- [A search with `now` could get the answer of an earlier one](bugs/joined-search-old-clock.md)
+- [One bad value failed a whole `_msearch`](bugs/msearch-fails-whole.md)
+- [A search that allowed partial results got a 503 when its terms came late](bugs/partial-search-late-terms.md)
+- [A search that allowed partial results waited 30 s and then gave no part](bugs/partial-search-waits-for-silent-node.md)
+- [A phrase ran on after its timeout, and took every search thread](bugs/phrase-outlives-timeout.md)
+- [A search with `timeout=1s` waited up to 60 s](bugs/search-outlasts-timeout.md)
+- [A search that took over 10 s could never answer](bugs/slow-search-never-answered.md)
+- [A slow search ran twice if a fast shard published meanwhile](bugs/slow-search-ran-twice.md)
+
+### Aggregations
+
+- [A node with an older mapping showed buckets as those of an unmapped field](bugs/buckets-shown-by-old-mapping.md)
+- [`extended_stats` drifted over many values](bugs/extended-stats-drifts.md)
+- [A filter aggregation on `now` kept its first answer](bugs/filter-aggregation-froze-now.md)
+- [`terms` and `cardinality` merged -0.0 with 0.0](bugs/negative-zero.md)
+
+### Scrolls, points in time and paging
+
+- [A boolean's sort value was refused as text](bugs/boolean-search-after-text.md)
+- [A scroll or point in time went on reading a closed index](bugs/closed-index-read-by-view.md)
+- [A point in time that had ended stopped cleanup for its whole keep-alive](bugs/ended-view-stops-cleanup.md)
+- [Paging by score skipped hits when a filter required a searched word](bugs/filter-changed-rounding.md)
+- [The high-level Java client's `_msearch` in a point in time was refused](bugs/msearch-point-in-time-refused.md)
+- [A new field changed where the page of a point in time started (partly open)](bugs/new-field-moves-page.md)
+- [Each page of an older scroll compiled its mapping again for every shard](bugs/old-view-recompiles.md)
+- [The aggregations of a point in time followed the newest mapping](bugs/point-in-time-aggregations-new-mapping.md)
+- [A slow search used up its point in time's keep-alive](bugs/point-in-time-expires-under-search.md)
+- [Sixty points in time used up the memory mappings of a node](bugs/points-in-time-exhaust-mappings.md)
+- [A long scroll had too many ids to clear it with](bugs/scroll-ids-without-end.md)
+- [A scroll ended early or repeated hits when its mapping changed](bugs/scroll-new-mapping.md)
+- [A scroll repeated or skipped hits at one `unsigned_long` (partly open)](bugs/scroll-rounds-unsigned.md)
+- [A scroll whose second page was lost got a 404 when it asked again](bugs/scroll-second-page.md)
+- [A scroll skipped a page when a request was sent again](bugs/scroll-skips-page.md)
+- [A slow search ran twice, and a slow page used up its scroll's keep-alive](bugs/slow-search-outlasts-its-hold.md)
+
+### Memory
+
+- [Aggregations were built anew for each shard, uncounted, and ended a node](bugs/aggregations-bound-uncounted.md)
+- [Aliases within their limit, and small writes, ended a node](bugs/alias-copies-end-node.md)
+- [The filters of aliases filled the heap](bugs/alias-filters-end-nodes.md)
+- [Checked merges of a wide index ended a node](bugs/checked-merge-ends-node.md)
+- [Segments that were closed stayed in the heap, and ended a small node](bugs/closed-segments-end-node.md)
+- [A crowd of large requests could all be refused](bugs/crowd-all-refused.md)
+- [One document on an n-gram field ended its primary](bugs/document-ends-every-node.md)
+- [A long filter under a `terms` aggregation got a 413, which 0.2.0 answered](bugs/filter-under-terms-refused.md)
+- [The first segments of many wide shards filled the heap](bugs/first-segments-end-node.md)
+- [Gets with `stored_fields` ended a node](bugs/get-stored-fields-ends-node.md)
+- [A large document that fitted alone got a 413 beside others](bugs/large-document-refused-for-good.md)
+- [One-word searches of all fields in a wide index ended a node](bugs/lent-dictionaries-end-node.md)
+- [Long field names ended every node](bugs/long-field-names.md)
+- [A sort by long keywords ended a node](bugs/long-keywords-sort.md)
+- [`min_doc_count: 0` over long keywords ended a node](bugs/long-keywords-terms.md)
+- [One long phrase on a wide index ended a node](bugs/long-phrase-ends-nodes.md)
+- [A multi-get of 70 KB ended a node](bugs/mget-copies-url-lists.md)
+- [An answer that could never fit got a 500 or a 429](bugs/no-room-wrong-status.md)
+- [One value that hundreds of subfields showed ended a node](bugs/one-value-shown-by-many-fields.md)
+- [A search that can never fit is told to try again](bugs/oversized-search-told-to-retry.md)
+- [Facets with prefixes or fuzzy words were refused for memory that they never took](bugs/pattern-filters-refused.md)
+- [A long quoted text on a wide index got a 413](bugs/quoted-text-refused.md)
+- [A small bulk of new prices ended three nodes](bugs/rehearsal-ends-node.md)
+- [`*,*,…` in an `_msearch` header took memory without bound](bugs/repeated-wildcards.md)
+- [Acknowledged writes ended each node that replayed them](bugs/replay-ends-every-node.md)
+- [One search ended each node that had a copy](bugs/search-ends-every-copy.md)
+- [Searches that each fit alone could all be refused](bugs/searches-all-refused.md)
+- [Replicas on a node with a smaller heap than their primaries' stopped serving](bugs/small-heap-replica.md)
+- [The compiled synonyms of many indices ended a node](bugs/synonyms-of-many-indices.md)
+- [Many `terms` filters in one search ended a node](bugs/terms-filters-end-node.md)
+- [Connections with thousands of tiny headers ended a node](bugs/tiny-headers-end-node.md)
+- [Filters with `match_phrase_prefix` ended a node](bugs/unfinished-phrase-filters-end-node.md)
+- [An update of a large array ended its primary, and then the next](bugs/update-ends-every-node.md)
+- [Many wide filters on a large segment ended a node](bugs/wide-clauses-end-node.md)
+- [Searches at once over different wide indices ended a node](bugs/wide-searches-end-node.md)
+- [Small segments of a wide index filled the heap](bugs/wide-segments-end-node.md)
+
+### HTTP and clients
+
+- [`filter_path` emptied the error of a write or get by id](bugs/filter-path-empties-error.md)
+- [A long `filter_path` held a network thread for seconds](bugs/filter-path-stalled-node.md)
+- [A write was dropped if its client left during a first password check](bugs/first-write-dropped-on-disconnect.md)
+- [The high-level Java client's multi-gets found nothing, and its creates were refused](bugs/high-level-client-stand-ins.md)
+- [The Java clients threw on a missing index's error, and on `_stats`](bugs/java-clients-cannot-read-answers.md)
+- [The high-level Java client could not use `flags` of `simple_query_string`](bugs/numeric-flags-refused.md)
+- [A right password with a NUL byte appended was accepted](bugs/password-with-a-zero.md)
+- [Connections that sent probes and read nothing ended a node](bugs/pipelined-requests.md)
+- [One accepted number made `pretty` and `filter_path` a 500](bugs/pretty-huge-exponent.md)
+- [A planned restart reset connections](bugs/restart-resets-connections.md)
+- [Silent connections shut out every user, or held the whole budget](bugs/silent-clients.md)
+- [Ten small answers differed from OpenSearch's](bugs/small-differences.md)
+- [A client that read a large answer steadily was cut off](bugs/steady-reader-cut-off.md)
+- [Unfinished TLS handshakes had no limit](bugs/unfinished-handshakes.md)
+- [Four differences from OpenSearch were meant, but not listed](bugs/unlisted-differences.md)
+- [A 414 or 431 had no error body](bugs/unreadable-request-empty-error.md)
+- [Too many trailers, or a bad chunk, got no answer](bugs/unreadable-trailers-unanswered.md)
+- [Wrong passwords kept out every user whom a node had not yet seen](bugs/wrong-passwords-lock-out.md)
+
+### Commands
+
+- [`export` and `load` waited for ever on a connection that fell silent inside an answer](bugs/command-waits-for-half-an-answer.md)
+- [`status` and the other commands failed or stood with one node hung](bugs/commands-and-a-hung-node.md)
+- [`copy-snapshot` did not check the manifests that it copied](bugs/copy-leaves-manifest-unchecked.md)
+- [`copy-snapshot` reported success for a backup that could not be restored](bugs/copy-trusts-present-objects.md)
+- [One accepted document failed the export of its index](bugs/export-deep-document.md)
+- [`export` failed on documents of 40 KB](bugs/export-page-too-large.md)
+- [The rest of a gzip input was dropped in silence](bugs/gzip-silent-end.md)
+- [`load` doubled, overwrote or revived an item after it had skipped a line for its id](bugs/load-after-a-skipped-line.md)
+- [`load` could not be run again through an alias of two indices](bugs/load-again-through-alias.md)
+- [Behind a balancer, a try that `load` had given up overwrote a later line](bugs/load-behind-balancer.md)
+- [`load` cut `10.99` to 10 and exited with 0](bugs/load-cuts-fractions.md)
+- [`load` let a later line decide a new field's type](bugs/load-object-of-nulls.md)
+- [`load` missed a cut fraction that was quoted or copied](bugs/load-quoted-fraction.md)
+- [`load` lost one of two exported documents with one id, and exited with 0](bugs/load-skips-twin-id.md)
+- [`load` turned half a surrogate pair in an id into `?`](bugs/load-surrogate-id.md)
+- [`load` exited with 0, and a try that it had given up then overwrote a later line](bugs/load-try-in-doubt.md)
+- [`sluice user` commands that overlapped lost each other's changes](bugs/user-commands-race.md)
+- [`verify` called a sound bucket damaged when the store refused its keys](bugs/verify-calls-refusal-damage.md)
+- [`verify` passed a damaged definition or list of borrowed objects](bugs/verify-misses-needed-objects.md)
+
+### Upgrades
+
+- [The changelog misstated how a sort's `missing` date is read](bugs/missing-date-change-unlisted.md)
+- [Refuted: a restore could make documents of 0.1.0 pass for current](bugs/old-documents-taken-for-current.md)
+- [An old index with very long field names does not open on the same heap (partly open)](bugs/old-long-names-do-not-open.md)
+- [A node of the last release held the upgraded cluster's election](bugs/old-node-takes-election.md)
+- [Documents of 0.1.0 sorted as infinitely far by a subfield or a `copy_to` target](bugs/old-places-sorted-as-far.md)
+- [A write that 0.1.0 left unpublished is replayed by the newest mapping](bugs/old-write-newest-mapping.md)
+- [A node ran without the flag that keeps JDK 25 from dropping locks](bugs/unsafe-compiler-flag.md)
+- [A new node upgraded the bucket beside running old ones](bugs/upgrade-beside-old-nodes.md)
+- [Two fixes changed what an old index's definition meant](bugs/upgrade-changes-readings.md)
+- [The upgrade from 0.1.0 wrote half a surrogate pair as a question mark](bugs/upgrade-spoils-half-a-pair.md)
+
+### Tests and checks
+
+- [An expected failure stopped a build by chance](bugs/busy-cluster-test-varies.md)
+- [Checks were weaker than their promises](bugs/checks-weaker-than-promises.md)
+- [A test of idle cores failed now and then](bugs/idle-cores-test-races.md)
