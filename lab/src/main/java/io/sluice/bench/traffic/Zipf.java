@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
  * Ranks from 0 to {@code size - 1}, with weights that fall as {@code (rank + offset) ^ -exponent}. A larger offset
  * flattens the very top, so that no single item or query outweighs a whole shard.
  */
-final class Zipf {
+public final class Zipf {
     private final int size;
     private final double offset;
     private final double power;
@@ -14,7 +14,7 @@ final class Zipf {
     private final double span;
 
     /** The exponent must not be exactly 1. */
-    Zipf(int size, double offset, double exponent) {
+    public Zipf(int size, double offset, double exponent) {
         this.size = size;
         this.offset = offset;
         this.power = 1 - exponent;
@@ -38,11 +38,11 @@ final class Zipf {
         return (Math.pow(ranks + offset, power) - low) / span;
     }
 
-    int rankAt(double quantile) {
+    public int rankAt(double quantile) {
         return Math.clamp((long) (Math.pow(low + quantile * span, 1 / power) - offset), 0, size - 1);
     }
 
-    int next(RandomGenerator random) {
+    public int next(RandomGenerator random) {
         return rankAt(random.nextDouble());
     }
 }

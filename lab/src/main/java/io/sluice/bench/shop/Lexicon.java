@@ -1,0 +1,51 @@
+package io.sluice.bench.shop;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Numbers the words of a catalog, each of which is one token of the standard analyzer. After the listed ones come millions of
+ * model codes, such as {@code xk20417}, which keep a dictionary growing with its catalog as a real one does.
+ */
+public final class Lexicon {
+    private static final int LETTERS = 26;
+    private static final int DIGITS = 20_000;
+    private static final int CODES = LETTERS * LETTERS * DIGITS;
+    private static final int FIRST_DIGITS = 10_000;
+
+    private final List<String> words;
+
+    /** None of the words may look like a code. */
+    Lexicon(List<String> words) {
+        this.words = List.copyOf(words);
+    }
+
+    static boolean looksLikeCode(String word) {
+        return word.matches("[a-z]{2}[12]\\d{4}");
+    }
+
+    /** Words from this number on are codes. */
+    public int listed() {
+        return words.size();
+    }
+
+    int anyCode(RandomGenerator random) {
+        return words.size() + random.nextInt(CODES);
+    }
+
+    public String spell(int word) {
+        if (word < words.size()) return words.get(word);
+        int code = word - words.size();
+        int letters = code / DIGITS;
+        return "" + (char) ('a' + letters / LETTERS) + (char) ('a' + letters % LETTERS)
+                + (FIRST_DIGITS + code % DIGITS);
+    }
+
+    String sentence(int[] text) {
+        StringBuilder out = new StringBuilder();
+        for (int word : text) (out.isEmpty() ? out : out.append(' ')).append(spell(word));
+        if (!out.isEmpty() && out.charAt(0) >= 'a' && out.charAt(0) <= 'z')
+            out.setCharAt(0, Character.toUpperCase(out.charAt(0)));
+        return out.toString();
+    }
+}
