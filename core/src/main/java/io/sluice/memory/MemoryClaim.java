@@ -98,7 +98,7 @@ public final class MemoryClaim implements AutoCloseable {
     private boolean tryAdd(long more, long forfeit) {
         long fresh = more - spareBytes;
         if (holders == 0) return false;
-        if (fresh > 0 && !budget.tryTake(fresh, budget.ceiling(bytes + fresh, arriving), forfeit)) {
+        if (fresh > 0 && !budget.tryTake(fresh, bytes + fresh, arriving, forfeit)) {
             bytes -= forfeit;
             spareBytes = Math.min(spareBytes, bytes);
             return false;
@@ -137,8 +137,7 @@ public final class MemoryClaim implements AutoCloseable {
     /** The 429 for work that {@link #tryAdd} had no room for. */
     public SluiceException refusal() {
         return SluiceException.rejected(
-                "out of memory for requests: those under way on this node hold " + (budget.usedBytes() >> 20) + " of "
-                        + (budget.limitBytes() >> 20) + " MB. Send this one again shortly");
+                "out of memory for requests: " + budget.describe() + ". Send this one again shortly");
     }
 
     /** Keeps the claim open until the work is done, even if its owner closes it sooner. */

@@ -1,0 +1,198 @@
+package io.sluice.memory;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * All that one node keeps in its heap, as named accounts under one root. An {@link Account} holds what its owner cannot let go at
+ * once, and a {@link HeapCache} what can be made again. Each may have a limit of its own, but those need not add up, since the root
+ * draws three lines across their sum:
+ *
+ * <ul>
+ *   <li>Caches fill the heap to 10/16, and shrink as accounts grow.
+ *   <li>Accounts are refused at 12/16. By then the caches are empty.
+ *   <li>What keeps a shard available goes on to 14/16. The rest is for the program itself and its collector.
+ * </ul>
+ *
+ * <p>The root keeps no total, so accounts share no lock and no counter. Thread-safe.
+ */
+public final class MemoryLedger {
+    private static final int CACHES_SIXTEENTHS = 10;
+    private static final int ORDINARY_SIXTEENTHS = 12;
+    private static final int VITAL_SIXTEENTHS = 14;
+    private static final int NAMED_IN_A_REFUSAL = 3;
+
+    /**
+     * One line of a report.
+     *
+     * @param name with dots between the levels of the tree, as in {@code caches.columns}
+     */
+    public record Balance(String name, long usedBytes, long limitBytes, long refusals) {}
+
+    private final long heapBytes;
+    private final CacheRoom cacheRoom;
+    private volatile Account[] accounts = {};
+    private final MemoryBudget requests;
+
+    public MemoryLedger(long heapBytes) {
+        this(heapBytes, CacheRoom.OWN_THREAD);
+    }
+
+    /** The divider resizes the caches, which a test may have done at once. */
+    public MemoryLedger(long heapBytes, Executor divider) {
+        this.heapBytes = heapBytes;
+        this.cacheRoom = new CacheRoom(heapBytes, this::roomForCaches, divider);
+        this.requests = new MemoryBudget(this, account("requests", requestBytesOf(heapBytes)));
+    }
+
+    /** The most that requests together may hold of such a heap. */
+    public static long requestBytesOf(long heapBytes) {
+        return heapBytes / 8 * 3;
+    }
+
+    /** A new one, as large as this process's heap. A node makes one, and hands it to its parts. */
+    public static MemoryLedger forWholeHeap() {
+        return new MemoryLedger(Runtime.getRuntime().maxMemory());
+    }
+
+    public long heapBytes() {
+        return heapBytes;
+    }
+
+    public MemoryBudget requests() {
+        return requests;
+    }
+
+    /** An account that only the root limits. */
+    public Account account(String name) {
+        return account(name, vitalLine());
+    }
+
+    /** The account of that name, which is opened if it is new. Open a few for a node, and none for each shard: every claim reads them all. */
+    public synchronized Account account(String name, long limitBytes) {
+        for (Account known : accounts) {
+            if (known.name().equals(name)) return known;
+        }
+        Account opened = new Account(this, name, limitBytes);
+        Account[] more = Arrays.copyOf(accounts, accounts.length + 1);
+        more[accounts.length] = opened;
+        accounts = more;
+        return opened;
+    }
+
+    /** A cache that may take all the room that caches have. It suits few and large values, which cost the collector little. */
+    public <K, V> HeapCache<K, V> cache(String name, ToLongBiFunction<K, V> bytes) {
+        return cache(name, heapBytes, bytes);
+    }
+
+    public <K, V> HeapCache<K, V> cache(String name, long limitBytes, ToLongBiFunction<K, V> bytes) {
+        return cache(name, limitBytes, Caffeine.newBuilder(), bytes);
+    }
+
+    /** The options may have an expiry or a listener, but no size. */
+    public <K, V> HeapCache<K, V> cache(
+            String name, long limitBytes, Caffeine<? super K, ? super V> options, ToLongBiFunction<K, V> bytes) {
+        long limit = Math.min(limitBytes, line(CACHES_SIXTEENTHS));
+        HeapCache<K, V> cache = new HeapCache<>(
+                this, account("caches.building", heapBytes / 4), "caches." + name, limit, options, bytes);
+        cacheRoom.add(cache);
+        return cache;
+    }
+
+    /** The root, with the caches in its figure. */
+    public Balance total() {
+        long refusals = Arrays.stream(accounts).mapToLong(Account::refusals).sum();
+        long cached = cacheRoom.caches().mapToLong(HeapCache::usedBytes).sum();
+        return new Balance("total", heldBytes() + cached, ordinaryLine(), refusals);
+    }
+
+    /** Every account and cache, by name. */
+    public List<Balance> balances() {
+        return Stream.concat(
+                        Arrays.stream(accounts).map(Account::name),
+                        cacheRoom.caches().map(HeapCache::name))
+                .distinct()
+                .sorted()
+                .map(this::balance)
+                .toList();
+    }
+
+    /** Of all that have that name, since several caches may serve one purpose. */
+    public Balance balance(String name) {
+        return Stream.concat(
+                        Arrays.stream(accounts)
+                                .filter(account -> account.name().equals(name))
+                                .map(Account::balance),
+                        cacheRoom
+                                .caches()
+                                .filter(cache -> cache.name().equals(name))
+                                .map(HeapCache::balance))
+                .reduce(new Balance(name, 0, 0, 0), MemoryLedger::sum);
+    }
+
+    private static Balance sum(Balance one, Balance other) {
+        return new Balance(
+                one.name(),
+                one.usedBytes() + other.usedBytes(),
+                one.limitBytes() + other.limitBytes(),
+                one.refusals() + other.refusals());
+    }
+
+    /** What fills the heap, for the message of a refusal. */
+    public String describe() {
+        String largest = Arrays.stream(accounts)
+                .map(Account::balance)
+                .sorted(Comparator.comparingLong(Balance::usedBytes).reversed())
+                .limit(NAMED_IN_A_REFUSAL)
+                .map(balance -> balance.name() + " " + (balance.usedBytes() >> 20) + " MB")
+                .collect(Collectors.joining(", "));
+        return "this node holds " + (heldBytes() >> 20) + " MB of its heap's " + (heapBytes >> 20) + " (" + largest
+                + ")";
+    }
+
+    long heldBytes() {
+        long held = 0;
+        for (Account account : accounts) held += account.usedBytes();
+        return held;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    long heldBeside(Account own) {
+        long held = 0;
+        for (Account account : accounts) {
+            if (account != own) held += account.usedBytes();
+        }
+        return held;
+    }
+
+    long ordinaryLine() {
+        return line(ORDINARY_SIXTEENTHS);
+    }
+
+    long vitalLine() {
+        return line(VITAL_SIXTEENTHS);
+    }
+
+    /** The root refuses no account so little, so that a full node still takes the request that deletes an index. */
+    long assuredBytes() {
+        return heapBytes / 64;
+    }
+
+    CacheRoom cacheRoom() {
+        return cacheRoom;
+    }
+
+    long roomForCaches() {
+        return Math.max(0, line(CACHES_SIXTEENTHS) - heldBytes());
+    }
+
+    private long line(int sixteenths) {
+        return heapBytes / 16 * sixteenths;
+    }
+}
