@@ -62,7 +62,7 @@ class KeptBucketIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
     void opensWithItsMappingsAliasesDeletesAndLog(String release) throws IOException {
         replaceBucket(KeptBucket.load(release));
         cluster.start("node-1");
@@ -129,9 +129,10 @@ class KeptBucketIT {
         }
     }
 
-    @Test
-    void opensWithItsSnapshotRestoredIndexAndChangesInPlace() throws IOException {
-        replaceBucket(KeptBucket.load("0.2.0-snapshot"));
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.3.0"})
+    void opensWithItsSnapshotRestoredIndexAndChangesInPlace(String release) throws IOException {
+        replaceBucket(KeptBucket.load(release + "-snapshot"));
         assertNoDamage();
         cluster.start("node-1");
         cluster.awaitGreen();
@@ -145,6 +146,9 @@ class KeptBucketIT {
                         .status())
                 .as("the marker of the delete came back too")
                 .isEqualTo(409);
+        bulkInto("again", true, Stream.of(index(200, 1_000)));
+        cluster.call("POST", "/again/_forcemerge?max_num_segments=1", "").ok();
+        assertThat(sumOfPrices("again")).as("old segments merge with new ones").isEqualTo(1_199);
         assertNoDamage();
     }
 
@@ -161,7 +165,7 @@ class KeptBucketIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.1.0, 1", "0.2.0, 2"})
+    @CsvSource({"0.1.0, 1", "0.2.0, 2", "0.3.0, 3"})
     void isLeftAloneWhileANodeOfTheReleaseIsRunning(String release, int format) throws Exception {
         KeptBucket kept = KeptBucket.load(release);
         replaceBucket(kept);
@@ -235,7 +239,14 @@ class KeptBucketIT {
     }
 
     private void bulk(boolean refresh, Stream<String> actions) {
-        assertThat(cluster.call("POST", "/items/_bulk?refresh=" + refresh, actions.collect(Collectors.joining()))
+        bulkInto("items", refresh, actions);
+    }
+
+    private void bulkInto(String index, boolean refresh, Stream<String> actions) {
+        assertThat(cluster.call(
+                                "POST",
+                                "/" + index + "/_bulk?refresh=" + refresh,
+                                actions.collect(Collectors.joining()))
                         .ok()
                         .path("errors")
                         .asBoolean())

@@ -6,7 +6,7 @@ public final class Formats {
     public static final int OLDEST = 1;
 
     /** The newest that this release reads, and the only one that it writes. */
-    public static final int CURRENT = 3;
+    public static final int CURRENT = 4;
 
     private Formats() {}
 

@@ -130,7 +130,7 @@ final class OldSegmentRotTest {
         return refused;
     }
 
-    private static void receive(LuceneStorage storage, StoredFile file, KeptBucket bucket) throws IOException {
+    static void receive(LuceneStorage storage, StoredFile file, KeptBucket bucket) throws IOException {
         try (ShardStorage.Download download = storage.download(file.file(), 1)) {
             download.stripes().getFirst().append(bucket.objects().get(file.key()), (int) file.offset(), (int)
                     file.file().length());

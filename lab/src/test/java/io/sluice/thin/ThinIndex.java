@@ -87,6 +87,7 @@ final class ThinIndex {
         IndexWriterConfig config = new IndexWriterConfig(Analyzers.KEYWORD)
                 .setCodec(new SluiceCodec())
                 .setIndexSort(MetadataFields.ORDER)
+                .setParentField(MetadataFields.PARENT)
                 .setMergePolicy(NoMergePolicy.INSTANCE)
                 .setRAMBufferSizeMB(1_900);
         Path own = folder.resolve("segment-" + number);

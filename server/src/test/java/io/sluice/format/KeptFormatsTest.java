@@ -24,7 +24,7 @@ class KeptFormatsTest {
     @Test
     void everyObjectIsWrittenInAVersionThatEarlierReleasesRefuse() {
         for (Envelope kind : Envelope.values())
-            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(3);
+            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(4);
     }
 
     private static <T> void assertKept(

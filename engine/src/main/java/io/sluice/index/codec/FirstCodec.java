@@ -4,6 +4,8 @@ import io.sluice.index.codec.checked.NotedCompoundFormat;
 import io.sluice.index.codec.postings.SizedPostingsFormat;
 import java.io.IOException;
 import org.apache.lucene.codecs.CompoundFormat;
+import org.apache.lucene.codecs.DocValuesFormat;
+import org.apache.lucene.codecs.FieldInfosFormat;
 import org.apache.lucene.codecs.FilterCodec;
 import org.apache.lucene.codecs.NormsFormat;
 import org.apache.lucene.codecs.PostingsFormat;
@@ -28,6 +30,8 @@ public final class FirstCodec extends FilterCodec {
     private final StoredFieldsFormat storedFields =
             new Lucene90CompressingStoredFieldsFormat("SluiceStoredFields", new LargeBlocksOnly(), SLICE_BYTES, 1, 10);
 
+    private final FieldInfosFormat fields = new SharedFieldInfos(delegate.fieldInfosFormat());
+    private final DocValuesFormat docValues = EarlierSegments.withParents(delegate.docValuesFormat());
     private final NormsFormat norms = new PassingNorms(delegate.normsFormat());
     private final PostingsFormat postings = new SizedPostingsFormat(delegate.postingsFormat());
 
@@ -36,6 +40,16 @@ public final class FirstCodec extends FilterCodec {
     /** For Lucene's service loader. */
     public FirstCodec() {
         super("Sluice1", new Lucene104Codec());
+    }
+
+    @Override
+    public DocValuesFormat docValuesFormat() {
+        return docValues;
+    }
+
+    @Override
+    public FieldInfosFormat fieldInfosFormat() {
+        return fields;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.sluice.index.codec;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,7 +56,9 @@ public final class NamedSegmentInfos extends SegmentInfoFormat {
     /** For a caller that knows no id, and has the checksums of the files to vouch for them. */
     public static SegmentInfo read(Directory directory, String segment) throws IOException {
         try (Directory parts = OneFile.openIfAny(directory, segment, IOContext.READONCE)) {
-            return parts == null ? readFile(directory, segment) : asOneFile(readFile(parts, segment), directory);
+            return parts == null
+                    ? inTodaysOrder(readFile(directory, segment))
+                    : asOneFile(readFile(parts, segment), directory);
         }
     }
 
@@ -90,21 +93,34 @@ public final class NamedSegmentInfos extends SegmentInfoFormat {
         }
     }
 
+    private static SegmentInfo inTodaysOrder(SegmentInfo info) {
+        return copy(info, info.dir, info.getUseCompoundFile(), info.getDiagnostics(), info.files());
+    }
+
     private static SegmentInfo asOneFile(SegmentInfo info, Directory directory) {
-        SegmentInfo joined = new SegmentInfo(
+        return copy(info, directory, true, Map.of(), List.of(OneFileFormat.fileOf(info.name)));
+    }
+
+    private static SegmentInfo copy(
+            SegmentInfo info,
+            Directory directory,
+            boolean compound,
+            Map<String, String> diagnostics,
+            Collection<String> files) {
+        SegmentInfo copy = new SegmentInfo(
                 directory,
                 info.getVersion(),
                 info.getMinVersion(),
                 info.name,
                 info.maxDoc(),
-                true,
+                compound,
                 info.getHasBlocks(),
                 null,
-                Map.of(),
+                diagnostics,
                 info.getId(),
                 info.getAttributes(),
-                info.getIndexSort());
-        joined.setFiles(List.of(OneFileFormat.fileOf(info.name)));
-        return joined;
+                EarlierSegments.orderOf(info));
+        copy.setFiles(files);
+        return copy;
     }
 }

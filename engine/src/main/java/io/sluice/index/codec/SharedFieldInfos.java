@@ -46,7 +46,7 @@ final class SharedFieldInfos extends FieldInfosFormat {
                     field.isSoftDeletesField(),
                     field.isParentField());
         }
-        return new FieldInfos(shared);
+        return new FieldInfos(EarlierSegments.withParents(segment, shared));
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.sluice.index.codec.postings.SizedPostingsFormat;
 import io.sluice.index.codec.stored.PackedFieldsFormat;
 import java.util.function.LongSupplier;
 import org.apache.lucene.codecs.CompoundFormat;
+import org.apache.lucene.codecs.DocValuesFormat;
 import org.apache.lucene.codecs.FieldInfosFormat;
 import org.apache.lucene.codecs.FilterCodec;
 import org.apache.lucene.codecs.NormsFormat;
@@ -20,6 +21,7 @@ public final class SluiceCodec extends FilterCodec {
     private final StoredFieldsFormat storedFields;
     private final FieldInfosFormat fields = new SharedFieldInfos(delegate.fieldInfosFormat());
     private final CompoundFormat compound = new OneFileFormat();
+    private final DocValuesFormat docValues = EarlierSegments.withParents(delegate.docValuesFormat());
     private final NormsFormat norms = new PassingNorms(delegate.normsFormat());
     private final PostingsFormat postings = new SizedPostingsFormat(delegate.postingsFormat());
 
@@ -47,6 +49,11 @@ public final class SluiceCodec extends FilterCodec {
     @Override
     public CompoundFormat compoundFormat() {
         return compound;
+    }
+
+    @Override
+    public DocValuesFormat docValuesFormat() {
+        return docValues;
     }
 
     @Override

@@ -26,8 +26,21 @@ public final class MetadataFields {
     /** Stored, after the header. */
     static final String SOURCE = "_source";
 
-    /** A routed search asks for one key's documents, so each segment keeps them side by side. */
-    public static final Sort ORDER = new Sort(new SortField(ROUTING, SortField.Type.INT));
+    /**
+     * Lucene's parent field: numeric doc values on each document that is not nested in another. The writer adds it. No mapping can
+     * have a name that starts with a dot.
+     */
+    public static final String PARENT = ".parent";
+
+    /** Sorted doc values, in an index with {@code index.sort.*}: the document's place in that order when it was last indexed whole. */
+    public static final String ORDER_KEY = ".order";
+
+    /**
+     * Of every segment of every index. A routed search asks for one key's documents, so they lie side by side. Lucene trusts a
+     * segment's order for the fields that it names, so it names none that a change in place can alter.
+     */
+    public static final Sort ORDER =
+            new Sort(new SortField(ORDER_KEY, SortField.Type.STRING), new SortField(ROUTING, SortField.Type.INT));
 
     private MetadataFields() {}
 

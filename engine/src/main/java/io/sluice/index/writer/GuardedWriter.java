@@ -61,6 +61,7 @@ final class GuardedWriter implements Closeable {
                 .setCommitOnClose(false)
                 .setCodec(new SluiceCodec(this::docsInShard))
                 .setIndexSort(MetadataFields.ORDER)
+                .setParentField(MetadataFields.PARENT)
                 .setUseCompoundFile(true)
                 .setRAMBufferSizeMB(RAM_BUFFER_MB)
                 .setMergePolicy(room.filter(ShardMerges.policy(folding, amender, directory)))

@@ -281,6 +281,7 @@ final class RotTest {
                             target,
                             new IndexWriterConfig()
                                     .setCodec(new SluiceCodec())
+                                    .setParentField(MetadataFields.PARENT)
                                     .setMergeScheduler(new SerialMergeScheduler()))) {
                 CodecReader segment =
                         (CodecReader) view.reader().leaves().getFirst().reader();

@@ -180,7 +180,9 @@ public final class CheckedInput extends IndexInput implements RandomAccessInput 
     }
 
     @Override
-    public void seek(long at) {
+    public void seek(long at) throws EOFException {
+        if (at < 0) throw new IllegalArgumentException("a seek to " + at + " in " + this);
+        if (at > length) throw new EOFException("a seek past the end of " + this);
         position = at;
     }
 

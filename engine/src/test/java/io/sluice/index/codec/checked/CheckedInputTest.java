@@ -51,6 +51,8 @@ final class CheckedInputTest {
             }
             slice.seek(Math.max(0, length - 7));
             assertThatThrownBy(slice::readLong).isInstanceOf(EOFException.class);
+            slice.seek(length);
+            assertThatThrownBy(() -> slice.seek(length + 1)).isInstanceOf(EOFException.class);
         }
     }
 
