@@ -10,7 +10,7 @@
 **Fix.** In such an index every batch with new fields is rehearsed. If the last mapping refuses a write that was fit in its turn, the batch ends before the next write that adds a
 field. The router sends the rest as a new batch.
 
-**What remains.** An earlier value that the later field does take is indexed, though alone it would have been ignored. So is a `null` whose field gets a `null_value`. `known-issues/run later-item-indexes-ignored-value` shows the first.
+**What remained.** An earlier value that the later field does take [was indexed](later-item-indexes-ignored-value.md).
 
 **Cost.** Each cut takes a change of the catalog and a slot of the log: a bulk with 150 such fields took 51 s. Other indices pay nothing.
 

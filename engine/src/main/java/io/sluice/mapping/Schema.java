@@ -147,9 +147,13 @@ public final class Schema {
         return fingerprint;
     }
 
-    /** Whether a new field may be mapped for one kind of value, and ignored for another. */
-    public boolean ignoresUntemplated() {
-        return !templates.isEmpty() && mappings().toString().contains("\"false_allow_templates\"");
+    /** Whether a value that is ignored for want of a field, such as a null, may count once a template has mapped that field. */
+    public boolean mayMapIgnoredValues() {
+        if (templates.isEmpty()) return false;
+        String text = mappings().toString();
+        return text.contains("\"false_allow_templates\"")
+                || text.contains("\"null_value\"")
+                || mappings().path("dynamic_templates").findValue("copy_to") != null;
     }
 
     public boolean routingRequired() {

@@ -103,7 +103,7 @@ final class Batch {
         if (hasNewFields(needs)
                 && (needs.keySet().stream().anyMatch(i -> prepared[i] == null)
                         || needs.values().stream().anyMatch(need -> need.costlyRefusal() != null)
-                        || decider.schema().ignoresUntemplated())) needs = rehearse(term);
+                        || decider.schema().mayMapIgnoredValues())) needs = rehearse(term);
         return hasNewFields(needs) ? needs : Map.of();
     }
 
@@ -145,10 +145,9 @@ final class Batch {
             } else {
                 continue;
             }
-            if (ignored.areRefusedIn(document, schema.current())) continue;
+            if (!ignored.accept(i, document, schema.current(), addsFields)) continue;
             seqNo++;
             latest.put(id, document);
-            ignored.onAccepted(i, document, addsFields);
         }
         length = ignored.writesThatGoTogether(schema.current(), length);
         needs.keySet().removeIf(position -> position >= length);

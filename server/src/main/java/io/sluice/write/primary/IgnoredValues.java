@@ -8,52 +8,62 @@ import io.sluice.write.Document;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.apache.lucene.util.IOSupplier;
 
 /**
- * Finds where a rehearsed batch must end. A value that no template takes is ignored, but a later write may map its field so that
- * the value is refused. A batch is indexed and logged by one mapping, so the two writes cannot share one.
+ * Finds where a rehearsed batch must end. A null, or a value that no template takes, is ignored while its field is unmapped. A later
+ * write may map the field so that the value is indexed or refused. A batch is indexed and logged by one mapping, so the two writes
+ * cannot share one.
  */
 final class IgnoredValues {
-    private record Accepted(int position, IOSupplier<Document> document, boolean addsFields) {}
+    private record Accepted(int position, IOSupplier<Document> document, OptionalLong shape, boolean addsFields) {
+        boolean isIndexedAlikeBy(Schema schema) throws IOException {
+            return shape.equals(shapeOf(document, schema));
+        }
+    }
 
     private final List<Accepted> accepted = new ArrayList<>();
     private final boolean mayOccur;
 
     IgnoredValues(Schema stored) {
-        this.mayOccur = stored.ignoresUntemplated();
+        this.mayOccur = stored.mayMapIgnoredValues();
     }
 
-    /** Whether the fields of earlier writes refuse a document that the stored mapping would take. */
-    boolean areRefusedIn(IOSupplier<Document> document, Schema grown) throws IOException {
-        return mayOccur && !fits(document, grown);
-    }
-
-    /** Call it in the order of the batch. */
-    void onAccepted(int position, IOSupplier<Document> document, boolean addsFields) {
-        if (mayOccur) accepted.add(new Accepted(position, document, addsFields));
+    /**
+     * Call it in the order of the batch, with the mapping that the write has made. Returns false if the fields of earlier writes refuse
+     * a document that the stored mapping would take.
+     */
+    boolean accept(int position, IOSupplier<Document> document, Schema grown, boolean addsFields) throws IOException {
+        if (!mayOccur) return true;
+        OptionalLong shape = shapeOf(document, grown);
+        if (shape.isPresent()) accepted.add(new Accepted(position, document, shape, addsFields));
+        return shape.isPresent();
     }
 
     /** How many of the batch's writes can be applied together, given the mapping that they all make. */
     int writesThatGoTogether(Schema last, int all) throws IOException {
-        int fitting = 0;
-        while (fitting < accepted.size() && fits(accepted.get(fitting).document(), last)) fitting++;
+        int alike = 0;
+        while (alike < accepted.size() && accepted.get(alike).isIndexedAlikeBy(last)) alike++;
         return accepted.stream()
-                .skip(fitting + 1L)
+                .skip(alike + 1L)
                 .filter(Accepted::addsFields)
                 .map(Accepted::position)
                 .findFirst()
                 .orElse(all);
     }
 
-    private static boolean fits(IOSupplier<Document> written, Schema schema) throws IOException {
+    /** Empty unless that mapping takes the document as it is. */
+    private static OptionalLong shapeOf(IOSupplier<Document> written, Schema schema) throws IOException {
         Document document = written.get();
         byte[] source = document.source();
+        if (source == null) return OptionalLong.of(0);
         try {
-            return source == null
-                    || DocumentParser.parse(schema, document.id(), source) instanceof ParsedDocument.Fields;
+            return DocumentParser.parse(schema, document.id(), source) instanceof ParsedDocument.Fields(var fields)
+                    ? OptionalLong.of(schema.shapeOf(fields))
+                    : OptionalLong.empty();
         } catch (SluiceException _) {
-            return false;
+            return OptionalLong.empty();
         }
     }
 }

@@ -7,6 +7,16 @@ import static io.sluice.write.Operations.json;
 import static io.sluice.write.Operations.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfos;
+import org.apache.lucene.index.FieldInfo;
+import io.sluice.index.ShardView;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.Map;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.ThreadMXBean;
 import io.sluice.catalog.IndexMetadata;
@@ -44,6 +54,10 @@ class BatchAgainstSinglesTest {
             "{'dynamic':'strict_allow_templates','dynamic_templates':[{'t':{'match_mapping_type':'string','mapping':{'type':'keyword'}}}]}");
     private static final String NUMBERS_ONLY =
             "{'dynamic':'false_allow_templates','dynamic_templates':[{'t':{'match_mapping_type':'long','mapping':{'type':'long'}}}]}";
+    private static final List<String> NULL_TAKERS = List.of(
+            "{'dynamic_templates':[{'t':{'match_mapping_type':'long','mapping':{'type':'long','null_value':0}}}]}",
+            "{'properties':{'all':{'type':'keyword','null_value':'none'}},"
+                    + "'dynamic_templates':[{'t':{'match_mapping_type':'long','mapping':{'type':'long','copy_to':'all'}}}]}");
     private static final String WORDS_AS_NUMBERS =
             "{'dynamic_templates':[{'t':{'match_mapping_type':'string','mapping':{'type':'long'}}},"
                     + "{'u':{'match_mapping_type':'boolean','mapping':{'type':'keyword'}}}]}";
@@ -159,14 +173,30 @@ class BatchAgainstSinglesTest {
                 .containsExactly("CREATED v1 s0 t1", "CREATED v1 s1 t1", "failed 400");
     }
 
+    @Test
+    void aLaterFieldDoesNotIndexAValueThatWasIgnored() throws IOException {
+        useMappings(NUMBERS_ONLY);
+        compare(List.of(index("a", "{'size':'11'}"), index("b", "{'size':11}"), index("c", "{'size':'11'}")));
+        assertThat(documentsByField(together)).containsEntry("size", 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, size", "1, all"})
+    void aLaterFieldDoesNotIndexAnEarlierNull(int mappings, String field) throws IOException {
+        useMappings(NULL_TAKERS.get(mappings));
+        compare(List.of(index("a", "{'size':null}"), index("b", "{'size':11}"), index("c", "{'size':null}")));
+        assertThat(documentsByField(together)).containsEntry(field, 2);
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
-    void aRandomBatchKeepsTheValuesThatNoTemplateTakes(int seed) throws IOException {
-        useMappings(NUMBERS_ONLY);
+    void aRandomBatchIgnoresTheValuesThatSingleWritesWould(int seed) throws IOException {
+        useMappings(seed % 3 == 0 ? NULL_TAKERS.get(seed % 2) : NUMBERS_ONLY);
         Random random = new Random(seed);
         for (int n = 0; n < BATCHES; n++) compare(randomBatch(random, n, singly.primary.maxSeqNo() + 3));
         together.failOver();
         compareDocuments();
+        assertThat(documentsByField(together)).isEqualTo(documentsByField(singly));
     }
 
     @Test
@@ -273,6 +303,20 @@ class BatchAgainstSinglesTest {
 
     private void compareDocuments() {
         for (int n = 0; n < 3 * BATCHES; n++) assertThat(together.get("d" + n)).isEqualTo(singly.get("d" + n));
+    }
+
+    /** How many documents have a doc value, for each field that some have. */
+    private static Map<String, Integer> documentsByField(ShardRig rig) throws IOException {
+        rig.publish();
+        Map<String, Integer> counts = new TreeMap<>();
+        try (ShardView view = Objects.requireNonNull(rig.storage.acquire())) {
+            for (FieldInfo field : FieldInfos.getMergedFieldInfos(view.reader())) {
+                if (field.name.startsWith("_") || field.getDocValuesType() == DocValuesType.NONE) continue;
+                int count = new IndexSearcher(view.reader()).count(new FieldExistsQuery(field.name));
+                if (count > 0) counts.put(field.name, count);
+            }
+        }
+        return counts;
     }
 
     /** Each has fields of its own, and shares some of its ids with the one before. */
