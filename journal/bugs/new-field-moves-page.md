@@ -1,4 +1,4 @@
-# A new field changed where the page of a point in time started (partly open)
+# A new field changed where the page of a point in time started
 
 **Found by** an independent comparison with 0.2.0. No release has it.
 
@@ -8,6 +8,7 @@
 
 **Fix.** A field never changes its type, so an older mapping can differ only through a key's `unmapped_type`. Only one that is unlike the field's own type counts.
 
-**What remains.** With such an `unmapped_type`, a new field still ends the rounding. A hit's own sort values page rightly either way.
+**Second fix.** That was still a guess from today's mappings. It moved the page under an unlike `unmapped_type`, and when another index gained the field with another type. Now the
+point in time's home [keeps the mappings](../paging-over-mixed-types.md#a-point-in-time), and the guess is deleted.
 
-**Test.** `MixedSortIT.aNewFieldDoesNotChangeWhereThePageOfAPointInTimeStarts`, which fails without the fix. `known-issues/new-field-moves-page.py` shows what remains.
+**Test.** `MixedSortIT.aNewFieldDoesNotChangeWhereThePageOfAPointInTimeStarts` and `aFieldOfAnotherTypeThatComesLaterDoesNotMoveThePageOfAPointInTime`, which fail without the fixes.

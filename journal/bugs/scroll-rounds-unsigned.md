@@ -1,4 +1,4 @@
-# A scroll repeated or skipped hits at one `unsigned_long` (partly open)
+# A scroll repeated or skipped hits at one `unsigned_long`
 
 **Found by** an independent test of the core. 0.2.0 does the same.
 
@@ -8,8 +8,9 @@
 
 **Fix.** A scroll takes its hit's values as they are.
 
-**What remains.** A test of this fix showed the same with `search_after`, over indices of different types. There an exact client with that value and a JavaScript client past a document without one send the same request, and need different pages. No reading serves both, and a refusal would break the second, which is far more common. `known-issues/search-after-rounds-unsigned.py` shows it.
+**Second fix.** `search_after` did the same over indices of different types. An exact client with that value and a JavaScript client past a document without one sent the same request, and
+we concluded that nothing could serve both. No *reading* can, but the value can be [shown in another form](../paging-over-mixed-types.md#rounded-extremes).
 
 **Cost.** None.
 
-**Test.** `FixedViewTest.aPageMayEndOnTheNumberThatJavaScriptWritesForTheLargestLong`.
+**Test.** `FixedViewTest.aPageMayEndOnTheNumberThatJavaScriptWritesForTheLargestLong` and `MixedSortIT.aValueThatARoundedExtremeCouldBeTakenForHasItsOwnPlace`.

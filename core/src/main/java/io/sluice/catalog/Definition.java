@@ -86,7 +86,7 @@ public final class Definition {
     }
 
     /** About what it takes on every node, whether or not that compiles it. */
-    long heapBytes() {
+    public long heapBytes() {
         return damage != null ? 0 : content().heapBytes();
     }
 

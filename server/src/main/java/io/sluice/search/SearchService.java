@@ -76,7 +76,8 @@ public final class SearchService implements AutoCloseable {
                 cluster, copies, peers, () -> ThreadLocalRandom.current().nextLong());
         this.schemas = schemas;
         this.answers = new Answers(new Gatherer(chooser, peers, catalog), catalog, schemas, lanes.costly());
-        this.fixedViews = new FixedViews(cluster, transport, answers, peers, budget, memory.scrolls());
+        this.fixedViews =
+                new FixedViews(cluster, transport, answers, peers, catalog, schemas, budget, memory.scrolls());
         RemoteSearcher.offer(reception, transport, bodies);
         new Relay(chooser, peers, bodies, budget).offer(transport);
         repeat(peers::pingSilentNodes);

@@ -12,7 +12,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,7 +46,8 @@ class MixedSortIT {
                     "unsigned",
                     "unsigned",
                     "'unsigned_long'",
-                    "1 9 10 " + LARGE + "9223372036854775808 10000000000000000000 18446744073709551614"),
+                    "1 9 10 " + LARGE
+                            + "9223372036854775808 9223372036854776000 10000000000000000000 18446744073709551614"),
             new Type("double", "decimal", "'double'", SMALL + LARGE + FRACTIONS + "1e19 1.7e308 -1e300"),
             new Type("float", "decimal", "'float'", SMALL + LARGE + FRACTIONS + "1e19 3e38"),
             new Type("half", "decimal", "'half_float'", SMALL + FRACTIONS + "65504"),
@@ -201,12 +204,80 @@ class MixedSortIT {
         for (String page : List.of(
                 "'sort':'price','search_after':[3.0999999046325684]",
                 "'sort':{'price':{'unmapped_type':'float'}},'search_after':[3.0999999046325684]",
+                "'sort':{'price':{'unmapped_type':'double'}},'search_after':[3.0999999046325684]",
                 "'sort':{'price':{'unmapped_type':'unknown'}},'search_after':[3.0999999046325684]",
                 "'sort':[{'cut':{'unmapped_type':'long','missing':0,'order':'desc'}},'price'],'search_after':['0.5',9]")) {
             JsonNode answer = post("/_search", json("{'pit':{'id':'" + id + "'}," + page + "}"))
                     .ok();
             assertThat(answer.findValuesAsText("_id")).as(page).containsExactly("dear");
         }
+    }
+
+    @Test
+    void aFieldOfAnotherTypeThatComesLaterDoesNotMoveThePageOfAPointInTime() {
+        post("/early-a/_doc/cheap?refresh", json("{'price':3.1}")).ok();
+        post("/early-b/_doc/unpriced?refresh", json("{}")).ok();
+        String id = post("/early-*/_search/point_in_time?keep_alive=10m", "")
+                .ok()
+                .path("pit_id")
+                .asText();
+        ObjectNode page = json("{'pit':{'id':'" + id
+                + "'},'sort':{'price':{'unmapped_type':'float'}},'search_after':[3.0999999046325684]}");
+        assertThat(post("/_search", page).ok().findValuesAsText("_id")).containsExactly("unpriced");
+
+        post("/early-b/_doc/later?refresh", json("{'price':4}")).ok();
+
+        for (String node : CLUSTER.nodeNames()) {
+            JsonNode answer =
+                    CLUSTER.callOn(node, "POST", "/_search", page.toString()).ok();
+            assertThat(answer.findValuesAsText("_id")).containsExactly("unpriced");
+        }
+    }
+
+    @Test
+    void aValueThatARoundedExtremeCouldBeTakenForHasItsOwnPlace() {
+        Map<String, String> values = Map.of(
+                "long", "1",
+                "unsigned_long", "9223372036854776000",
+                "double", "9223372036854776000 -9223372036854776000 18446744073709552000");
+        List<String> indices = new ArrayList<>();
+        for (String type : List.of("long", "unsigned_long", "unsigned_long", "double", "double")) {
+            String index = "edge-" + indices.size();
+            indices.add(index);
+            CLUSTER.call(
+                            "PUT",
+                            "/" + index,
+                            json("{'mappings':{'properties':{'n':{'type':'" + type + "'}}}}")
+                                    .toString())
+                    .ok();
+            for (String value : (values.get(type) + " null").split(" ", -1)) {
+                String item = "{\"index\":{}}\n{\"n\":" + value + "}\n";
+                post("/" + index + "/_bulk?refresh", item.repeat(3)).ok();
+            }
+        }
+        for (String order : List.of("asc", "desc")) {
+            ObjectNode search = json("{'sort':[{'n':'" + order + "'},'_id']}");
+            for (String alike : List.of("/edge-1,edge-2/_search", "/edge-3,edge-4/_search"))
+                assertPages(alike, search.deepCopy(), UnaryOperator.identity());
+            for (String path : List.of("/edge-0,edge-1/_search", "/edge-0,edge-3/_search", "/edge-*/_search")) {
+                assertPages(path, search.deepCopy(), UnaryOperator.identity());
+                assertPages(
+                        path,
+                        search.deepCopy(),
+                        throughDoubles(value -> BigDecimal.valueOf(value).toPlainString()));
+                assertPages(path, search.deepCopy(), throughDoubles(Object::toString));
+            }
+        }
+        assertThat(post("/edge-1/_search", json("{'sort':'n'}")).ok().at("/hits/hits/0/sort"))
+                .as("one index shows it as OpenSearch does")
+                .hasToString("[9223372036854776000]");
+    }
+
+    /** A client that reads every number as a double, and writes it so. */
+    private static UnaryOperator<JsonNode> throughDoubles(Function<Double, String> written) {
+        return values -> parse(values.valueStream()
+                .map(value -> value.isNumber() ? written.apply(value.doubleValue()) : value.toString())
+                .collect(Collectors.joining(",", "[", "]")));
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.search.highlight.Highlighter;
 import io.sluice.search.hit.Hit;
+import io.sluice.search.message.IndexRef;
 import io.sluice.search.request.HitContents;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.JsonOutput;
@@ -29,18 +30,18 @@ import org.jspecify.annotations.Nullable;
 final class HitRenderer {
     private static final int LARGE_SOURCE_BYTES = 64 << 10;
 
-    private final String indexName;
+    private final IndexRef index;
     private final HitContents contents;
     private final HitFields fields;
     private final @Nullable Highlighter highlighter;
 
     HitRenderer(
-            String indexName,
+            IndexRef index,
             SearchRequest request,
             Schema schema,
             @Nullable MappedField collapse,
             Function<@Nullable JsonNode, Query> compiler) {
-        this.indexName = indexName;
+        this.index = index;
         this.contents = request.contents();
         this.fields = new HitFields(contents, schema, collapse);
         this.highlighter = contents.highlights().isEmpty()
@@ -62,7 +63,7 @@ final class HitRenderer {
         JsonOutput out = new JsonOutput(source.length + 160);
         JsonGenerator json = out.json();
         json.writeStartObject();
-        json.writeStringField("_index", indexName);
+        json.writeStringField("_index", index.name());
         if (contents.stored()) json.writeStringField("_id", document.id());
         if (contents.version()) json.writeNumberField("_version", document.version());
         if (contents.seqNoAndTerm()) {
@@ -84,7 +85,8 @@ final class HitRenderer {
         }
         if (!hit.sortValues().isEmpty()) {
             json.writeArrayFieldStart("sort");
-            for (Object value : hit.sortValues()) Scalars.render(value, json);
+            for (Object value : hit.sortValues())
+                Scalars.render(index.amongOthers() ? RoundedExtremes.shown(value) : value, json);
             json.writeEndArray();
         }
         if (explanation != null) json.writeObjectField("_explanation", describe(explanation));

@@ -236,7 +236,7 @@ public final class LuceneSearch {
         private Scope scope(Part part, Query counted, long candidates, Workspace workspace) {
             Plan plan = part.plan;
             return new Scope(
-                    plan.indexName,
+                    plan.index.name(),
                     plan.schema,
                     part.scanner.conditions(),
                     candidates,

@@ -30,9 +30,6 @@ final class PageEnd {
     private static final Pattern WHOLE = Pattern.compile("-?\\d{1,20}");
     private static final Pattern FRACTIONAL = Pattern.compile("-?(Infinity|\\d+(\\.\\d+)?([eE][-+]?\\d+)?)");
 
-    /** How JavaScript writes the extreme longs, which stand for no value. */
-    private static final Pattern ROUNDED_EXTREME = Pattern.compile("-?9223372036854776000");
-
     private final List<SortColumn> sort;
     private final List<@Nullable Object> values = new ArrayList<>();
 
@@ -84,8 +81,8 @@ final class PageEnd {
     }
 
     private static @Nullable Number clientsNumber(String text) {
-        if (ROUNDED_EXTREME.matcher(text).matches()) return (long) Double.parseDouble(text);
-        return number(text);
+        Number number = number(text);
+        return number == null ? null : RoundedExtremes.meant(number, text);
     }
 
     /** Some clients keep sort values as strings. */

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** A request compiled for one version of one index. Threads share it. */
 final class Plan {
     final SearchRequest request;
-    final String indexName;
+    final IndexRef index;
     final Schema schema;
 
     /** What aggregations count. */
@@ -56,7 +56,7 @@ final class Plan {
 
     Plan(SearchRequest request, IndexRef index, Schema schema, long nowMillis) {
         this.request = request;
-        this.indexName = index.name();
+        this.index = index;
         this.schema = schema;
         this.nowMillis = nowMillis;
         JsonNode aliasFilter =
@@ -67,13 +67,13 @@ final class Plan {
         this.query = request.postFilter() == null ? hitQuery : new Conjunction(counted, false);
         this.sort = columns(request);
         this.collapse = request.collapse() == null ? null : collapseField(request.collapse(), schema);
-        this.renderer = new HitRenderer(index.name(), request, schema, collapse, this::compile);
+        this.renderer = new HitRenderer(index, request, schema, collapse, this::compile);
     }
 
     /** For the hits of a search's buckets. The request says only how to sort and show them. */
     Plan(SearchRequest request, Plan search) {
         this.request = request;
-        this.indexName = search.indexName;
+        this.index = search.index;
         this.schema = search.schema;
         this.nowMillis = search.nowMillis;
         this.everything = search.everything;
@@ -82,7 +82,7 @@ final class Plan {
         this.sort = search.columns(request);
         this.collapse = null;
         this.renderer = new HitRenderer(
-                indexName, request, schema, null, json -> search.compile(json != null ? json : search.request.query()));
+                index, request, schema, null, json -> search.compile(json != null ? json : search.request.query()));
     }
 
     private List<SortColumn> columns(SearchRequest sorted) {

@@ -26,6 +26,7 @@ import io.sluice.search.message.Task;
 import io.sluice.search.message.TermsLookup;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
+import io.sluice.search.request.SortTypes;
 import io.sluice.write.Routing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,7 +103,15 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
         return resolver.resolve(IndexExpression.of(request), maxStaleness).thenApply(targets -> {
             for (IndexTarget target : targets) requireWindow(body.request(), target.index());
             List<ShardRef> shards = shards(targets, request.routingKeys(), preference, token);
-            return search(parameters, body, shards, preference, maxStaleness.toMillis(), null, started);
+            return search(
+                    parameters,
+                    body,
+                    shards,
+                    preference,
+                    maxStaleness.toMillis(),
+                    null,
+                    isMixed(body.request(), shards),
+                    started);
         });
     }
 
@@ -122,7 +131,8 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                 .shardsOf(
                         pointInTime.id(),
                         SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()),
-                        parameters.timeout(body.request()))
+                        parameters.timeout(body.request()),
+                        SortTypes.of(body.request()))
                 .thenApply(pinned -> {
                     try {
                         pinned.shards().stream()
@@ -137,6 +147,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                                 Preference.DEFAULT,
                                 Task.ANY_AGE,
                                 pinned.lease(),
+                                pinned.mixedSort(),
                                 started);
                     } catch (RuntimeException refused) {
                         service.fixedViews().endSearch(pointInTime.id());
@@ -152,6 +163,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
             Preference preference,
             long maxAgeMillis,
             Task.@Nullable Lease lease,
+            boolean mixedSort,
             Moment started) {
         Task task = new Task(
                 body,
@@ -160,7 +172,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                 shards.size() > Search.MAX_NARROW_SHARDS,
                 lease,
                 null,
-                isMixed(body.request(), shards));
+                mixedSort);
         return new Search(
                 task,
                 shards,
@@ -180,18 +192,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                         .map(resolver.cached()::byUuid)
                         .filter(Objects::nonNull)
                         .toList());
-        return SortTypes.areMixed(request, schemas)
-                || (schemas.size() > 1
-                        && shards.stream().anyMatch(this::holdsAnOldMapping)
-                        && SortTypes.mayHaveBeenMixed(request, schemas));
-    }
-
-    /** A point in time keeps its mappings, which this node may no longer know. */
-    private boolean holdsAnOldMapping(ShardRef shard) {
-        IndexMetadata index = resolver.cached().byUuid(shard.index().uuid());
-        return shard.pin() != null
-                && index != null
-                && index.mappingVersion() != shard.index().mappingVersion();
+        return SortTypes.of(request).areMixedIn(schemas);
     }
 
     /** The index is null if it has been deleted, or is too new for this node to know. */
@@ -217,7 +218,11 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
             IndexMetadata index = target.index();
             JsonNode filter = target.filter();
             IndexRef ref = new IndexRef(
-                    index.name(), index.uuid(), index.mappingVersion(), filter == null ? null : filter.toString());
+                    index.name(),
+                    index.uuid(),
+                    index.mappingVersion(),
+                    filter == null ? null : filter.toString(),
+                    targets.size() > 1);
             List<String> keys = target.searchRouting(routing);
             BitSet numbers = new BitSet();
             if (keys.isEmpty()) numbers.set(0, index.shards());

@@ -232,7 +232,8 @@ public final class LocalSearcher implements ShardSearcher {
                     index.name(),
                     index.uuid(),
                     index.mappingVersion(),
-                    shard.index().filter());
+                    shard.index().filter(),
+                    shard.index().amongOthers());
             taken.add(
                     shard,
                     view,

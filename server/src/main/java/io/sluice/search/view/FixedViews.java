@@ -3,9 +3,11 @@ package io.sluice.search.view;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.capacity.Cancellable;
+import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.error.SluiceException;
+import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.search.answer.Answer;
@@ -15,6 +17,7 @@ import io.sluice.search.gather.Peers;
 import io.sluice.search.gather.Search;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
+import io.sluice.search.request.SortTypes;
 import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport;
 import java.time.Duration;
@@ -61,12 +64,13 @@ public final class FixedViews {
 
     public record Description(String id, String owner, long createdMillis, long keepAliveMillis) {}
 
-    public record PinnedShards(List<ShardRef> shards, Task.Lease lease) {}
+    public record PinnedShards(List<ShardRef> shards, Task.Lease lease, boolean mixedSort) {}
 
     private final ClusterView cluster;
     private final Transport transport;
     private final Answers answers;
     private final Peers peers;
+    private final CatalogService catalog;
     private final long limitBytes;
     private final ConcurrentMap<String, OpenView> open = new ConcurrentHashMap<>();
     private final Set<String> opening = ConcurrentHashMap.newKeySet();
@@ -76,6 +80,8 @@ public final class FixedViews {
             Transport transport,
             Answers answers,
             Peers peers,
+            CatalogService catalog,
+            Schemas schemas,
             MemoryBudget budget,
             long limitBytes) {
         this.limitBytes = limitBytes;
@@ -83,17 +89,24 @@ public final class FixedViews {
         this.transport = transport;
         this.answers = answers;
         this.peers = peers;
+        this.catalog = catalog;
         handle(NEXT_PAGE, in -> {
             OpenView scroll = find(in.string(), Kind.SCROLL);
             MemoryClaim memory = budget.open();
             return memory.closeAfter(scroll.nextPage(answers, in.number(), in.number(), in.flag(), memory));
         });
         handleAtOnce(RELEASE_SECOND, (in, _) -> find(in.string(), Kind.SCROLL).releaseSecondPage());
-        handleAtOnce(SHARDS, (in, out) -> {
+        handle(SHARDS, in -> {
             OpenView view = find(in.string(), Kind.POINT_IN_TIME);
-            out.list(view.shards, ShardRef::writeTo)
-                    .number(view.beginSearch(in.number(), Duration.ofMillis(in.number()))
-                            .keepAliveMillis());
+            long keepAliveMillis = in.number();
+            Duration timeout = Duration.ofMillis(in.number());
+            return view.mappings
+                    .areMixed(SortTypes.readFrom(in), schemas)
+                    .thenApply(mixed -> new Encoder()
+                            .list(view.shards, ShardRef::writeTo)
+                            .number(view.beginSearch(keepAliveMillis, timeout).keepAliveMillis())
+                            .flag(mixed)
+                            .toBytes());
         });
         handleAtOnce(SEARCHED, (in, _) -> find(in.string(), Kind.POINT_IN_TIME).endSearch());
         handleAtOnce(CLOSE, (in, out) -> out.flag(closeHere(in.string(), in.choice(Kind.values()))));
@@ -153,7 +166,10 @@ public final class FixedViews {
         }
         CompletableFuture<Answer> opened = Cancellable.map(
                 answers.to(search.under(lease(id, keepAliveMillis, search.timeout())), style), first -> {
-                    OpenView view = new OpenView(id, owner, kind, first, keepAliveMillis);
+                    OpeningMappings mappings = kind == Kind.SCROLL
+                            ? OpeningMappings.NONE
+                            : OpeningMappings.of(first.gathered().sources(), catalog.current());
+                    OpenView view = new OpenView(id, owner, kind, first, mappings, keepAliveMillis);
                     keep(id, view);
                     return kind == Kind.SCROLL ? view.asPage(first, 1) : first;
                 });
@@ -168,9 +184,10 @@ public final class FixedViews {
 
     /** One is always allowed, so that any search can be scrolled. */
     private synchronized void keep(String id, OpenView view) {
-        long bytes = open.values().stream().mapToLong(OpenView::memoryBytes).sum();
+        long bytes = open.values().stream().mapToLong(OpenView::memoryBytes).sum()
+                + OpeningMappings.replacedBytes(open.values().stream().map(other -> other.mappings), catalog.current());
         if (bytes > 0 && bytes + view.memoryBytes() > limitBytes) {
-            throw SluiceException.rejected("the searches of this node's open scrolls take " + (bytes >> 20)
+            throw SluiceException.rejected("this node's open scrolls and points in time take " + (bytes >> 20)
                     + " MB of its memory, and this one does not fit beside them. Delete those that are finished.");
         }
         open.put(id, view);
@@ -205,19 +222,18 @@ public final class FixedViews {
     }
 
     /** Begins a search, for which {@link #endSearch} must follow. */
-    public CompletableFuture<PinnedShards> shardsOf(String pointInTime, long keepAliveMillis, Duration timeout) {
-        return callHome(
-                        pointInTime,
-                        Kind.POINT_IN_TIME,
-                        SHARDS,
-                        new Encoder()
-                                .string(pointInTime)
-                                .number(keepAliveMillis)
-                                .number(Math.clamp(timeout.toMillis(), 0, LONGEST_PAGE_MILLIS)),
-                        timeout)
+    public CompletableFuture<PinnedShards> shardsOf(
+            String pointInTime, long keepAliveMillis, Duration timeout, SortTypes sort) {
+        Encoder request = new Encoder()
+                .string(pointInTime)
+                .number(keepAliveMillis)
+                .number(Math.clamp(timeout.toMillis(), 0, LONGEST_PAGE_MILLIS));
+        sort.writeTo(request);
+        return callHome(pointInTime, Kind.POINT_IN_TIME, SHARDS, request, timeout)
                 .thenApply(reply -> {
                     Decoder in = new Decoder(reply);
-                    return new PinnedShards(in.list(ShardRef::readFrom), new Task.Lease(pointInTime, in.number()));
+                    return new PinnedShards(
+                            in.list(ShardRef::readFrom), new Task.Lease(pointInTime, in.number()), in.flag());
                 });
     }
 

@@ -25,6 +25,7 @@ final class OpenView {
     final FixedViews.Kind kind;
 
     final List<ShardRef> shards;
+    final OpeningMappings mappings;
 
     private final String id;
     private final String owner;
@@ -41,7 +42,14 @@ final class OpenView {
 
     private long searchesTimeOutNanos;
 
-    OpenView(String id, String owner, FixedViews.Kind kind, Answer first, long keepAliveMillis) {
+    OpenView(
+            String id,
+            String owner,
+            FixedViews.Kind kind,
+            Answer first,
+            OpeningMappings mappings,
+            long keepAliveMillis) {
+        this.mappings = mappings;
         this.id = id;
         this.owner = owner;
         this.kind = kind;
