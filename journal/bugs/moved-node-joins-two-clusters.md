@@ -2,16 +2,22 @@
 
 **Found by** an independent test of the operator's tools.
 
-**How it showed.** A node was drained, stopped, wiped and started in another cluster, with its old name and address. Both clusters then listed all the nodes of both, and their controllers kept outranking each other. If the other bucket was a copy of the first, the test for a second site stopped the original's writes.
+**How it showed.** A node was drained, stopped, wiped and started in another cluster, with its old name and address. Both clusters then listed all the nodes of both, and their controllers kept outranking each other. If the other bucket was a copy of the first, deleting an index there deleted it in the original.
 
-**Cause.** A controller probes absent members, and a node obeyed any controller that called it by its name. Absent members were also sent changes of the catalog, which a node on a copy of the bucket took for its own, deletions included.
+**Cause.** A cluster goes on calling an absent member, and a node took any call that came by its name.
 
-**Fix.** A node answers a probe only if the caller's coordinator lists its process, the caller has its cluster's uuid and a name and address that its layout has had, or the roll in its bucket has the caller's process (`Strangers`). An absent member is told only to read its catalog. The uuid alone would not do, since a copy has the same.
+**Fix.** A connection carries no call until both processes are known to use the very same bucket (`SameBucket`). Each stores a random nonce in its bucket and must find the other's there. Two that have done so share a *pass*, which is kept only in memory, and any two with a pass in common skip the bucket. Since the test is in the transport's greeting, it covers probes, orders, changes of the catalog, forwarded writes, searches and hints alike, and needs no coordinator.
 
-**Wrong guess.** The first fix trusted a member's name and address without the uuid. An independent test of it moved two nodes, one each way: the one that was elected in its new cluster was obeyed in its old one. The uuid cannot keep a cluster's own nodes apart, since each reads it from the bucket before it joins, and it never changes.
+| Option | Why not |
+|---|---|
+| The cluster's uuid, a member's name and address, a process on the roll | These were the first two fixes. All are stored, so a copy has them. They covered only probes and the catalog, and each left a case: the first node on a copy of a running cluster, and a node that moved back |
+| Only the controller reads a node's nonce, and echoes it | A copy that is taken after the nonce was stored has it too, and a mirror always does. So the controller of the copy could call a node of the original. The model fails within 20 states if either end does not look |
+| Every pair reads each other's nonce | Any node calls any other, so 1,000 nodes would make a million reads. With passes, 200 nodes make 400 reads and 201 writes, and their 40,000 pairs none |
+| One key for each name, written at the start | A second process with that name would overwrite it, and lock the first out. Names that come and go would need a new cleanup. A nonce under `probes/` is stored when a stranger calls, and swept with the other probes |
+| The called node takes the caller's pass once it has found its nonce | On a copy it finds it. It would then hold the original's pass, though that caller goes on to refuse it. The model has this variant |
 
-**What remains** concerns copies of a bucket, and nodes that keep their names. A copy of a running cluster's bucket has that cluster's roll, until its own first controller replaces it (`known-issues/moved-to-live-copy.py`). And a copy has the same uuid, so a member that is elected there is still obeyed at home (`known-issues/moved-back-from-copy.py`). Trusting only known processes was rejected for the second: a restarted member that is elected is on no roll yet, so its own cluster could turn it away. From reading the code, a node that is moved to a copy without a drain still gets hints from its old writers, which name checkpoints that its bucket lacks.
+**Cost.** A process's first connection waits for a write and two reads, about 80 ms on the standard store. Later ones take no more round trips than before. A newcomer can be taken in only by a node that reaches the store. No design avoids that, since a node must touch its own bucket after the newcomer's start to tell it from a copy. Nodes that have joined need no store to call each other. While a cluster calls a node of another, the two make about two requests a second.
 
-**Cost.** A probe names its sender and its cluster. A node that joins without the coordinator reads the roll first, and waits until that has its controller. An absent node reads the catalog for each change.
+**What it assumes.** Objects are copied one way only, and a store's address does not come to mean another bucket under a running process.
 
-**Test.** `MovedNodeTest`, `RollCallTest.aCallerIsOfThisClusterOnlyIfTheRollHasItsVeryProcess`, `BucketCatalogTest.anAbsentNodeThatHasMovedToACopyOfTheBucketTakesNoChangeOfTheOriginal`.
+**Test.** `model/same-bucket.pml`, `SameBucketTest`, `BucketCopyIT`, `TcpTransportTest.noCallIsHandledUnlessBothEndsAgree`.

@@ -148,7 +148,6 @@ public final class BucketCatalog {
 
     /** Returns once this node has the change, which is known to have been stored. For fibers only. */
     void learn(CatalogDelta delta) {
-        requireSameCluster(delta.changed());
         lastToldVersion = Math.max(lastToldVersion, delta.changed().version());
         if (delta.changed().version() <= current.version()) return;
         if (delta.baseVersion() == current.version()) accept(delta.applyTo(current));

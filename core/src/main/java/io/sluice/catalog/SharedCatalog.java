@@ -197,8 +197,7 @@ public final class SharedCatalog implements CatalogService {
         try {
             Decoder in = new Decoder(message);
             long sendersAudience = in.number();
-            if (in.flag()) stored.learn(fibers.call(() -> CatalogDelta.fromBytes(in.bytes())));
-            else stored.refresh();
+            stored.learn(fibers.call(() -> CatalogDelta.fromBytes(in.bytes())));
             Audience own = audience.get();
             return own.live().isEmpty() || own.fingerprint() == sendersAudience;
         } catch (SluiceException _) {
@@ -214,15 +213,11 @@ public final class SharedCatalog implements CatalogService {
 
     private Change tell(CatalogDelta delta) {
         Audience nodes = audience.get();
-        byte[] message = fibers.call(() -> new Encoder()
-                .number(nodes.fingerprint())
-                .flag(true)
-                .bytes(delta.toBytes())
-                .toBytes());
+        byte[] message = fibers.call(() ->
+                new Encoder().number(nodes.fingerprint()).bytes(delta.toBytes()).toBytes());
         var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
-        // An absent node may have moved to another cluster, so it is only told to read its own bucket.
-        byte[] notice = new Encoder().number(nodes.fingerprint()).flag(false).toBytes();
-        var absent = Broadcast.call(transport, nodes.absent(), CHANGED, notice);
+
+        var absent = Broadcast.call(transport, nodes.absent(), CHANGED, message);
         fibers.waitFor(absent, ABSENT_PATIENCE_MILLIS);
         Footing known = footing;
         Map<String, byte[]> replies = fibers.await(live);

@@ -138,6 +138,11 @@ public final class Keys {
         return PROBES + HexFormat.of().toHexDigits(random.nextLong());
     }
 
+    /** Where a process shows a stranger that it uses this bucket. */
+    public static String nonce(long nonce) {
+        return PROBES + "nonce-" + HexFormat.of().toHexDigits(nonce);
+    }
+
     /** Held by a starting node while it races its conditions through that address of the store. */
     public static String raceMarker(String address) {
         return RACE_MARKERS + HexFormat.of().toHexDigits(address.hashCode());

@@ -13,7 +13,6 @@ import java.util.List;
 public record Orders(List<Node> nodes, List<Move> moves) {
     public static final Orders NONE = new Orders(List.of(), List.of());
 
-    /** It has no address. The next cluster may run on a copy of the bucket, and must not call the nodes of the original. */
     public record Node(String name, String zone, boolean draining) {}
 
     /** The nodes that a shard's copies are to be on, and whether the first of them is to have the primary. */

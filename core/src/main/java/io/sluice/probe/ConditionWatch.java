@@ -46,13 +46,13 @@ public final class ConditionWatch {
     private final SecondSite secondSite;
     private CompletableFuture<Void> quickTest = CompletableFuture.completedFuture(null);
 
-    public ConditionWatch(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster, String clusterUuid) {
+    public ConditionWatch(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster) {
         this.fibers = fibers;
         this.bucket = bucket;
         this.transport = transport;
         this.cluster = cluster;
         this.keys = new ProbeKeys(fibers, bucket);
-        this.secondSite = new SecondSite(fibers, bucket, transport, cluster, clusterUuid, this::onFlaw);
+        this.secondSite = new SecondSite(fibers, bucket, transport, cluster, this::onFlaw);
         transport.register(
                 UNSAFE,
                 (_, request) -> fibers.supply(() -> {

@@ -41,30 +41,21 @@ final class SecondSite {
     private final Bucket bucket;
     private final Transport transport;
     private final ClusterView cluster;
-    private final String clusterUuid;
     private final Consumer<String> onFlaw;
     private final Set<String> passed = new HashSet<>();
 
-    SecondSite(
-            Fibers fibers,
-            Bucket bucket,
-            Transport transport,
-            ClusterView cluster,
-            String clusterUuid,
-            Consumer<String> onFlaw) {
+    SecondSite(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster, Consumer<String> onFlaw) {
+
         this.fibers = fibers;
         this.bucket = bucket;
         this.transport = transport;
         this.cluster = cluster;
         this.onFlaw = onFlaw;
-        this.clusterUuid = clusterUuid;
         transport.register(CREATE, (_, request) -> fibers.supply(() -> answer(new Decoder(request))));
     }
 
-    /** A node that was given another cluster's bucket is about to be expelled, and says nothing of this store. */
     private byte[] answer(Decoder request) {
-        Outcome outcome =
-                request.string().equals(clusterUuid) ? create(Keys.PROBES + request.string()) : Outcome.UNKNOWN;
+        Outcome outcome = create(Keys.PROBES + request.string());
         return new Encoder().number(outcome.ordinal()).toBytes();
     }
 
@@ -103,10 +94,8 @@ final class SecondSite {
     }
 
     private Outcome createOn(String node, String key) {
-        byte[] request = new Encoder()
-                .string(clusterUuid)
-                .string(key.substring(Keys.PROBES.length()))
-                .toBytes();
+        byte[] request =
+                new Encoder().string(key.substring(Keys.PROBES.length())).toBytes();
         CompletableFuture<byte[]> reply = transport.call(node, CREATE, request, TIMEOUT);
         fibers.waitFor(reply, Fibers.FOREVER);
         return reply.isCompletedExceptionally() ? Outcome.UNKNOWN : new Decoder(reply.join()).choice(Outcome.values());

@@ -13,9 +13,7 @@ import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -40,7 +38,6 @@ final class Agent implements AutoCloseable {
     private static final long MAX_LEAVE_SECONDS = 60;
 
     private final Registration self;
-    private final String clusterUuid;
     private final Transport transport;
     private final AddressBook addresses;
     private final Supplier<NodeStatus> status;
@@ -51,8 +48,6 @@ final class Agent implements AutoCloseable {
     private final AtomicBoolean nudged = new AtomicBoolean();
     private final AtomicBoolean leaving = new AtomicBoolean();
     private final CompletableFuture<Void> left = new CompletableFuture<>();
-    /** Dropped members stay, since one that is elected must be able to fetch the newer layout. */
-    private final Map<String, String> memberAddresses = new ConcurrentHashMap<>();
 
     private volatile Layout layout = Layout.NONE;
     private volatile long highestEpoch;
@@ -67,13 +62,11 @@ final class Agent implements AutoCloseable {
 
     Agent(
             Registration self,
-            String clusterUuid,
             Transport transport,
             AddressBook addresses,
             Supplier<NodeStatus> status,
             DoubleConsumer onShare) {
         this.self = self;
-        this.clusterUuid = clusterUuid;
         this.transport = transport;
         this.addresses = addresses;
         this.status = status;
@@ -103,7 +96,7 @@ final class Agent implements AutoCloseable {
     }
 
     void start() {
-        transport.register(Actions.PROBE, (from, probe) -> onProbe(from, Probe.fromBytes(probe)));
+        transport.register(Actions.PROBE, (from, probe) -> answer(() -> report(from, Probe.fromBytes(probe))));
         transport.register(
                 Actions.FETCH_LAYOUT,
                 (_, _) -> answer(() -> LayoutDelta.whole(layout).toBytes()));
@@ -118,10 +111,6 @@ final class Agent implements AutoCloseable {
 
     Registration self() {
         return self;
-    }
-
-    String clusterUuid() {
-        return clusterUuid;
     }
 
     String name() {
@@ -175,26 +164,6 @@ final class Agent implements AutoCloseable {
         return CompletableFuture.supplyAsync(work, thread);
     }
 
-    /** A controller goes on calling an absent member, whose name and address may have moved to another cluster. */
-    private CompletableFuture<byte[]> onProbe(String from, Probe probe) {
-        CompletableFuture<Boolean> ours =
-                knowsCallerOf(probe) ? CompletableFuture.completedFuture(true) : host.sharesBucketWith(probe.caller());
-        return ours.thenCompose(isOurs -> {
-            if (!isOurs)
-                throw new UnreachableException(
-                        "node [" + self.name() + "] does not know [" + from + "] to be of its cluster", false);
-            return answer(() -> report(from, probe));
-        });
-    }
-
-    private boolean knowsCallerOf(Probe probe) {
-        Registration caller = probe.caller();
-        if (caller.equals(self) || probe.listedIncarnation() == self.incarnation()) return true;
-        // The caller too may have taken a member's name and address to another cluster.
-        return probe.clusterUuid().equals(clusterUuid)
-                && caller.transportAddress().equals(memberAddresses.get(caller.name()));
-    }
-
     private byte[] report(String from, Probe probe) {
         probedAtNanos = System.nanoTime();
         if (probe.requestShare() > 0) onShare.accept(probe.requestShare());
@@ -235,10 +204,8 @@ final class Agent implements AutoCloseable {
             next = delta.applyTo(next);
             if (!Stamp.of(next).equals(delta.to())) continue;
             delta.nodes()
-                    .forEach((name, change) -> change.ifPresent(member -> {
-                        addresses.put(name, member.transportAddress());
-                        memberAddresses.put(name, member.transportAddress());
-                    }));
+                    .forEach((name, change) ->
+                            change.ifPresent(member -> addresses.put(name, member.transportAddress())));
         }
         if (!Stamp.of(next).isAfter(Stamp.of(layout))) return;
         if (next.epoch() != layout.epoch())

@@ -42,7 +42,7 @@ public final class ClusterNode implements ClusterView, AutoCloseable {
         this.self = self;
         this.name = settings.name();
         this.transport = transport;
-        this.agent = new Agent(self, catalog.current().clusterUuid(), transport, addresses, status, onShare);
+        this.agent = new Agent(self, transport, addresses, status, onShare);
         this.office = new Office(settings, self, transport, addresses, catalog, agent);
         this.admin = new AdminClient(transport, agent::layoutAsHeard, name);
     }

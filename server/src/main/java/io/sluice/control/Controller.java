@@ -158,22 +158,6 @@ final class Controller implements Prober.Listener {
     }
 
     @Override
-    public Registration self() {
-        return agent.self();
-    }
-
-    @Override
-    public String clusterUuid() {
-        return agent.clusterUuid();
-    }
-
-    @Override
-    public long listedIncarnation(String node) {
-        Registration listed = lastRegistered.get(node);
-        return listed == null ? 0 : listed.incarnation();
-    }
-
-    @Override
     public long epoch() {
         return campaign.epoch();
     }

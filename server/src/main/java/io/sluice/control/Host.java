@@ -4,18 +4,12 @@ import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** What the rest of a node has to do with its membership. No call may block. */
 public interface Host {
     /** For a node that has no bucket. */
     Host NONE = new Host() {};
-
-    /** Whether the roll in this node's bucket has that very process. False if it cannot be read. */
-    default CompletableFuture<Boolean> sharesBucketWith(Registration process) {
-        return CompletableFuture.completedFuture(true);
-    }
 
     /** A probe has come. It confirms the last if a controller in office has had the answer to that one. See also {@link Probe}. */
     default void onProbe(boolean confirmsLast, boolean unrivalled, boolean holdsRoll) {}

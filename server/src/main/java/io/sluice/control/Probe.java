@@ -2,14 +2,11 @@ package io.sluice.control;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.cluster.Registration;
 import java.util.List;
 
 /**
  * The controller's call to a node.
  *
- * @param clusterUuid that of the caller's bucket
- * @param listedIncarnation the process that the caller's coordinator last listed under the node's name, or 0
  * @param epoch the caller's, which it may not have published a layout in yet
  * @param inOffice whether the caller is at work as the controller, and not campaigning or cut off
  * @param unrivalled whether no other controller can be at work: this one has the coordinator's backing, and those that it does not
@@ -21,9 +18,6 @@ import java.util.List;
  * @param deltas encoded {@link io.sluice.cluster.LayoutDelta}s, oldest first, so that each is encoded once for all nodes
  */
 record Probe(
-        Registration caller,
-        String clusterUuid,
-        long listedIncarnation,
         long epoch,
         boolean inOffice,
         boolean unrivalled,
@@ -35,9 +29,6 @@ record Probe(
     static Probe fromBytes(byte[] bytes) {
         Decoder in = new Decoder(bytes);
         return new Probe(
-                Registration.readFrom(in),
-                in.string(),
-                in.fixedLong(),
                 in.number(),
                 in.flag(),
                 in.flag(),
@@ -50,10 +41,7 @@ record Probe(
 
     byte[] toBytes() {
         Encoder out = new Encoder();
-        caller.writeTo(out);
-        return out.string(clusterUuid)
-                .fixedLong(listedIncarnation)
-                .number(epoch)
+        return out.number(epoch)
                 .flag(inOffice)
                 .flag(unrivalled)
                 .flag(holdsRoll)

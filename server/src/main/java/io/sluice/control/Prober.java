@@ -2,7 +2,6 @@ package io.sluice.control;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
-import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
 import io.sluice.error.Failures;
 import io.sluice.transport.AddressBook;
@@ -38,13 +37,6 @@ final class Prober {
         void onReport(Report report, @Nullable Report previous);
 
         void onRefusal();
-
-        Registration self();
-
-        String clusterUuid();
-
-        /** See {@link Probe#listedIncarnation}. */
-        long listedIncarnation(String node);
 
         long epoch();
 
@@ -215,9 +207,6 @@ final class Prober {
                         peer.name,
                         Actions.PROBE,
                         new Probe(
-                                        listener.self(),
-                                        listener.clusterUuid(),
-                                        listener.listedIncarnation(peer.name),
                                         listener.epoch(),
                                         listener.isInOffice(),
                                         listener.isUnrivalled(),

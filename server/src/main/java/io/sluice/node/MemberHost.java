@@ -7,7 +7,6 @@ import io.sluice.control.Host;
 import io.sluice.format.Roll;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +19,6 @@ final class MemberHost implements Host {
     private final RollCall roll;
     private final RollKeeper keeper;
     private final EarlierRuns predecessors;
-    private final Strangers strangers;
     private final boolean usedDisk;
     private volatile Map<String, Registration> registered = Map.of();
     private volatile boolean bucketIsFree;
@@ -31,13 +29,7 @@ final class MemberHost implements Host {
         this.roll = roll;
         this.keeper = keeper;
         this.predecessors = predecessors;
-        this.strangers = new Strangers(roll);
         this.usedDisk = usedDisk;
-    }
-
-    @Override
-    public CompletableFuture<Boolean> sharesBucketWith(Registration process) {
-        return strangers.isOnRoll(process);
     }
 
     @Override

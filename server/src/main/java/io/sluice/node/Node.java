@@ -28,6 +28,7 @@ import io.sluice.metrics.Metrics;
 import io.sluice.metrics.NodeMetrics;
 import io.sluice.metrics.TrafficTotals;
 import io.sluice.probe.ConditionWatch;
+import io.sluice.probe.SameBucket;
 import io.sluice.probe.WriteTrials;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
@@ -145,8 +146,15 @@ final class Node {
                 .join();
 
         AddressBook addresses = new AddressBook();
-        transport =
-                new TcpTransport(vertx, options.name, options.bind, options.transportPort, addresses, security, memory);
+        transport = new TcpTransport(
+                vertx,
+                options.name,
+                options.bind,
+                options.transportPort,
+                addresses,
+                new SameBucket(fibers, bucket),
+                security,
+                memory);
         catalog = new SharedCatalog(
                 fibers,
                 storedCatalog,
@@ -227,8 +235,7 @@ final class Node {
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);
         fibers.start(() -> snapshots.tend(cluster::isController, context.cleanupGraceMillis()));
-        ConditionWatch conditions = new ConditionWatch(
-                fibers, bucket, transport, cluster, catalog.current().clusterUuid());
+        ConditionWatch conditions = new ConditionWatch(fibers, bucket, transport, cluster);
         fibers.start(() -> conditions.run(context.cleanupGraceMillis()));
         fibers.start(new WriteTrials(fibers, bucket, transport, cluster)::run);
         NodeMetrics metrics = new NodeMetrics(meters, status::current, cluster, catalog);

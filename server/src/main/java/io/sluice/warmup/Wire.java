@@ -10,6 +10,7 @@ import io.sluice.security.Role;
 import io.sluice.security.Security;
 import io.sluice.security.Users;
 import io.sluice.transport.AddressBook;
+import io.sluice.transport.Vetting;
 import io.sluice.transport.tcp.TcpTransport;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -84,12 +85,12 @@ final class Wire implements Closeable {
 
     private void connectNodes(Vertx vertx, Alone cluster, @Nullable Security security) {
         AddressBook addresses = new AddressBook();
-        TcpTransport other =
-                new TcpTransport(vertx, Alone.OTHER, LOOPBACK, 0, addresses, security, MemoryBudget.UNLIMITED);
+        TcpTransport other = new TcpTransport(
+                vertx, Alone.OTHER, LOOPBACK, 0, addresses, Vetting.NONE, security, MemoryBudget.UNLIMITED);
         parts.push(other::close);
         addresses.put(Alone.OTHER, LOOPBACK + ":" + other.port());
-        TcpTransport own =
-                new TcpTransport(vertx, cluster.localNode(), LOOPBACK, 0, addresses, security, MemoryBudget.UNLIMITED);
+        TcpTransport own = new TcpTransport(
+                vertx, cluster.localNode(), LOOPBACK, 0, addresses, Vetting.NONE, security, MemoryBudget.UNLIMITED);
         parts.push(own::close);
         cluster.connect(own, other);
         parts.push(cluster::disconnect);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Keys;
@@ -178,26 +177,6 @@ final class BucketCatalogTest {
     }
 
     @Test
-    void anAbsentNodeThatHasMovedToACopyOfTheBucketTakesNoChangeOfTheOriginal() {
-        World world = new World(1);
-        SharedCatalog running = share(world, "running", List.of("moved"));
-        SimBucket copy = new SimBucket();
-        SimFibers copier = new SimFibers(world);
-        var _ = new SimStore(world, objects, copier, faults)
-                .get(Keys.CATALOG)
-                .thenCompose(catalog -> new SimStore(world, copy, copier, faults)
-                        .put(Keys.CATALOG, BlobStore.Body.of(catalog.bytes()), BlobStore.Condition.ABSENT));
-        world.runFor(1_000);
-        SharedCatalog moved = share(world, "moved", SharedCatalog.Audience.NONE, copy);
-        assertThat(moved.current().clusterUuid()).isEqualTo(running.current().clusterUuid());
-
-        CompletableFuture<CatalogService.Change> change = running.update(append(new ShardId("a", 0)));
-        world.runFor(2_000);
-        assertThat(change).isCompleted();
-        assertThat(moved.current().deleted()).isEmpty();
-    }
-
-    @Test
     void aNodeThatReadsOfAnUntoldDeletionTellsTheOthers() {
         World world = new World(1);
         SharedCatalog.Audience both = new SharedCatalog.Audience(List.of("reader", "writer"), List.of());
@@ -245,12 +224,9 @@ final class BucketCatalogTest {
     }
 
     private SharedCatalog share(World world, String name, SharedCatalog.Audience audience) {
-        return share(world, name, audience, objects);
-    }
 
-    private SharedCatalog share(World world, String name, SharedCatalog.Audience audience, SimBucket bucket) {
         SimFibers fibers = new SimFibers(world);
-        CompletableFuture<BucketCatalog> opening = fibers.supply(() -> open(world, fibers, bucket));
+        CompletableFuture<BucketCatalog> opening = fibers.supply(() -> open(world, fibers, objects));
         world.runFor(1_000);
         assertThat(world.runUntil(opening::isDone, 120_000)).isTrue();
         fibers.start(opening.join()::keepFresh);

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -35,7 +34,6 @@ final class ControlledCluster implements AutoCloseable {
     static final long NEVER = TimeUnit.DAYS.toMillis(1);
 
     private static final long TICK_MILLIS = 50;
-    private static final String CLUSTER_UUID = "ours";
 
     /** How long a call takes to arrive. Its reply comes at once. */
     @FunctionalInterface
@@ -70,9 +68,6 @@ final class ControlledCluster implements AutoCloseable {
 
     /** Those that have been told that they took their name from another process. */
     final Set<String> displacers = ConcurrentHashMap.newKeySet();
-
-    /** Those that find no controller's process in their bucket. */
-    final Set<String> findNoCaller = ConcurrentHashMap.newKeySet();
 
     /** For the controllers that are still to be elected. */
     Duration replaceAfter = Duration.ofMinutes(10);
@@ -145,15 +140,9 @@ final class ControlledCluster implements AutoCloseable {
         nodes.put(node, new Node(node)).agent.close();
     }
 
-    /** It comes back with its name and address, on another cluster's bucket. */
-    void restartInAnotherCluster(String node) {
-        kill(node);
-        nodes.put(node, new Node(node, 1, "theirs")).agent.close();
-    }
-
     /** A process at another address takes its name, until the result is run. */
     Runnable replace(String node) {
-        Node first = nodes.put(node, new Node(node, 2, CLUSTER_UUID));
+        Node first = nodes.put(node, new Node(node, 2));
         register(names);
         return () -> {
             nodes.put(node, first).agent.close();
@@ -167,19 +156,8 @@ final class ControlledCluster implements AutoCloseable {
     }
 
     void announce(long epoch, List<String> reached) {
-        byte[] probe = new Probe(
-                        new Registration("departed", "", "", "departed:1", 1),
-                        CLUSTER_UUID,
-                        0,
-                        epoch,
-                        false,
-                        false,
-                        false,
-                        false,
-                        0,
-                        0,
-                        List.of())
-                .toBytes();
+        byte[] probe = new Probe(epoch, false, false, false, false, 0, 0, List.of()).toBytes();
+
         for (String node : reached) nodes.get(node).answer("departed", Actions.PROBE, probe, new CompletableFuture<>());
     }
 
@@ -244,12 +222,12 @@ final class ControlledCluster implements AutoCloseable {
         volatile boolean vouchedFor;
 
         Node(String name) {
-            this(name, 1, CLUSTER_UUID);
+            this(name, 1);
         }
 
-        Node(String name, int port, String clusterUuid) {
+        Node(String name, int port) {
             self = new Registration(name, "zone", "http://" + name, name + ":" + port, 1 + nowMillis * 1_000);
-            agent = new Agent(self, clusterUuid, this, new AddressBook(), () -> StatusDelta.NOTHING, _ -> {});
+            agent = new Agent(self, this, new AddressBook(), () -> StatusDelta.NOTHING, _ -> {});
             agent.serve(this);
             agent.start();
             readmission = new Readmission(this, agent);
@@ -280,11 +258,6 @@ final class ControlledCluster implements AutoCloseable {
             }
             if (controller != null) controller.tick();
             readmission.tick(nowMillis);
-        }
-
-        @Override
-        public CompletableFuture<Boolean> sharesBucketWith(Registration process) {
-            return CompletableFuture.completedFuture(!findNoCaller.contains(self.name()));
         }
 
         @Override
@@ -364,20 +337,11 @@ final class ControlledCluster implements AutoCloseable {
             if (killed || paused) return;
             CompletableFuture<byte[]> answer = handlers.get(action.name()).handle(from, request);
             // An agent answers on its own thread, which must not run beside the test's.
-            if (!action.equals(Actions.MOVE) && !action.equals(Actions.DRAIN)) awaitAgent(answer);
+            if (!action.equals(Actions.MOVE) && !action.equals(Actions.DRAIN)) answer.join();
             answer.whenComplete((bytes, failure) -> {
                 if (failure == null) reply.complete(bytes);
                 else reply.completeExceptionally(failure);
             });
-        }
-
-        /** Any failure but the refusal of a stranger fails the test. */
-        private void awaitAgent(CompletableFuture<byte[]> answer) {
-            try {
-                answer.join();
-            } catch (CompletionException e) {
-                if (!findNoCaller.contains(self.name()) || !(e.getCause() instanceof UnreachableException)) throw e;
-            }
         }
 
         /** The controller's thread. */

@@ -76,16 +76,6 @@ final class RollCallTest {
     }
 
     @Test
-    void aCallerIsOfThisClusterOnlyIfTheRollHasItsVeryProcess() {
-        Strangers strangers = new Strangers(open());
-        CompletableFuture<Boolean> member = strangers.isOnRoll(OLD);
-        CompletableFuture<Boolean> namesake = strangers.isOnRoll(new Registration("old", "", "", "old:1", 7));
-        world.runFor(1_000);
-        assertThat(member).isCompletedWithValue(true);
-        assertThat(namesake).isCompletedWithValue(false);
-    }
-
-    @Test
     void aRestartAndANodeOfTheSameCoordinatorDoNotWait() {
         assertThat(rivals(NEW, false, Map.of("new", NEW, "old", OLD), 1_000)).isEmpty();
         running = false;

@@ -40,18 +40,9 @@ final class ConditionWatchTest {
     }
 
     @Test
-    void aNodeWithAnotherClustersBucketStopsNobody() {
-        Bucket controller = start("a", site);
-        start("b", site);
-        start("c", new SimBucket(), "another");
-        world.runFor(30_000);
-        assertThat(controller.health().unsafe()).isNull();
-    }
-
-    @Test
     void aStoreThatIgnoresConditionsIsFoundOutBeforeTheCallerOfTheTestGoesOn() {
         SimFibers fibers = new SimFibers(world);
-        Bucket bucket = start("a", fibers, ignoringConditions(storeOf(site, fibers)), "cluster");
+        Bucket bucket = start("a", fibers, ignoringConditions(storeOf(site, fibers)));
         world.runFor(1_000);
         assertThat(bucket.health().unsafe()).isNull();
 
@@ -77,21 +68,17 @@ final class ConditionWatchTest {
     }
 
     private Bucket start(String name, SimBucket objects) {
-        return start(name, objects, "cluster");
-    }
-
-    private Bucket start(String name, SimBucket objects, String clusterUuid) {
         SimFibers fibers = new SimFibers(world);
-        return start(name, fibers, storeOf(objects, fibers), clusterUuid);
+        return start(name, fibers, storeOf(objects, fibers));
     }
 
-    private Bucket start(String name, SimFibers fibers, BlobStore store, String clusterUuid) {
+    private Bucket start(String name, SimFibers fibers, BlobStore store) {
         Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
         SortedMap<String, Layout.Member> members = new TreeMap<>();
         for (String node : List.of("a", "b", "c")) members.put(node, new Layout.Member(node, "", "", "", true, false));
         FakeView view = new FakeView(name);
         view.accept(new Layout(1, 1, "a", members, new TreeMap<>()));
-        ConditionWatch watch = new ConditionWatch(fibers, bucket, network.connect(name, fibers), view, clusterUuid);
+        ConditionWatch watch = new ConditionWatch(fibers, bucket, network.connect(name, fibers), view);
         fibers.start(() -> watch.run(60_000));
         return bucket;
     }

@@ -26,7 +26,10 @@ record Frame(Type type, int call, String label, byte[] body) {
     static final Type[] TYPES = Type.values();
 
     enum Type {
-        /** The caller's protocol version, its name and the name that it expects. Answered like a request. */
+        /**
+         * The caller's protocol version, its name, the name that it expects and a question of its {@link
+         * io.sluice.transport.Vetting}. Answered like a request, and repeated for each question.
+         */
         HELLO,
         /** Labelled with the action. */
         REQUEST,

@@ -125,8 +125,16 @@ final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Re
             refuse("the node there is [" + localNode + "]");
             return;
         }
-        caller = from;
-        Frame.of(Frame.Type.REPLY, 0).sendOn(channel);
+        var _ = wiring.vetting()
+                .answer(in.bytes())
+                .whenComplete((answer, failure) -> EventLoops.run(channel.eventLoop(), () -> {
+                    if (failure != null) {
+                        refuse(Handlers.explain("greeting", failure).reason());
+                        return;
+                    }
+                    if (answer.admits()) caller = from;
+                    new Frame(Frame.Type.REPLY, 0, "", answer.reply()).sendOn(channel);
+                }));
     }
 
     private void refuse(String reason) {

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.sluice.binary.Encoder;
+import io.sluice.error.Failures;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.transport.DroppedReply;
 import io.sluice.transport.HostAndPort;
@@ -28,6 +29,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
     private final String address;
     private final Channel channel;
     private final Map<Integer, CompletableFuture<byte[]>> awaited = new HashMap<>();
+    private CompletableFuture<byte[]> greeting = new CompletableFuture<>();
     private int lastCall;
     private int silentTicks;
     private boolean connected;
@@ -108,6 +110,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
         var failure = new UnreachableException("no answer from [" + node + "] at " + address + ": " + reason, timedOut);
         List<CompletableFuture<byte[]>> lost = List.copyOf(awaited.values());
         awaited.clear();
+        greeting.completeExceptionally(failure);
         link.onClosed(this, failure);
         lost.forEach(reply -> reply.completeExceptionally(failure.afterSending()));
     }
@@ -129,8 +132,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
         if (ready) {
             complete(frame);
         } else if (frame.type() == Frame.Type.REPLY) {
-            ready = true;
-            link.onReady(this);
+            greeting.complete(frame.body());
         } else {
             close(frame.asFailure().reason(), false);
         }
@@ -138,7 +140,10 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (!ready) return;
+        if (ready) onSignOfLife();
+    }
+
+    private void onSignOfLife() {
         silentTicks = 0;
         unanswered = false;
         link.onHeard();
@@ -169,11 +174,37 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
                 .writeInt(Frame.MAGIC)
                 .writeByte(wiring.lane().ordinal()));
         wiring.install(channel, node, this);
+        var _ = wiring.vetting()
+                .vet(this::ask)
+                .whenComplete((_, failure) -> EventLoops.run(channel.eventLoop(), () -> onVetted(failure)));
+    }
+
+    /** Any thread may call this. */
+    private CompletableFuture<byte[]> ask(byte[] question) {
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
         Encoder hello = new Encoder()
                 .number(Frame.PROTOCOL_VERSION)
                 .string(wiring.localNode())
-                .string(node);
-        new Frame(Frame.Type.HELLO, 0, "", hello.toBytes()).sendOn(channel);
+                .string(node)
+                .bytes(question);
+        EventLoops.run(channel.eventLoop(), () -> {
+            greeting = answer;
+            if (closed) answer.completeExceptionally(new UnreachableException("the connection closed", false));
+            else new Frame(Frame.Type.HELLO, 0, "", hello.toBytes()).sendOn(channel);
+        });
+        return answer;
+    }
+
+    private void onVetted(@Nullable Throwable failure) {
+        if (closed) return;
+        if (failure == null) {
+            ready = true;
+            onSignOfLife();
+            link.onReady(this);
+        } else {
+            Throwable cause = Failures.unwrap(failure);
+            close(String.valueOf(cause.getMessage()), cause instanceof UnreachableException e && e.timedOut());
+        }
     }
 
     private void complete(Frame answer) {

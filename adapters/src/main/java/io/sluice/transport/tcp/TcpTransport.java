@@ -18,6 +18,7 @@ import io.sluice.security.Security;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
+import io.sluice.transport.Vetting;
 import io.vertx.core.Vertx;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -61,6 +62,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
             String bindHost,
             int port,
             AddressBook addresses,
+            Vetting vetting,
             @Nullable Security security,
             MemoryBudget memory) {
         this.localNode = localNode;
@@ -81,6 +83,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
                         sockets.channelFactory(false),
                         new Traffic(),
                         memory,
+                        vetting,
                         tls))
                 .toList();
         this.listener = listen(bind, sockets.serverChannelFactory(false));

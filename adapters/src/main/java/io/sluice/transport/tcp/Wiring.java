@@ -10,6 +10,7 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.transport.Transport;
+import io.sluice.transport.Vetting;
 import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ record Wiring(
         ChannelFactory<? extends Channel> sockets,
         Traffic traffic,
         MemoryBudget memory,
+        Vetting vetting,
         @Nullable MutualTls tls) {
     /** A connection takes no more once this much waits to be sent. One frame may take it past the limit. */
     static final int MAX_UNSENT_BYTES = 32 << 20;

@@ -16,6 +16,7 @@ import io.sluice.transport.Transport;
 import io.sluice.transport.Transport.Action;
 import io.sluice.transport.Transport.Lane;
 import io.sluice.transport.UnreachableException;
+import io.sluice.transport.Vetting;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -37,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -223,13 +225,42 @@ class TcpTransportTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noCallIsHandledUnlessBothEndsAgree(boolean callerAgrees) {
+        Vetting oneSided = new Vetting() {
+            @Override
+            public CompletableFuture<Void> vet(Function<byte[], CompletableFuture<byte[]>> ask) {
+                return ask.apply(HELLO).thenComposeAsync(ask).thenAcceptAsync(reply -> {
+                    if (!callerAgrees) throw new UnreachableException("a stranger said " + reply.length, false);
+                });
+            }
+
+            @Override
+            public CompletableFuture<Answer> answer(byte[] question) {
+                return CompletableFuture.supplyAsync(() -> new Answer(
+                        Arrays.copyOf(question, question.length + 1), !callerAgrees && question.length > HELLO.length));
+            }
+        };
+        start("called", null, oneSided);
+        assertThat(failureOf(start("caller", null, oneSided).call("called", HANG, HELLO, PATIENCE)))
+                .isInstanceOf(UnreachableException.class)
+                .hasMessageContaining(callerAgrees ? "closed" : "a stranger said 5");
+        assertThat(hanging).isEmpty();
+    }
+
     private TcpTransport start(String name, Security security) {
+        return start(name, security, Vetting.NONE);
+    }
+
+    private TcpTransport start(String name, Security security, Vetting vetting) {
         TcpTransport transport = new TcpTransport(
                 vertx,
                 name,
                 "127.0.0.1",
                 0,
                 addresses,
+                vetting,
                 security,
                 budgets.computeIfAbsent(name, _ -> new MemoryBudget(1 << 30)));
         addresses.put(name, "127.0.0.1:" + transport.port());

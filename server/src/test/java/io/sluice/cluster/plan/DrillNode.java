@@ -11,6 +11,7 @@ import io.sluice.memory.MemoryBudget;
 import io.sluice.security.Security;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
+import io.sluice.transport.Vetting;
 import io.sluice.transport.tcp.TcpTransport;
 import io.sluice.write.FakeCatalog;
 import io.vertx.core.Vertx;
@@ -52,7 +53,7 @@ final class DrillNode implements AutoCloseable {
         name = PlannedCluster.name(number);
         AddressBook addresses = new AddressBook();
         transport = new TcpTransport(
-                site.vertx(), name, "127.0.0.1", 0, addresses, site.security(), MemoryBudget.UNLIMITED);
+                site.vertx(), name, "127.0.0.1", 0, addresses, Vetting.NONE, site.security(), MemoryBudget.UNLIMITED);
         replication = new FakeReplication(name, site.bucket(), new TreeSet<>());
         var settings = new ClusterSettings(
                 name,
