@@ -126,6 +126,16 @@ class LoadIT {
     }
 
     @Test
+    void aLoadThatMapsCodesAsDatesOrFloatsIsNoSuccess() throws IOException {
+        Script run = load(
+                "parts", "{\"part\": \"4711-01\", \"ean\": 4006381333931.0}".getBytes(StandardCharsets.UTF_8));
+        assertThat(run.exitCode()).as(run.output()).isEqualTo(3);
+        assertThat(run.output())
+                .containsPattern("line 1: .part. .* mapped as date")
+                .containsPattern("line 1: .ean. .* mapped as float");
+    }
+
+    @Test
     void newFieldsGetTheTypesThatLoadingInOrderWouldGive() throws IOException {
         CLUSTER.call("PUT", "/ordered", "{\"settings\": {\"number_of_shards\": 4}}")
                 .ok();

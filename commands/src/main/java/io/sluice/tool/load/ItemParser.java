@@ -12,7 +12,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,7 +21,6 @@ final class ItemParser {
     private static final String ID = "_id";
     private static final String ROUTING = "_routing";
     private static final String SOURCE = "_source";
-    private static final Set<String> BULK_ACTIONS = Set.of("index", "create", "update", "delete");
 
     @Option(
             names = "--id-field",
@@ -62,6 +60,8 @@ final class ItemParser {
     /** Ids are made here and not by the cluster, so that a bulk can be sent twice without doubling its documents. */
     private final String idPrefix = HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits()) + "-";
 
+    private final InputKind kind = new InputKind();
+
     /** Why one line cannot be loaded. */
     static final class BadLineException extends Exception {
         BadLineException(String reason) {
@@ -77,18 +77,17 @@ final class ItemParser {
     Parsed parse(Lines.Line line) throws BadLineException, IOException {
         String text = decode(line);
         if (text.isEmpty()) return null;
-        if (line.number() == 1 && text.startsWith("["))
-            throw new IOException(
-                    "the input is a JSON array, and this command wants one document a line. Convert it with jq -c '.[]'");
-        JsonNode document = read(text);
-        if (line.number() == 1
-                && document.size() == 1
-                && BULK_ACTIONS.stream()
-                        .anyMatch(action -> document.path(action).isObject()))
-            throw new IOException(
-                    "line 1 is a bulk action, and this command wants one document a line. Send that file to /_bulk");
+        JsonNode document;
+        try {
+            document = read(text);
+        } catch (BadLineException e) {
+            kind.checkOther(line.number(), text);
+            throw e;
+        }
         // No document may have these names at its top, so a line that has them is an exported hit.
         boolean hit = document.has(SOURCE) && (document.has(ID) || SOURCE.equals(sourceField));
+        if (hit || (sourceField != null && document.has(steps(document, sourceField)[0]))) kind.onKnownDocument();
+        else kind.checkDocument(line.number(), document);
         String idName = idField == null && hit && document.has(ID) ? ID : idField;
         String sourceName = sourceField == null && hit ? SOURCE : sourceField;
         Item item = new Item(
@@ -100,6 +99,11 @@ final class ItemParser {
                 hit && ID.equals(idName) ? origin(document) : Item.NO_ORIGIN,
                 sourceName == null ? text : written(text, document, sourceName));
         return new Parsed(item, sourceName == null ? document : field(document, sourceName));
+    }
+
+    /** Throws if the input has turned out to be of the wrong kind. */
+    void checkEnd() throws IOException {
+        kind.checkEnd();
     }
 
     void checkOptions() {

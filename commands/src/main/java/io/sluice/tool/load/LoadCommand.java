@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "load",
         description =
-                "Streams JSON Lines, plain or gzipped, into an index. Exits with 3 if a line was rejected, or lost a fraction in a field that the load added.")
+                "Streams JSON Lines, plain or gzipped, into an index. Exits with 3 if a line was rejected, or a field that the load added misreads a value.")
 public final class LoadCommand implements Callable<Integer> {
     private static final int NOT_ALL_AS_GIVEN = 3;
 
@@ -61,7 +61,7 @@ public final class LoadCommand implements Callable<Integer> {
     @Mixin
     private NodeOptions servers;
 
-    private final Fractions fractions = new Fractions();
+    private final Misreadings misreadings = new Misreadings();
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
@@ -88,10 +88,9 @@ public final class LoadCommand implements Callable<Integer> {
             if (tally.isEmpty()) throw new IOException("the input has no documents");
             if (tally.loaded.sum() + tally.moved.sum() > 0) {
                 connection.call("POST", "/" + Connection.segment(index) + "/_refresh");
-                List<Fractions.Cut> cuts = fractions.cutBy(mappings(connection));
-                cuts.forEach(cut -> progress.report(cut.message()));
-                // A type that was there before is the user's choice. One that the first line decided is not.
-                if (!fractions.cutBy(mappedBefore).containsAll(cuts)) return NOT_ALL_AS_GIVEN;
+                List<Misreadings.Found> found = misreadings.by(mappedBefore, mappings(connection));
+                found.forEach(misreading -> progress.report(misreading.message()));
+                if (found.stream().anyMatch(Misreadings.Found::guessed)) return NOT_ALL_AS_GIVEN;
             }
         }
         return tally.rejected() == 0 ? 0 : NOT_ALL_AS_GIVEN;
@@ -122,6 +121,7 @@ public final class LoadCommand implements Callable<Integer> {
                 if (line.number() % bulk == 0)
                     progress.show(size == 0 ? 0 : in.getChannel().position(), size, sender.tally()::summary);
             }
+            parser.checkEnd();
             finish(newFields, lanes);
         } finally {
             threads.shutdownNow();
@@ -131,7 +131,7 @@ public final class LoadCommand implements Callable<Integer> {
 
     private void deal(Item item, JsonNode source, NewFields newFields, List<Lane> lanes)
             throws ExecutionException, InterruptedException {
-        fractions.note(item.line(), source);
+        misreadings.note(item.line(), source);
         Map<String, String> kinds = newFields.in(source);
         if (newFields.mustWait(kinds)) {
             finish(newFields, lanes);
