@@ -87,7 +87,7 @@ public record IndexMetadata(
     public @Nullable SluiceException writeRefusal() {
         SluiceException closed = closedRefusal();
         if (closed != null) return closed;
-        for (String block : List.of("write", "read_only")) {
+        for (String block : List.of("write", "read_only", "read_only_allow_delete")) {
             if (settings().path("blocks").path(block).asBoolean()) {
                 return new SluiceException(
                         403,

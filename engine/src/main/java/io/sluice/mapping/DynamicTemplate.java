@@ -24,6 +24,12 @@ record DynamicTemplate(String kind, Predicate<String> names, Predicate<String> p
 
     private static final List<String> OBJECT_OPTIONS = List.of("type", "dynamic", "enabled", "properties");
 
+    /** OpenSearch's other types. Programs ship templates for these that most of their users' fields never match. */
+    private static final List<String> REFUSED_ON_USE = List.of(
+            "nested", "completion", "search_as_you_type", "token_count", "geo_shape", "xy_point", "xy_shape", "date_nanos",
+            "flat_object", "wildcard", "constant_keyword", "match_only_text", "rank_feature", "rank_features", "knn_vector",
+            "integer_range", "long_range", "float_range", "double_range", "date_range", "ip_range", "percolator");
+
     private static final Pattern NAME = Pattern.compile("{name}", Pattern.LITERAL);
 
     private enum Syntax {
@@ -69,6 +75,7 @@ record DynamicTemplate(String kind, Predicate<String> names, Predicate<String> p
     /** Refuses now a mapping that no field could get, rather than each document that would need it. */
     private void requireUsable(IndexRules rules, JsonOptions options) {
         if (mapping.toString().contains("{name}")) return;
+        if (REFUSED_ON_USE.contains(mapping.path("type").asText())) return;
         String complaint = null;
         for (String candidate : kind.equals("*") ? KINDS : List.of(kind)) {
             // Any mapping with no type passes as an object's, since the rest of it is dropped there.

@@ -52,7 +52,7 @@ class DynamicTemplateTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            {'t': {'mapping': {'type': 'nested'}}}                  | [nested]
+            {'t': {'mapping': {'type': 'keywrod'}}}                 | [keywrod]
             {'t': {'match_pattern': 'regex', 'match': '(', 'mapping': {}}} | [match]
             {'t': {'match_mapping_type': 'text', 'mapping': {}}}    | [match_mapping_type]
             {'t': {'match': '*'}}                                   | requires [mapping]

@@ -145,6 +145,8 @@ public final class Analyzers {
         if (type.equals("custom")) options.require("tokenizer");
         Analyzer analyzer = type.equals("custom") ? chain(options) : BuiltInAnalyzers.create(type, options);
         if (analyzer == null) throw options.error("has the unsupported type [" + type + "]");
+        // ElasticPress gives its analyzers a language, which OpenSearch ignores in all of these types.
+        options.text("language");
         options.finish();
         return analyzer;
     }

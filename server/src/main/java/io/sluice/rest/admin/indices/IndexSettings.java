@@ -87,7 +87,9 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
     /** An index with these settings and no aliases. */
     IndexMetadata newIndex(String name, String uuid, long createdMillis, ObjectNode mappings) {
         ObjectNode own = Json.object().put(IndexRules.CORRECTED, "true");
-        return applyTo(
+        SortedMap<String, JsonNode> kept = new TreeMap<>(values);
+        kept.keySet().removeIf(CopiedSettings::describesTheOriginal);
+        return new IndexSettings(kept).applyTo(
                 new IndexMetadata(name, uuid, createdMillis, 1, 0, 0, own, mappings, 0, Json.object()), Schema::ofNew);
     }
 
@@ -159,16 +161,20 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
             if (value.isNull()) return;
             List<String> parts = List.of(name.split("\\.", -1));
             ObjectNode parent = root;
-            for (String part : parts.subList(0, parts.size() - 1)) {
-                if (parent.has(part) && !parent.get(part).isObject()) {
-                    throw SluiceException.illegalArgument(
-                            "setting [" + PREFIX + name + "] is inside another that has a value");
-                }
-                parent = parent.withObjectProperty(part);
-            }
-            parent.set(parts.getLast(), value);
+            int depth = 0;
+            while (depth < parts.size() - 1 && !hasValue(parent, parts.get(depth)))
+                parent = parent.withObjectProperty(parts.get(depth++));
+            if (depth < parts.size() - 1 && name.startsWith("analysis."))
+                throw SluiceException.illegalArgument(
+                        "setting [" + PREFIX + name + "] is inside another that has a value");
+            // As in OpenSearch, codec.compression_level keeps its dot beside codec.
+            parent.set(String.join(".", parts.subList(depth, parts.size())), value);
         });
         return root;
+    }
+
+    private static boolean hasValue(ObjectNode parent, String name) {
+        return parent.has(name) && !parent.get(name).isObject();
     }
 
     private static void flatten(String prefix, JsonNode object, Map<String, JsonNode> into) {

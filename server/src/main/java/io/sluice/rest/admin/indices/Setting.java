@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An index setting that Sluice honours. Any other is refused.
+ * An index setting that Sluice honours, or one of the {@link CopiedSettings}. Any other is refused.
  *
  * @param name without the leading {@code index.}; it may be a pattern
  * @param fallback its default, if that can be written down
@@ -27,7 +27,7 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
 
     private static final int ANY = Integer.MAX_VALUE;
 
-    static final List<Setting> ALL = List.of(
+    private static final List<Setting> HONOURED = List.of(
             new Setting(SHARDS, "1", false, between(1, IndexMetadata.MAX_SHARDS)),
             new Setting(ROUTING_SHARDS, null, false, between(1, ANY)),
             new Setting(REPLICAS, "1", true, between(0, 1000)),
@@ -43,16 +43,13 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
             new Setting("mapping.ignore_malformed", "false", false, Setting::checkFlag),
             new Setting("blocks.write", "false", true, Setting::checkFlag),
             new Setting(READ_ONLY, "false", true, Setting::checkFlag),
+            new Setting("blocks.read_only_allow_delete", "false", true, Setting::checkFlag),
             // The mapping's compiler checks these two.
             new Setting("query.default_field", "*", true, (_, _) -> {}),
-            new Setting("analysis.*", null, false, (_, _) -> {}),
-            // An index definition brought from OpenSearch may spell out what Sluice always does.
-            new Setting("replication.type", "SEGMENT", false, only("SEGMENT")),
-            new Setting("translog.durability", "request", true, only("request")),
-            new Setting("auto_expand_replicas", "false", true, only("false")),
-            new Setting("codec", "default", false, only("default")),
-            // This chooses among OpenSearch's ways to run a search, and changes no answer.
-            new Setting("search.concurrent_segment_search.mode", null, true, only("auto", "all", "none")));
+            new Setting("analysis.*", null, false, (_, _) -> {}));
+
+    /** The first that matches a name counts. */
+    static final List<Setting> ALL = Stream.concat(HONOURED.stream(), CopiedSettings.all()).toList();
 
     static Setting named(String name) {
         return ALL.stream()
@@ -62,7 +59,7 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
                         () -> SluiceException.illegalArgument("unknown or unsupported setting [index." + name + "]"));
     }
 
-    private static BiConsumer<String, JsonNode> between(int min, int max) {
+    static BiConsumer<String, JsonNode> between(int min, int max) {
         return (name, value) -> {
             String text = Bodies.scalar(value, name);
             if (!text.matches("\\d{1,10}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
@@ -71,7 +68,7 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
         };
     }
 
-    private static BiConsumer<String, JsonNode> only(String... supported) {
+    static BiConsumer<String, JsonNode> only(String... supported) {
         return (name, value) -> {
             String text = Bodies.scalar(value, name);
             if (Stream.of(supported).noneMatch(text::equalsIgnoreCase)) {
@@ -80,7 +77,7 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
         };
     }
 
-    private static void checkFlag(String name, JsonNode value) {
+    static void checkFlag(String name, JsonNode value) {
         Bodies.flag(value, name);
     }
 
@@ -94,7 +91,7 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
         if (TimeValues.parse(name, text).toMillis() == 0) throw badValue(name, text, "must be -1 or at least 1ms");
     }
 
-    private static SluiceException badValue(String name, String value, String rule) {
+    static SluiceException badValue(String name, String value, String rule) {
         return SluiceException.illegalArgument(
                 "Failed to parse value [" + value + "] for setting [" + name + "] " + rule);
     }
