@@ -12,11 +12,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The actions of one {@code _aliases} request, which apply together or not at all. */
-public record AliasChanges(List<Action> actions) {
+public record AliasChanges(List<Action> actions, boolean ofNewIndex) {
     private static final List<String> TARGET_FIELDS = List.of("index", "indices", "alias", "aliases");
     private static final List<String> OPTION_FIELDS =
             List.of("filter", "routing", "index_routing", "search_routing", "is_write_index");
@@ -38,6 +39,10 @@ public record AliasChanges(List<Action> actions) {
     /** Aliases that an index already has. Their filters were checked when they were set, by the mapping of that time. */
     record Keep(IndexExpression indices, List<String> aliases) implements Action {}
 
+    AliasChanges(List<Action> actions) {
+        this(actions, false);
+    }
+
     static AliasChanges parse(ObjectNode body, WildcardDeletes wildcards) {
         JsonNode actions = Bodies.object(body, "aliases", "actions").path("actions");
         if (!actions.isArray() || actions.isEmpty()) throw SluiceException.illegalArgument("No action specified");
@@ -55,7 +60,7 @@ public record AliasChanges(List<Action> actions) {
                         IndexExpression.of(List.of(index)),
                         List.of(alias.getKey()),
                         options(Bodies.object(alias.getValue(), "alias", OPTION_FIELDS.toArray(String[]::new)))))
-                .toList());
+                .toList(), true);
     }
 
     static AliasChanges forRestored(IndexMetadata index) {
@@ -142,7 +147,8 @@ public record AliasChanges(List<Action> actions) {
                 }
             }
         }
-        catalog = draft.finish();
+        // An index that is created read-only still gets the aliases that come with it.
+        catalog = draft.finish(ofNewIndex ? UnaryOperator.identity() : CatalogEditor::changeable);
         boolean unchanged = catalog.equals(before);
         if (unchanged
                 && !actions.isEmpty()

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * A catalog's aliases while one request changes them. Every other change of the node waits meanwhile, so each index is copied
@@ -82,8 +83,8 @@ final class AliasDraft {
         if (!aliases.isEmpty()) aliases.forEach(aliasesOf(index)::remove);
     }
 
-    /** The catalog with the changes, or a 4xx. */
-    Catalog finish() {
+    /** The catalog with the changes, or a 4xx. The guard is given each index that changes, and may refuse it. */
+    Catalog finish(UnaryOperator<IndexMetadata> guard) {
         List<IndexMetadata> indices = base.indices().values().stream()
                 .filter(index -> edited.containsKey(index.name()))
                 .toList();
@@ -92,7 +93,7 @@ final class AliasDraft {
             ObjectNode aliases = aliasesOf(index);
             return aliases.equals(index.aliases())
                     ? index
-                    : CatalogEditor.changeable(index).withAliases(aliases);
+                    : guard.apply(index).withAliases(aliases);
         });
         if (countAliases(next) > Math.max(MAX_ALIASES, baseAliases)) throw tooMany();
         return next;
