@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.s3.S3BlobStore;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
+import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
 
 /** What plain listings do not show is removed too. */
 final class MinioLeftoversIT {
@@ -46,6 +49,31 @@ final class MinioLeftoversIT {
             for (String id : List.of(version, "null"))
                 admin.deleteObject(request -> request.bucket(bucket).key("old").versionId(id));
         }
+    }
+
+    @Test
+    void onlyTheMarkersOverOldVersionsStayInAMixedBatch() {
+        String bucket = MINIO.settings().bucket();
+        try (S3Client admin = MINIO.admin();
+                S3BlobStore store = new S3BlobStore(MINIO.settings())) {
+            setVersioning(admin, BucketVersioningStatus.ENABLED);
+            List<String> old = List.of("log/500", "packs/0");
+            for (String key : old) admin.putObject(request -> request.bucket(bucket).key(key), RequestBody.fromString("1"));
+            setVersioning(admin, BucketVersioningStatus.SUSPENDED);
+            // With their versions, these are more than a page of a listing.
+            store.delete(Stream.concat(IntStream.range(0, 999).mapToObj(slot -> "log/" + slot), Stream.of("packs/0"))
+                            .toList())
+                    .join();
+            var left = admin.listObjectVersions(request -> request.bucket(bucket));
+            List<DeleteMarkerEntry> markers = left.deleteMarkers();
+            left.versions().forEach(version -> remove(admin, version.key(), version.versionId()));
+            markers.forEach(marker -> remove(admin, marker.key(), "null"));
+            assertThat(markers).extracting(DeleteMarkerEntry::key).isEqualTo(old);
+        }
+    }
+
+    private static void remove(S3Client admin, String key, String version) {
+        admin.deleteObject(request -> request.bucket(MINIO.settings().bucket()).key(key).versionId(version));
     }
 
     private static void setVersioning(S3Client admin, BucketVersioningStatus status) {

@@ -1,7 +1,5 @@
 package io.sluice.blob.s3;
 
-import io.sluice.blob.BlobException;
-import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -11,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,27 +16,21 @@ import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /**
  * A {@link BlobStore} on any store that speaks S3. Each instance has its own connections. Against a store group, a
- * listing or delete that spans partitions sends one request to each. A delete that leaves markers sends a second for those.
+ * listing or delete that spans partitions sends one request to each. A delete that leaves markers sends {@linkplain Deletes more} for those.
  */
 public final class S3BlobStore implements BlobStore, Closeable {
     /** A store syncs an upload before it answers, so a large one may be silent for a second more per this many bytes. */
     private static final long SYNCED_BYTES_PER_SECOND = 4 << 20;
     /** S3 may take minutes to join the parts. */
     private static final Duration COMPLETE_TIMEOUT = Duration.ofMinutes(2);
-
-    private static final String NO_VERSION = "null";
 
     private final String bucket;
     private final Executor threads;
@@ -115,15 +106,11 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {
-        Map<S3Client, List<ObjectIdentifier>> byHolder = keys.stream()
-                .collect(Collectors.groupingBy(
-                        this::holderOf,
-                        Collectors.mapping(
-                                key -> ObjectIdentifier.builder().key(key).build(), Collectors.toList())));
+        Map<S3Client, List<String>> byHolder = keys.stream().collect(Collectors.groupingBy(this::holderOf));
         return start(
                 "DELETE " + keys.size() + " keys",
                 stallTimeout.multipliedBy(4),
-                _ -> byHolder.forEach(this::deleteFrom));
+                _ -> byHolder.forEach((holder, own) -> new Deletes(holder, bucket).delete(own)));
     }
 
     @Override
@@ -251,7 +238,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
             String version = holderOf(key)
                     .headObject(request -> request.bucket(bucket).key(key))
                     .versionId();
-            return isVersion(version);
+            return Deletes.isVersion(version);
         });
     }
 
@@ -260,57 +247,6 @@ public final class S3BlobStore implements BlobStore, Closeable {
     public void close() {
         partitions.forEach(S3Client::close);
         http.close();
-    }
-
-    /** With versioning suspended a delete leaves a marker, of the version "null". No key is used again, so nothing else would replace it. */
-    private void deleteFrom(S3Client holder, List<ObjectIdentifier> objects) {
-        DeleteObjectsResponse reply =
-                holder.deleteObjects(request -> request.bucket(bucket).delete(all -> all.objects(objects)));
-        List<ObjectIdentifier> markers = reply.deleted().stream()
-                .filter(deleted ->
-                        Boolean.TRUE.equals(deleted.deleteMarker()) && !isVersion(deleted.deleteMarkerVersionId()))
-                .map(deleted -> ObjectIdentifier.builder()
-                        .key(deleted.key())
-                        .versionId(NO_VERSION)
-                        .build())
-                .toList();
-        if (!markers.isEmpty()) {
-            requireNoErrors(
-                    holder.deleteObjects(request -> request.bucket(bucket)
-                            .delete(all -> all.objects(markers).quiet(true))),
-                    "delete markers (s3:DeleteObjectVersion)");
-            // An object from when versioning was on needs its marker. One that this sample misses is in the next
-            // round's batch.
-            if (exists(
-                    holder,
-                    markers.get(ThreadLocalRandom.current().nextInt(markers.size()))
-                            .key()))
-                reply = holder.deleteObjects(request -> request.bucket(bucket).delete(all -> all.objects(objects)));
-        }
-        requireNoErrors(reply, "keys");
-    }
-
-    private boolean exists(S3Client holder, String key) {
-        try {
-            holder.headObject(request -> request.bucket(bucket).key(key));
-            return true;
-        } catch (NoSuchKeyException _) {
-            return false;
-        }
-    }
-
-    /** MinIO leaves out an id that S3 gives as "null". */
-    private static boolean isVersion(@Nullable String id) {
-        return id != null && !id.equals(NO_VERSION);
-    }
-
-    private static void requireNoErrors(DeleteObjectsResponse reply, String what) {
-        if (reply.errors().isEmpty()) return;
-        S3Error first = reply.errors().getFirst();
-        throw new BlobException(
-                "AccessDenied".equals(first.code()) ? Kind.REFUSED : Kind.UNKNOWN,
-                reply.errors().size() + " " + what + " were not deleted, such as " + first.key() + ": " + first.code(),
-                null);
     }
 
     private Download download(Call call, String key) {

@@ -67,7 +67,9 @@ public final class S3Options {
         if (awsCredentials) {
             if (credentialsFile != null)
                 throw new Arguments.MistakeException("give --aws-credentials or --store-credentials, not both");
-            return settings(clientName, DefaultCredentialsProvider.builder().build(), trustedCa);
+            // Otherwise the request that finds them due renews them, and that may be a log write.
+            var renewedAside = DefaultCredentialsProvider.builder().asyncCredentialUpdateEnabled(true);
+            return settings(clientName, renewedAside.build(), trustedCa);
         }
         Optional<StoreCredentials> given = StoreCredentials.load(credentialsFile, System.getenv());
         if (given.isPresent()) return settings(clientName, given.get().provider(), trustedCa);

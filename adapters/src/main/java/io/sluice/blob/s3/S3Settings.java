@@ -50,6 +50,10 @@ public record S3Settings(
             throw new MistakeException(
                     "a bucket name is 3 to 63 lower-case letters, digits, dots and hyphens, but got " + bucket);
         }
+        // Such a bucket lists out of order, and only by prefixes that end in a slash.
+        if (bucket.endsWith("--x-s3") || bucket.endsWith("--xa-s3"))
+            throw new MistakeException(
+                    bucket + " is a directory bucket, and S3 Express is not supported. Use a general purpose bucket");
         if (maxConnections < 1) throw new IllegalArgumentException("maxConnections must be at least 1");
     }
 

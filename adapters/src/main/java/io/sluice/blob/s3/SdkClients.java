@@ -7,12 +7,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkServiceException;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.DefaultRetryStrategy;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -54,7 +57,7 @@ final class SdkClients {
                 .putAuthScheme(new UnsignedUploads())
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
                 .overrideConfiguration(overrides -> overrides
-                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .retryStrategy(onlyForASkewedClock())
                         .putHeader(
                                 S3Settings.CLIENT_HEADER,
                                 URLEncoder.encode(settings.clientName(), StandardCharsets.UTF_8))
@@ -62,5 +65,16 @@ final class SdkClients {
         if (!settings.endpoints().isEmpty())
             builder.endpointOverride(settings.endpoints().get(index)).forcePathStyle(true);
         return builder.build();
+    }
+
+    /** A request that is refused for its time changed nothing, and the SDK has learned the store's time from the refusal. */
+    private static RetryStrategy onlyForASkewedClock() {
+        return DefaultRetryStrategy.standardStrategyBuilder()
+                .useClientDefaults(false)
+                .circuitBreakerEnabled(false)
+                .backoffStrategy(BackoffStrategy.retryImmediately())
+                .maxAttempts(2)
+                .retryOnException(e -> e instanceof SdkServiceException reply && reply.isClockSkewException())
+                .build();
     }
 }
