@@ -90,7 +90,7 @@ public final class LoadCommand implements Callable<Integer> {
                 connection.call("POST", "/" + Connection.segment(index) + "/_refresh");
                 List<Misreadings.Found> found = misreadings.by(mappedBefore, mappings(connection));
                 found.forEach(misreading -> progress.report(misreading.message()));
-                if (found.stream().anyMatch(Misreadings.Found::guessed)) return NOT_ALL_AS_GIVEN;
+                if (found.stream().anyMatch(Misreadings.Found::failsTheLoad)) return NOT_ALL_AS_GIVEN;
             }
         }
         return tally.rejected() == 0 ? 0 : NOT_ALL_AS_GIVEN;

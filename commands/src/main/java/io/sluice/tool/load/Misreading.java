@@ -13,7 +13,9 @@ enum Misreading {
     CODE_AS_DATE("has a value that is no likely date", "searches see a time, which other values match too"),
     PART_OF_A_DATE("has a year or month among other dates", "a search for it finds every date within it"),
     EMPTY_AS_FALSE("has an empty string", "searches see false"),
-    QUANTITY_AS_TEXT("has numbers or dates after a first value that is text", "ranges and sorts go by the alphabet");
+    QUANTITY_AS_TEXT("has numbers or dates after a first value that is text", "ranges and sorts go by the alphabet"),
+    /** Every value is kept as the text that it is, so this one is only pointed out. */
+    QUANTITY_IN_QUOTES("has numbers in quotes, or dates that need a format,", "ranges and sorts go by the alphabet");
 
     private static final Set<String> WHOLE_TYPES = Set.of("long", "integer", "short", "byte", "unsigned_long");
     private static final Set<String> DECIMAL_TYPES = Set.of("double", "float", "half_float", "scaled_float");
@@ -56,6 +58,7 @@ enum Misreading {
                         ? when(isText, Spelling.BARE_NUMBER, Spelling.DAY)
                         : when(isText, Spelling.BARE_NUMBER);
             }
+            case QUANTITY_IN_QUOTES -> when(type.equals("text") && !seen.contains(Spelling.WORD) && !seen.contains(Spelling.BARE_NUMBER), Spelling.QUOTED_FRACTION, Spelling.LOCAL_DAY);
         };
     }
 

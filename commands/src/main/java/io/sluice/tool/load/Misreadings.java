@@ -32,6 +32,10 @@ final class Misreadings {
      * @param guessed whether the load added the field. A type that was there before is the user's choice.
      */
     record Found(long line, String index, String path, String type, Misreading how, boolean guessed) {
+        boolean failsTheLoad() {
+            return guessed && how != Misreading.QUANTITY_IN_QUOTES;
+        }
+
         String message() {
             return "line " + line + ": [" + path + "] " + how.cause + " and is mapped as " + type + " in [" + index
                     + "], so " + how.effect + ". Create the index with a mapping for it";
@@ -51,7 +55,7 @@ final class Misreadings {
                 String type = field.path("type").asText();
                 for (Misreading how : Misreading.values()) {
                     // Text loses nothing, so it is a mistake only where nobody asked for it.
-                    if (how == Misreading.QUANTITY_AS_TEXT && !(guessed && filled.equals(path))) continue;
+                    if (type.equals("text") && !(guessed && filled.equals(path))) continue;
                     how.among(seen.keySet(), field)
                             .map(seen::get)
                             .min(Long::compare)

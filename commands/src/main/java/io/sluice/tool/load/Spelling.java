@@ -12,6 +12,8 @@ enum Spelling {
     /** A number that is not in quotes. */
     BARE_NUMBER,
     FRACTION,
+    /** As many shops export a price. */
+    QUOTED_FRACTION,
     /** A float would be off by half a hundredth or more, or be 0. Digits lost below that are a measurement's noise. */
     MORE_THAN_A_FLOAT_HOLDS,
     /** Text that any number field takes, though nobody writes a quantity so: {@code 007}, {@code 12E3}, {@code +4930}. */
@@ -23,6 +25,8 @@ enum Spelling {
     YEAR,
     MONTH,
     DAY,
+    /** A date that needs a format: {@code 05/01/2024}, {@code 5 Jan 2024}. */
+    LOCAL_DAY,
     EMPTY,
     /** Stands for no value, as {@code N/A} and the empty string do. */
     PLACEHOLDER,
@@ -30,6 +34,7 @@ enum Spelling {
     WORD;
 
     private static final int LONGEST_NUMBER = 400;
+    private static final int LONGEST_LOCAL_DATE = 30;
     private static final int LONGEST_PLACEHOLDER = 7;
     private static final double HALF_A_HUNDREDTH = 0.005;
     private static final int FIRST_LIKELY_YEAR = 1400;
@@ -52,6 +57,10 @@ enum Spelling {
             Pattern.compile(DIGITS + "[dDfF]|[-+]?0[xX][\\p{XDigit}.]++[pP][-+]?\\d++[dDfF]?");
     private static final Pattern DATE =
             Pattern.compile("(?<year>\\d{4})[-/]\\d\\d(?<day>[-/]\\d\\d(?<time>[T ]\\d\\d.*+)?)?");
+    private static final String MONTH_NAME = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*+";
+    private static final Pattern LOCAL_DATE = Pattern.compile(
+            "(\\d\\d?[-/. ](\\d\\d?|" + MONTH_NAME + ")[-/. ]|" + MONTH_NAME + " \\d\\d?,? )(19|20)\\d\\d( [\\d:]++)?",
+            Pattern.CASE_INSENSITIVE);
 
     static void forEach(JsonNode value, Consumer<Spelling> action) {
         if (value.isNumber()) {
@@ -66,13 +75,18 @@ enum Spelling {
     private static void ofText(String text, Consumer<Spelling> action) {
         if (text.length() <= LONGEST_PLACEHOLDER && PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT))) {
             action.accept(PLACEHOLDER);
+        } else if (text.length() <= LONGEST_LOCAL_DATE && Character.isDigit(text.charAt(text.length() - 1)) && LOCAL_DATE.matcher(text).matches()) {
+            action.accept(LOCAL_DAY);
         } else if (text.length() > LONGEST_NUMBER || "0123456789+-.".indexOf(text.charAt(0)) < 0) {
             action.accept(WORD);
         } else if (NUMBER.matcher(text).matches()) {
             ofNumber(Double.parseDouble(text), action);
-            if (PLAIN_NUMBER.matcher(text).matches()) return;
-            action.accept(CODE_LIKE_A_NUMBER);
-            action.accept(WORD);
+            if (!PLAIN_NUMBER.matcher(text).matches()) {
+                action.accept(CODE_LIKE_A_NUMBER);
+                action.accept(WORD);
+            } else if (text.contains(".")) {
+                action.accept(QUOTED_FRACTION);
+            }
         } else if (!ofDate(text, action)) {
             if (JAVA_DECIMAL.matcher(text).matches()) action.accept(CODE_LIKE_A_DECIMAL);
             action.accept(WORD);

@@ -62,6 +62,10 @@ class MisreadingsTest {
             text; '', 10; QUANTITY_AS_TEXT
             text; '9.99', 10; QUANTITY_AS_TEXT
             text; 'N/A', '2024-01-05'; QUANTITY_AS_TEXT
+            text; '20', '19.99'; QUANTITY_IN_QUOTES
+            text; '', '05/01/2024'; QUANTITY_IN_QUOTES
+            text; '', '5 Jan 2024'; QUANTITY_IN_QUOTES
+            text; '', 'January 5, 2024'; QUANTITY_IN_QUOTES
             """)
     void theLineOfAMisreadValueIsFound(String type, String column, Misreading how) {
         assertThat(found(type, column)).containsExactly(new Misreadings.Found(2, "items", "v", type, how, true));

@@ -1,0 +1,24 @@
+# `load` stored a bulk file as documents, and part numbers as dates, and exited with 0
+
+**Found by** an independent test with files as people save them.
+
+**How it showed.** A `_bulk` file with a blank first line loaded its actions as documents. `4711-01` became a month, and a look-up found every part that starts so. `4006381333931.0` became a float, which it shares with a quarter of a million other codes.
+
+**Cause.** The command looked for another kind of file only on line 1. And of all the ways in which a guessed type misreads a value, it knew [only cut fractions](load-cuts-fractions.md).
+
+**Fix.** `InputKind` looks for bulk actions and whole answers on every line, and for arrays and indented JSON until the first document. It also knows one object around a list. `Misreadings` notes how each path's values are spelled, and compares that with the types that the fields got.
+
+The hard part is to raise no false alarm, since exit code 3 stops a script.
+
+| Tempting rule | Why not | Rule |
+|---|---|---|
+| Any digit that a float loses | Every latitude, and `0.30000000000000004` | An error of half a hundredth, where the float does not print as the value |
+| Any month in a date field | A column of months is read rightly | A year outside 1400 to 2199, bar `9999-12-31` and its like; or months among days |
+| Any number in a text field | Sizes are `M` and `42` | Only if the field has no real word, as after a first `N/A` |
+| Prices in quotes, and `05/01/2024` | They are kept as given, and may be versions | Pointed out, with exit code 0 |
+
+The command does not choose a better type itself, for the reasons in [loading in order](../loading-in-order.md). A small whole number with `.0` is a float and raises nothing: it is kept exactly, and cannot be told from a price.
+
+**Cost.** COST
+
+**Tests.** `InputKindTest`, `MisreadingsTest`, `LoadIT.aLoadThatMapsCodesAsDatesOrFloatsIsNoSuccess`.
