@@ -126,17 +126,21 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Many bad items with new fields failed their whole bulk](bugs/bad-items-stall-bulk.md)
 - [A write that waited for a blocked network thread overwrote a newer one](bugs/blocked-network-thread.md)
 - [A bulk went on after a 429](bugs/bulk-after-a-429.md)
+- [Settings copied from OpenSearch were refused, so elasticdump built the wrong index](bugs/copied-settings-refused.md)
 - [An expired delete marker can return after a failover](bugs/expired-marker-returns.md)
 - [A node's first write to another could be applied after it had been given up](bugs/first-call-dated-by-a-guess.md)
 - [A get through an alias got a 404 after five redirects](bugs/get-404-after-redirects.md)
 - [A late reply replaced the reason why a write was given up](bugs/late-reply-hides-reason.md)
 - [A later item of a bulk let an earlier bad one in](bugs/later-item-admits-bad-one.md)
 - [A later item of a bulk made an earlier good one fail](bugs/later-item-refuses-good-one.md)
+- [`load` stored a bulk file as documents, and part numbers as dates, and exited with 0](bugs/load-misreads-files.md)
 - [A write with an overlong routing key created its index](bugs/long-routing-creates-index.md)
 - [Hundreds of bad items, each mended by the next, failed their bulk](bugs/mended-bad-items-stall-bulk.md)
 - [An item that followed its alias landed after later items of its id](bugs/redirected-item-overtaken.md)
 - [Bad items whose ids came again with a new field failed their whole bulk](bugs/resent-bad-items-stall-bulk.md)
 - [A retry that was held up for ten minutes could apply twice](bugs/retry-held-for-ten-minutes.md)
+- [Under suspended versioning, a delete could still bring an old version back](bugs/sampled-versions-came-back.md)
+- [A wrong clock stopped a start, and a log write could wait for new credentials](bugs/skewed-clock-stops-start.md)
 - [An alias swap failed an item because another index had its id](bugs/swap-fails-item-with-shared-id.md)
 - [A bad item failed the next update of its id, if a good item had asked for the same field](bugs/unparsed-bad-item-spoils-next.md)
 - [An update dropped a number that was the same double as the old one](bugs/update-drops-close-decimal.md)

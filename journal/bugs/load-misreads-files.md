@@ -19,6 +19,6 @@ The hard part is to raise no false alarm, since exit code 3 stops a script.
 
 The command does not choose a better type itself, for the reasons in [loading in order](../loading-in-order.md). A small whole number with `.0` is a float and raises nothing: it is kept exactly, and cannot be told from a price.
 
-**Cost.** COST
+**Cost.** A script that loads such values with no mapping now gets exit code 3.
 
 **Tests.** `InputKindTest`, `MisreadingsTest`, `LoadIT.aLoadThatMapsCodesAsDatesOrFloatsIsNoSuccess`.

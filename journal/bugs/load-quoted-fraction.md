@@ -10,4 +10,4 @@
 
 A second run of the same file exits with 0 and the warning, since the field is then there beforehand. Nothing in a mapping says whether a user chose its type, so that stays.
 
-**Test.** `FractionsTest`.
+**Test.** `MisreadingsTest`.

@@ -58,7 +58,8 @@ final class MinioLeftoversIT {
                 S3BlobStore store = new S3BlobStore(MINIO.settings())) {
             setVersioning(admin, BucketVersioningStatus.ENABLED);
             List<String> old = List.of("log/500", "packs/0");
-            for (String key : old) admin.putObject(request -> request.bucket(bucket).key(key), RequestBody.fromString("1"));
+            for (String key : old)
+                admin.putObject(request -> request.bucket(bucket).key(key), RequestBody.fromString("1"));
             setVersioning(admin, BucketVersioningStatus.SUSPENDED);
             // With their versions, these are more than a page of a listing.
             store.delete(Stream.concat(IntStream.range(0, 999).mapToObj(slot -> "log/" + slot), Stream.of("packs/0"))
@@ -73,7 +74,8 @@ final class MinioLeftoversIT {
     }
 
     private static void remove(S3Client admin, String key, String version) {
-        admin.deleteObject(request -> request.bucket(MINIO.settings().bucket()).key(key).versionId(version));
+        admin.deleteObject(
+                request -> request.bucket(MINIO.settings().bucket()).key(key).versionId(version));
     }
 
     private static void setVersioning(S3Client admin, BucketVersioningStatus status) {

@@ -127,8 +127,8 @@ class LoadIT {
 
     @Test
     void aLoadThatMapsCodesAsDatesOrFloatsIsNoSuccess() throws IOException {
-        Script run = load(
-                "parts", "{\"part\": \"4711-01\", \"ean\": 4006381333931.0}".getBytes(StandardCharsets.UTF_8));
+        Script run =
+                load("parts", "{\"part\": \"4711-01\", \"ean\": 4006381333931.0}".getBytes(StandardCharsets.UTF_8));
         assertThat(run.exitCode()).as(run.output()).isEqualTo(3);
         assertThat(run.output())
                 .containsPattern("line 1: .part. .* mapped as date")

@@ -26,9 +26,28 @@ record DynamicTemplate(String kind, Predicate<String> names, Predicate<String> p
 
     /** OpenSearch's other types. Programs ship templates for these that most of their users' fields never match. */
     private static final List<String> REFUSED_ON_USE = List.of(
-            "nested", "completion", "search_as_you_type", "token_count", "geo_shape", "xy_point", "xy_shape", "date_nanos",
-            "flat_object", "wildcard", "constant_keyword", "match_only_text", "rank_feature", "rank_features", "knn_vector",
-            "integer_range", "long_range", "float_range", "double_range", "date_range", "ip_range", "percolator");
+            "nested",
+            "completion",
+            "search_as_you_type",
+            "token_count",
+            "geo_shape",
+            "xy_point",
+            "xy_shape",
+            "date_nanos",
+            "flat_object",
+            "wildcard",
+            "constant_keyword",
+            "match_only_text",
+            "rank_feature",
+            "rank_features",
+            "knn_vector",
+            "integer_range",
+            "long_range",
+            "float_range",
+            "double_range",
+            "date_range",
+            "ip_range",
+            "percolator");
 
     private static final Pattern NAME = Pattern.compile("{name}", Pattern.LITERAL);
 

@@ -48,7 +48,8 @@ record Deletes(S3Client s3, String bucket) {
 
     private DeleteObjectsResponse send(List<String> keys, @Nullable String version) {
         List<ObjectIdentifier> objects = keys.stream()
-                .map(key -> ObjectIdentifier.builder().key(key).versionId(version).build())
+                .map(key ->
+                        ObjectIdentifier.builder().key(key).versionId(version).build())
                 .toList();
         return s3.deleteObjects(request -> request.bucket(bucket).delete(all -> all.objects(objects)));
     }
@@ -58,10 +59,12 @@ record Deletes(S3Client s3, String bucket) {
         List<String> found = new ArrayList<>();
         for (NavigableSet<String> left = new TreeSet<>(keys); !left.isEmpty(); ) {
             String first = left.first();
-            ListObjectVersionsResponse page = s3.listObjectVersions(
-                    request -> request.bucket(bucket).keyMarker(justBefore(first)).encodingType(EncodingType.URL));
-            Set<String> versioned = page.versions().stream().map(ObjectVersion::key).collect(Collectors.toSet());
-            String last = Stream.concat(versioned.stream(), page.deleteMarkers().stream().map(DeleteMarkerEntry::key))
+            ListObjectVersionsResponse page = s3.listObjectVersions(request ->
+                    request.bucket(bucket).keyMarker(justBefore(first)).encodingType(EncodingType.URL));
+            Set<String> versioned =
+                    page.versions().stream().map(ObjectVersion::key).collect(Collectors.toSet());
+            String last = Stream.concat(
+                            versioned.stream(), page.deleteMarkers().stream().map(DeleteMarkerEntry::key))
                     .max(Comparator.naturalOrder())
                     .orElse(first);
             // The last key of a page may have more versions on the next.

@@ -23,11 +23,6 @@ import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 
 /** The SDK finds its client for STS by name, so only running it shows that the jar is there. */
 final class AssumedRoleTest {
-    private static final String REPLY = """
-            <AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>
-            <AccessKeyId>key-%d</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
-            <SessionToken>token</SessionToken><Expiration>%s</Expiration>
-            </Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>""";
     /** The SDK renews credentials from two minutes before their end at the latest, and uses them until one. */
     private static final long DUE_BUT_USABLE_SECONDS = 119;
 
@@ -47,11 +42,13 @@ final class AssumedRoleTest {
                 "aws.region", "us-east-1",
                 "aws.disableEc2Metadata", "true",
                 "aws.roleArn", "arn:aws:iam::123456789012:role/sluice",
-                "aws.webIdentityTokenFile", Files.writeString(folder.resolve("token"), "token").toString());
+                "aws.webIdentityTokenFile",
+                        Files.writeString(folder.resolve("token"), "token").toString());
         settings.forEach(System::setProperty);
-        try (var provider = (DefaultCredentialsProvider) new S3Options(List.of(), "sluice", "us-east-1", null, true, null)
-                .toSettings("test", null)
-                .credentials()) {
+        try (var provider =
+                (DefaultCredentialsProvider) new S3Options(List.of(), "sluice", "us-east-1", null, true, null)
+                        .toSettings("test", null)
+                        .credentials()) {
             assertThat(provider.resolveCredentials().accessKeyId()).isEqualTo("key-1");
             assertThat(provider.resolveCredentials().accessKeyId()).isEqualTo("key-1");
             assertThat(renewalAsked.get(1, TimeUnit.MINUTES)).isTrue();
@@ -68,7 +65,11 @@ final class AssumedRoleTest {
             renewalAsked.complete(true);
             mayRenew.completeOnTimeout(true, 20, TimeUnit.SECONDS).join();
         }
-        byte[] reply = REPLY.formatted(number, Instant.now().plusSeconds(DUE_BUT_USABLE_SECONDS))
+        byte[] reply = """
+            <AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>
+            <AccessKeyId>key-%d</AccessKeyId><SecretAccessKey>secret</SecretAccessKey>
+            <SessionToken>token</SessionToken><Expiration>%s</Expiration>
+            </Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>""".formatted(number, Instant.now().plusSeconds(DUE_BUT_USABLE_SECONDS))
                 .getBytes(StandardCharsets.UTF_8);
         exchange.getRequestBody().readAllBytes();
         exchange.sendResponseHeaders(200, reply.length);

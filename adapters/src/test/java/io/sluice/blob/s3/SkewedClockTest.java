@@ -63,7 +63,8 @@ final class SkewedClockTest {
         try (S3BlobStore store = storeThat(request -> fail(request, status, code))) {
             assertThatThrownBy(() -> put(store))
                     .cause()
-                    .isInstanceOfSatisfying(BlobException.class, e -> assertThat(e.kind()).isEqualTo(kind));
+                    .isInstanceOfSatisfying(
+                            BlobException.class, e -> assertThat(e.kind()).isEqualTo(kind));
         }
         assertThat(bodies).hasSize(requests);
     }

@@ -252,9 +252,12 @@ class DocumentsIT {
         create("frozen", "{'settings':{'blocks.read_only':true},'aliases':{'cold':{}}}");
         String shown = call("GET", "/frozen", "").ok().path("frozen").toString();
         call("PUT", "/frozen-copy", shown).ok();
-        assertThat(call("GET", "/_alias/cold", "").ok().fieldNames()).toIterable().containsOnly("frozen", "frozen-copy");
+        assertThat(call("GET", "/_alias/cold", "").ok().fieldNames())
+                .toIterable()
+                .containsOnly("frozen", "frozen-copy");
         assertError(call("PUT", "/frozen/_alias/colder", ""), 403, "cluster_block");
-        call("PUT", "/frozen,frozen-copy/_settings", "{'blocks.read_only':false}").ok();
+        call("PUT", "/frozen,frozen-copy/_settings", "{'blocks.read_only':false}")
+                .ok();
     }
 
     @Test

@@ -24,7 +24,18 @@ final class InputKind {
             "dynamic_templates");
     /** What an API puts beside a page of its results. */
     private static final Set<String> PAGING = Set.of(
-            "total", "count", "page", "pages", "limit", "offset", "skip", "next", "previous", "meta", "links", "status",
+            "total",
+            "count",
+            "page",
+            "pages",
+            "limit",
+            "offset",
+            "skip",
+            "next",
+            "previous",
+            "meta",
+            "links",
+            "status",
             "success");
 
     private boolean sawDocument;

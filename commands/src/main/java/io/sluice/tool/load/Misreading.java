@@ -58,7 +58,11 @@ enum Misreading {
                         ? when(isText, Spelling.BARE_NUMBER, Spelling.DAY)
                         : when(isText, Spelling.BARE_NUMBER);
             }
-            case QUANTITY_IN_QUOTES -> when(type.equals("text") && !seen.contains(Spelling.WORD) && !seen.contains(Spelling.BARE_NUMBER), Spelling.QUOTED_FRACTION, Spelling.LOCAL_DAY);
+            case QUANTITY_IN_QUOTES ->
+                when(
+                        type.equals("text") && !seen.contains(Spelling.WORD) && !seen.contains(Spelling.BARE_NUMBER),
+                        Spelling.QUOTED_FRACTION,
+                        Spelling.LOCAL_DAY);
         };
     }
 

@@ -47,8 +47,7 @@ enum Spelling {
     private static final Set<String> PLACEHOLDERS =
             Set.of("", "-", "--", "—", "?", "n/a", "#n/a", "na", "nan", "nil", "none", "null", "\\n", "unknown");
     /** What databases write for "always" and "never". */
-    private static final Pattern END_OF_TIME =
-            Pattern.compile("(000[01]|1000|3000|9999).01.01|(2999|3000|9999).12.31");
+    private static final Pattern END_OF_TIME = Pattern.compile("(000[01]|1000|3000|9999).01.01|(2999|3000|9999).12.31");
 
     private static final String DIGITS = "[-+]?(\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?";
     private static final Pattern NUMBER = Pattern.compile(DIGITS);
@@ -75,7 +74,9 @@ enum Spelling {
     private static void ofText(String text, Consumer<Spelling> action) {
         if (text.length() <= LONGEST_PLACEHOLDER && PLACEHOLDERS.contains(text.toLowerCase(Locale.ROOT))) {
             action.accept(PLACEHOLDER);
-        } else if (text.length() <= LONGEST_LOCAL_DATE && Character.isDigit(text.charAt(text.length() - 1)) && LOCAL_DATE.matcher(text).matches()) {
+        } else if (text.length() <= LONGEST_LOCAL_DATE
+                && Character.isDigit(text.charAt(text.length() - 1))
+                && LOCAL_DATE.matcher(text).matches()) {
             action.accept(LOCAL_DAY);
         } else if (text.length() > LONGEST_NUMBER || "0123456789+-.".indexOf(text.charAt(0)) < 0) {
             action.accept(WORD);
@@ -101,7 +102,8 @@ enum Spelling {
         if (isOff && Float.isFinite(kept) && Double.parseDouble(Float.toString(kept)) != number)
             action.accept(MORE_THAN_A_FLOAT_HOLDS);
         if (isLikelyYear(number)) action.accept(YEAR);
-        else if (Math.abs(number) < FIRST_LIKELY_MILLIS || Math.abs(number) >= LAST_LIKELY_MILLIS) action.accept(CODE_LIKE_A_DATE);
+        else if (Math.abs(number) < FIRST_LIKELY_MILLIS || Math.abs(number) >= LAST_LIKELY_MILLIS)
+            action.accept(CODE_LIKE_A_DATE);
     }
 
     /** Returns whether it is a likely date. */

@@ -98,9 +98,11 @@ class MisreadingsTest {
     private static List<String> cut(String source, String properties) {
         Misreadings misreadings = new Misreadings();
         misreadings.note(1, json(source));
-        return misreadings.by(json("{}"), json("{'items': {'mappings': {'properties': {" + properties + "}}}}")).stream()
+        return misreadings
+                .by(json("{}"), json("{'items': {'mappings': {'properties': {" + properties + "}}}}"))
+                .stream()
                 .filter(found -> found.how() == Misreading.CUT_FRACTION)
-.map(Misreadings.Found::path)
+                .map(Misreadings.Found::path)
                 .toList();
     }
 

@@ -55,12 +55,15 @@ public record AliasChanges(List<Action> actions, boolean ofNewIndex) {
     }
 
     static AliasChanges forNewIndex(String index, ObjectNode aliases) {
-        return new AliasChanges(aliases.propertyStream()
-                .<Action>map(alias -> new Add(
-                        IndexExpression.of(List.of(index)),
-                        List.of(alias.getKey()),
-                        options(Bodies.object(alias.getValue(), "alias", OPTION_FIELDS.toArray(String[]::new)))))
-                .toList(), true);
+        return new AliasChanges(
+                aliases.propertyStream()
+                        .<Action>map(alias -> new Add(
+                                IndexExpression.of(List.of(index)),
+                                List.of(alias.getKey()),
+                                options(Bodies.object(
+                                        alias.getValue(), "alias", OPTION_FIELDS.toArray(String[]::new)))))
+                        .toList(),
+                true);
     }
 
     static AliasChanges forRestored(IndexMetadata index) {

@@ -91,9 +91,7 @@ final class AliasDraft {
         Catalog next = CatalogEditor.changeEach(base, indices, index -> {
             checkFilters(index);
             ObjectNode aliases = aliasesOf(index);
-            return aliases.equals(index.aliases())
-                    ? index
-                    : guard.apply(index).withAliases(aliases);
+            return aliases.equals(index.aliases()) ? index : guard.apply(index).withAliases(aliases);
         });
         if (countAliases(next) > Math.max(MAX_ALIASES, baseAliases)) throw tooMany();
         return next;

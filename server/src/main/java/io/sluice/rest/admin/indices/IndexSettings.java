@@ -89,8 +89,10 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         ObjectNode own = Json.object().put(IndexRules.CORRECTED, "true");
         SortedMap<String, JsonNode> kept = new TreeMap<>(values);
         kept.keySet().removeIf(CopiedSettings::describesTheOriginal);
-        return new IndexSettings(kept).applyTo(
-                new IndexMetadata(name, uuid, createdMillis, 1, 0, 0, own, mappings, 0, Json.object()), Schema::ofNew);
+        return new IndexSettings(kept)
+                .applyTo(
+                        new IndexMetadata(name, uuid, createdMillis, 1, 0, 0, own, mappings, 0, Json.object()),
+                        Schema::ofNew);
     }
 
     /** The index with these changes to its settings. */

@@ -49,7 +49,8 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
             new Setting("analysis.*", null, false, (_, _) -> {}));
 
     /** The first that matches a name counts. */
-    static final List<Setting> ALL = Stream.concat(HONOURED.stream(), CopiedSettings.all()).toList();
+    static final List<Setting> ALL =
+            Stream.concat(HONOURED.stream(), CopiedSettings.all()).toList();
 
     static Setting named(String name) {
         return ALL.stream()
