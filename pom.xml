@@ -13,6 +13,7 @@
   <modules>
     <module>core</module>
     <module>adapters</module>
+    <module>script</module>
     <module>engine</module>
     <module>server</module>
     <module>test-store</module>

@@ -29,6 +29,7 @@ final class ArchitectureTest {
     /** {@code node} and {@code cli} put the others together. */
     private static final Map<String, String> MAY_USE = Map.ofEntries(
             entry("runtime", ""),
+            entry("script", ""),
             entry("security", ""),
             entry("metrics", "blob catalog cluster format replication"),
             entry("shard", ""),
@@ -45,12 +46,12 @@ final class ArchitectureTest {
             entry("replication", "blob cluster format runtime shard snapshot transport"),
             entry("index", "shard"),
             entry("mapping", "catalog index"),
-            entry("query", "mapping"),
-            entry("write", "catalog cluster index mapping query runtime shard transport"),
-            entry("search", "catalog cluster index mapping query runtime shard transport write"),
+            entry("query", "mapping script"),
+            entry("write", "catalog cluster index mapping query runtime script shard transport"),
+            entry("search", "catalog cluster index mapping query runtime script shard transport write"),
             entry(
                     "rest",
-                    "catalog cluster index mapping metrics query runtime search security shard snapshot transport write"),
+                    "catalog cluster index mapping metrics query runtime script search security shard snapshot transport write"),
             entry("warmup", "catalog cluster index mapping rest runtime search security shard transport write"),
             entry("teststore", "blob security"),
             entry("launch", "security"),
@@ -79,8 +80,8 @@ final class ArchitectureTest {
 
     @Test
     void packagesHaveNoCycles() {
-        for (String parent :
-                List.of("", "cluster.", "index.", "query.", "replication.", "write.", "search.", "rest.admin."))
+        for (String parent : List.of(
+                "", "cluster.", "index.", "query.", "replication.", "write.", "search.", "rest.admin.", "script."))
             slices().matching("io.sluice." + parent + "(*)..")
                     .should()
                     .beFreeOfCycles()

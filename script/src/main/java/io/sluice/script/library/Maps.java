@@ -1,0 +1,155 @@
+package io.sluice.script.library;
+
+import io.sluice.script.runtime.Doc;
+import io.sluice.script.runtime.Lambda;
+import io.sluice.script.runtime.Run;
+import io.sluice.script.runtime.Values;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The methods of maps. */
+@SuppressWarnings("NonApiType")
+public final class Maps {
+    private Maps() {}
+
+    @Static(value = HashMap.class, name = Member.NEW)
+    public static HashMap<Object, Object> hashMap(Run run) {
+        run.allocateElements(2);
+        return new HashMap<>();
+    }
+
+    @Static(value = HashMap.class, name = Member.NEW)
+    public static HashMap<Object, Object> hashMap(Map<Object, Object> from, Run run) {
+        HashMap<Object, Object> copy = hashMap(run);
+        putAll(copy, from, run);
+        return copy;
+    }
+
+    @Static(value = LinkedHashMap.class, name = Member.NEW)
+    public static LinkedHashMap<Object, Object> linkedHashMap(Run run) {
+        run.allocateElements(2);
+        return new LinkedHashMap<>();
+    }
+
+    @Static(value = LinkedHashMap.class, name = Member.NEW)
+    public static LinkedHashMap<Object, Object> linkedHashMap(Map<Object, Object> from, Run run) {
+        LinkedHashMap<Object, Object> copy = linkedHashMap(run);
+        putAll(copy, from, run);
+        return copy;
+    }
+
+    @Static(value = TreeMap.class, name = Member.NEW)
+    public static TreeMap<Object, Object> treeMap(Run run) {
+        run.allocateElements(2);
+        return new TreeMap<>((a, b) -> Values.compare(a, b, run));
+    }
+
+    @Static(value = TreeMap.class, name = Member.NEW)
+    public static TreeMap<Object, Object> treeMap(Map<Object, Object> from, Run run) {
+        TreeMap<Object, Object> copy = treeMap(run);
+        putAll(copy, from, run);
+        return copy;
+    }
+
+    @Static(Collections.class)
+    public static Map<Object, Object> emptyMap() {
+        return Collections.emptyMap();
+    }
+
+    public static int size(Map<?, ?> map) {
+        return map.size();
+    }
+
+    public static boolean isEmpty(Map<?, ?> map) {
+        return map.isEmpty();
+    }
+
+    public static @Nullable Object get(Map<?, ?> map, @Nullable Object key, Run run) {
+        return map.get(Values.key(key, run));
+    }
+
+    public static @Nullable Object getOrDefault(
+            Map<Object, Object> map, @Nullable Object key, @Nullable Object otherwise, Run run) {
+        return map.getOrDefault(Values.key(key, run), otherwise);
+    }
+
+    public static boolean containsKey(Doc doc, @Nullable Object name) {
+        return doc.containsKey(name);
+    }
+
+    public static boolean containsKey(Map<?, ?> map, @Nullable Object key, Run run) {
+        return map.containsKey(Values.key(key, run));
+    }
+
+    public static boolean containsValue(Map<?, ?> map, @Nullable Object value, Run run) {
+        return Lists.contains(map.values(), value, run);
+    }
+
+    public static @Nullable Object put(Map<Object, Object> map, @Nullable Object key, @Nullable Object value, Run run) {
+        return map.put(newKey(key, run), value);
+    }
+
+    public static @Nullable Object putIfAbsent(
+            Map<Object, Object> map, @Nullable Object key, @Nullable Object value, Run run) {
+        return map.putIfAbsent(newKey(key, run), value);
+    }
+
+    public static void putAll(Map<Object, Object> map, Map<Object, Object> more, Run run) {
+        more.forEach((key, value) -> put(map, key, value, run));
+    }
+
+    public static @Nullable Object replace(
+            Map<Object, Object> map, @Nullable Object key, @Nullable Object value, Run run) {
+        return map.replace(Values.key(key, run), value);
+    }
+
+    public static @Nullable Object computeIfAbsent(
+            Map<Object, Object> map, @Nullable Object key, Lambda.OfOne value, Run run) {
+        return map.computeIfAbsent(newKey(key, run), absent -> value.call(absent, run));
+    }
+
+    public static @Nullable Object compute(Map<Object, Object> map, @Nullable Object key, Lambda.OfTwo value, Run run) {
+        return map.compute(newKey(key, run), (same, old) -> value.call(same, old, run));
+    }
+
+    public static @Nullable Object merge(
+            Map<Object, Object> map, @Nullable Object key, Object value, Lambda.OfTwo both, Run run) {
+        return map.merge(newKey(key, run), value, (old, more) -> both.call(old, more, run));
+    }
+
+    private static @Nullable Object newKey(@Nullable Object key, Run run) {
+        run.allocateElements(1);
+        return Values.key(key, run);
+    }
+
+    public static @Nullable Object remove(Map<?, ?> map, @Nullable Object key, Run run) {
+        return map.remove(Values.key(key, run));
+    }
+
+    public static void clear(Map<?, ?> map, Run run) {
+        run.step(map.size());
+        map.clear();
+    }
+
+    public static Set<?> keySet(Map<?, ?> map) {
+        return map.keySet();
+    }
+
+    public static Collection<?> values(Map<?, ?> map) {
+        return map.values();
+    }
+
+    public static Set<?> entrySet(Map<?, ?> map) {
+        return map.entrySet();
+    }
+
+    public static void forEach(Map<?, ?> map, Lambda.OfTwo action, Run run) {
+        map.forEach((key, value) -> action.call(key, value, run));
+    }
+}

@@ -1,0 +1,240 @@
+package io.sluice.script.library;
+
+import io.sluice.script.runtime.Casts;
+import io.sluice.script.runtime.Lambda;
+import io.sluice.script.runtime.Run;
+import java.util.Collection;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Streams and optionals. Each stage of a stream is done in full before the next, so that it can be paid for. */
+public final class Streams {
+    /** What the elements of a stream are, which decides the type of their sum. */
+    enum Kind {
+        ANY,
+        INT,
+        LONG,
+        DOUBLE
+    }
+
+    public static final class Flow {
+        private final List<Object> elements;
+        private final Kind kind;
+
+        private Flow(List<Object> elements, Kind kind) {
+            this.elements = elements;
+            this.kind = kind;
+        }
+    }
+
+    public static final class Maybe {
+        private final @Nullable Object value;
+
+        private Maybe(@Nullable Object value, Run run) {
+            run.allocateElements(1);
+            this.value = value;
+        }
+    }
+
+    public interface Collector {
+        Object collect(List<Object> elements, Run run);
+    }
+
+    private Streams() {}
+
+    public static Flow stream(Collection<Object> elements, Run run) {
+        return new Flow(Lists.arrayList(elements, run), Kind.ANY);
+    }
+
+    public static Flow filter(Flow flow, Lambda.OfOne wanted, Run run) {
+        return new Flow(Lists.findAll(flow.elements, wanted, run), flow.kind);
+    }
+
+    public static Flow map(Flow flow, Lambda.OfOne change, Run run) {
+        return map(flow, change, flow.kind, run);
+    }
+
+    public static Flow mapToInt(Flow flow, Lambda.OfOne change, Run run) {
+        return map(flow, change, Kind.INT, run);
+    }
+
+    public static Flow mapToLong(Flow flow, Lambda.OfOne change, Run run) {
+        return map(flow, change, Kind.LONG, run);
+    }
+
+    public static Flow mapToDouble(Flow flow, Lambda.OfOne change, Run run) {
+        return map(flow, change, Kind.DOUBLE, run);
+    }
+
+    private static Flow map(Flow flow, Lambda.OfOne change, Kind kind, Run run) {
+        return new Flow(Lists.collect(flow.elements, (element, _) -> as(kind, change.call(element, run)), run), kind);
+    }
+
+    private static @Nullable Object as(Kind kind, @Nullable Object value) {
+        return switch (kind) {
+            case ANY -> value;
+            case INT -> Casts.asInt(value);
+            case LONG -> Casts.asLong(value);
+            case DOUBLE -> Casts.asDouble(value);
+        };
+    }
+
+    public static Flow flatMap(Flow flow, Lambda.OfOne inner, Run run) {
+        List<Object> all = Lists.arrayList(run);
+        for (Object element : flow.elements) {
+            Flow part = (Flow) inner.call(element, run);
+            if (part != null) Lists.addAll(all, part.elements, run);
+        }
+        return new Flow(all, flow.kind);
+    }
+
+    public static Flow distinct(Flow flow, Run run) {
+        return new Flow(Lists.arrayList(Lists.linkedHashSet(flow.elements, run), run), flow.kind);
+    }
+
+    public static Flow sorted(Flow flow, Run run) {
+        return sorted(flow, Orders.naturalOrder(), run);
+    }
+
+    public static Flow sorted(Flow flow, Lambda.OfTwo order, Run run) {
+        List<Object> sorted = Lists.arrayList(flow.elements, run);
+        Orders.sort(sorted, order, run);
+        return new Flow(sorted, flow.kind);
+    }
+
+    public static Flow limit(Flow flow, long count, Run run) {
+        return new Flow(Lists.subList(flow.elements, 0, Math.clamp(count, -1, flow.elements.size()), run), flow.kind);
+    }
+
+    public static Flow skip(Flow flow, long count, Run run) {
+        int size = flow.elements.size();
+        return new Flow(Lists.subList(flow.elements, Math.clamp(count, -1, size), size, run), flow.kind);
+    }
+
+    public static void forEach(Flow flow, Lambda.OfOne action, Run run) {
+        Lists.forEach(flow.elements, action, run);
+    }
+
+    public static boolean anyMatch(Flow flow, Lambda.OfOne wanted, Run run) {
+        return Lists.any(flow.elements, wanted, run);
+    }
+
+    public static boolean allMatch(Flow flow, Lambda.OfOne wanted, Run run) {
+        return Lists.every(flow.elements, wanted, run);
+    }
+
+    public static boolean noneMatch(Flow flow, Lambda.OfOne wanted, Run run) {
+        return !anyMatch(flow, wanted, run);
+    }
+
+    public static long count(Flow flow) {
+        return flow.elements.size();
+    }
+
+    public static @Nullable Object sum(Flow flow, Run run) {
+        run.step(flow.elements.size());
+        return switch (flow.kind) {
+            case ANY -> throw new IllegalArgumentException("[sum] needs mapToInt, mapToLong or mapToDouble first");
+            case INT -> flow.elements.stream().mapToInt(Casts::asInt).sum();
+            case LONG -> flow.elements.stream().mapToLong(Casts::asLong).sum();
+            case DOUBLE -> flow.elements.stream().mapToDouble(Casts::asDouble).sum();
+        };
+    }
+
+    public static Maybe average(Flow flow, Run run) {
+        run.step(flow.elements.size());
+        double sum = flow.elements.stream().mapToDouble(Casts::asDouble).sum();
+        return new Maybe(flow.elements.isEmpty() ? null : sum / flow.elements.size(), run);
+    }
+
+    public static @Nullable Object reduce(Flow flow, @Nullable Object start, Lambda.OfTwo both, Run run) {
+        Object result = start;
+        for (Object element : flow.elements) result = both.call(result, element, run);
+        return result;
+    }
+
+    public static Maybe min(Flow flow, Run run) {
+        return min(flow, Orders.naturalOrder(), run);
+    }
+
+    public static Maybe max(Flow flow, Run run) {
+        return max(flow, Orders.naturalOrder(), run);
+    }
+
+    public static Maybe min(Flow flow, Lambda.OfTwo order, Run run) {
+        return new Maybe(
+                flow.elements.stream().min(Orders.comparator(order, run)).orElse(null), run);
+    }
+
+    public static Maybe max(Flow flow, Lambda.OfTwo order, Run run) {
+        return new Maybe(
+                flow.elements.stream().max(Orders.comparator(order, run)).orElse(null), run);
+    }
+
+    public static Maybe findFirst(Flow flow, Run run) {
+        return new Maybe(flow.elements.isEmpty() ? null : flow.elements.getFirst(), run);
+    }
+
+    public static Maybe findAny(Flow flow, Run run) {
+        return findFirst(flow, run);
+    }
+
+    public static Object[] toArray(Flow flow, Run run) {
+        return Lists.toArray(flow.elements, run);
+    }
+
+    public static Object collect(Flow flow, Collector collector, Run run) {
+        return collector.collect(flow.elements, run);
+    }
+
+    @Static(Collectors.class)
+    public static Collector toList() {
+        return Lists::arrayList;
+    }
+
+    @Static(Collectors.class)
+    public static Collector toSet() {
+        return Lists::hashSet;
+    }
+
+    @Static(Collectors.class)
+    public static Collector joining(CharSequence separator, Run made) {
+        made.allocateElements(1);
+        return (elements, run) -> Strings.join(elements, separator, run);
+    }
+
+    public static boolean isPresent(Maybe maybe) {
+        return maybe.value != null;
+    }
+
+    public static Object get(Maybe maybe) {
+        if (maybe.value == null) throw new NoSuchElementException("No value present");
+        return maybe.value;
+    }
+
+    public static int getAsInt(Maybe maybe) {
+        return Casts.asInt(get(maybe));
+    }
+
+    public static long getAsLong(Maybe maybe) {
+        return Casts.asLong(get(maybe));
+    }
+
+    public static double getAsDouble(Maybe maybe) {
+        return Casts.asDouble(get(maybe));
+    }
+
+    public static @Nullable Object orElse(Maybe maybe, @Nullable Object otherwise) {
+        return maybe.value == null ? otherwise : maybe.value;
+    }
+
+    public static @Nullable Object orElseGet(Maybe maybe, Lambda.OfNone otherwise, Run run) {
+        return maybe.value == null ? otherwise.call(run) : maybe.value;
+    }
+
+    public static void ifPresent(Maybe maybe, Lambda.OfOne action, Run run) {
+        if (maybe.value != null) action.call(maybe.value, run);
+    }
+}
