@@ -64,6 +64,22 @@ final class MemoryIT {
     }
 
     @Test
+    void statsAndMetricsShowEachAccount() {
+        String node = CLUSTER.nodeNames().getFirst();
+        JsonNode accounts =
+                CLUSTER.get("/_nodes/" + node + "/stats/breaker").ok().at("/nodes/" + node + "/breakers");
+        assertThat(accounts.at("/parent/limit_size_in_bytes").asLong()).isEqualTo(576 << 20);
+        assertThat(accounts.at("/caches.columns/limit_size_in_bytes").asLong()).isEqualTo(480 << 20);
+        for (String account : List.of("catalog", "index.segments", "writes.log")) {
+            assertThat(accounts.at("/" + account + "/estimated_size_in_bytes").asLong())
+                    .as(account)
+                    .isPositive();
+        }
+        assertThat(CLUSTER.callOn(node, "GET", "/_metrics", "").body())
+                .contains("sluice_memory_used_bytes{account=\"caches.columns\"}");
+    }
+
+    @Test
     void multiGetsOfHalfAGigabyteEachReturnSomeDocumentsAndRefuseTheRest() {
         String ids = IntStream.range(0, 10_000)
                 .mapToObj(i -> "\"" + i % LARGE_DOCUMENTS + "\"")

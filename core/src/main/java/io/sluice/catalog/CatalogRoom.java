@@ -27,7 +27,11 @@ public record CatalogRoom(long heapBytes) {
 
     /** The same for a small change, which a catalog that is just full still takes. */
     void requireWithSlack(long bytes) {
-        require(bytes, heapBytes / 16 * 5);
+        require(bytes, mostBytes());
+    }
+
+    long mostBytes() {
+        return heapBytes / 16 * 5;
     }
 
     private static void require(long bytes, long room) {

@@ -102,7 +102,7 @@ final class ChangeBatch {
                 + JsonSize.treeBytes(index.settings().path("analysis"));
     }
 
-    private static long growth(Catalog before, Catalog after, ToLongFunction<IndexMetadata> bytes) {
+    static long growth(Catalog before, Catalog after, ToLongFunction<IndexMetadata> bytes) {
         return bytesBeyond(after, before, bytes) - bytesBeyond(before, after, bytes);
     }
 
@@ -114,13 +114,13 @@ final class ChangeBatch {
                 .sum();
     }
 
-    private static long heapBytes(Catalog catalog) {
+    static long heapBytes(Catalog catalog) {
         return catalog.indices().values().stream()
                 .mapToLong(ChangeBatch::heapBytes)
                 .sum();
     }
 
-    private static long heapBytes(IndexMetadata index) {
+    static long heapBytes(IndexMetadata index) {
         return index.definition().heapBytes() + CatalogRoom.bytesOfAliases(index.aliases());
     }
 

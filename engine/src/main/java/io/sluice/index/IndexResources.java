@@ -5,6 +5,7 @@ import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.reader.SegmentMemory;
 import io.sluice.index.writer.MergeLanes;
+import io.sluice.memory.MemoryLedger;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -38,30 +39,25 @@ public final class IndexResources implements AutoCloseable {
         this(Limits.standard());
     }
 
-    /** As if the heap had that size. */
-    public IndexResources(long heapBytes) {
-        this(Limits.standard(), heapBytes);
+    public IndexResources(MemoryLedger memory) {
+        this(Limits.standard(), memory);
     }
 
     /** Merges and releases run on these threads, as a simulation needs. */
     public IndexResources(ThreadFactory threads) {
-        this(
-                Limits.standard(),
-                merge -> threads.newThread(merge).start(),
-                threads,
-                Runtime.getRuntime().maxMemory());
+        this(Limits.standard(), merge -> threads.newThread(merge).start(), threads, MemoryLedger.forWholeHeap());
     }
 
     IndexResources(Limits limits) {
-        this(limits, Runtime.getRuntime().maxMemory());
+        this(limits, MemoryLedger.forWholeHeap());
     }
 
-    private IndexResources(Limits limits, long heapBytes) {
-        this(limits, LowPriority.threads("merge-"), daemons("index-release"), heapBytes);
+    private IndexResources(Limits limits, MemoryLedger memory) {
+        this(limits, LowPriority.threads("merge-"), daemons("index-release"), memory);
     }
 
-    private IndexResources(Limits limits, Executor mergeThreads, ThreadFactory releaseThreads, long heapBytes) {
-        this.segmentMemory = new SegmentMemory(heapBytes);
+    private IndexResources(Limits limits, Executor mergeThreads, ThreadFactory releaseThreads, MemoryLedger memory) {
+        this.segmentMemory = new SegmentMemory(memory);
         this.releaser = new ThreadPoolExecutor(
                 2,
                 2,

@@ -18,9 +18,8 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.MappedObject;
 import io.sluice.mapping.field.MappedObject.Dynamic;
-import io.sluice.memory.HeapShares;
-import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -116,7 +115,7 @@ public final class DocumentParser {
 
     /** For a caller that only asks whether a document fits. The primary that indexes it measures its plain texts. */
     private static Meter meterOfItsOwn() {
-        MemoryClaim alone = new MemoryBudget(HeapShares.ofThisProcess().requests()).open();
+        MemoryClaim alone = MemoryLedger.forWholeHeap().requests().open();
         return Meter.forNewDocument(new Meter.Shared(Long.MAX_VALUE), made -> alone.add(made - alone.bytes()));
     }
 

@@ -1,12 +1,16 @@
 package io.sluice.mapping;
 
 import io.sluice.error.SluiceException;
+import io.sluice.memory.Account;
+import io.sluice.memory.MemoryLedger;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 
 /** The fields of the schemas that requests keep alive. An index counts once, however many use it. Thread-safe. */
 final class FieldsInUse {
+    static final long BYTES_PER_FIELD = 800;
+
     private static final int FEW_INDICES = 8;
 
     private static final class Use {
@@ -19,11 +23,13 @@ final class FieldsInUse {
     }
 
     private final long maxFields;
+    private final Account account;
     private final Map<String, Use> byUuid = new HashMap<>();
     private long fields;
 
-    FieldsInUse(long maxFields) {
-        this.maxFields = maxFields;
+    FieldsInUse(MemoryLedger memory) {
+        this.maxFields = memory.heapBytes() / 3 / BYTES_PER_FIELD;
+        this.account = memory.account("index.mappings");
     }
 
     /** Whether a request for a few indices may have so many. */
@@ -56,6 +62,9 @@ final class FieldsInUse {
         if (fields > 0 && more > 0 && fields + more > limit)
             throw SluiceException.rejected("out of memory for mappings: the searches under way on this node use "
                     + fields + " fields, and its heap has room for " + maxFields + ". Send this one again shortly");
+        // One index can always be searched, since its writes and its documents need the same schema.
+        if (fields == 0 && widths.size() == 1) account.force(more * BYTES_PER_FIELD);
+        else if (more > 0) account.take(more * BYTES_PER_FIELD);
         fields += more;
         widths.forEach((uuid, width) -> byUuid.computeIfAbsent(uuid, _ -> new Use(width)).requests++);
         return () -> remove(widths);
@@ -67,6 +76,7 @@ final class FieldsInUse {
             if (--use.requests > 0) continue;
             byUuid.remove(uuid);
             fields -= use.fields;
+            account.release(use.fields * BYTES_PER_FIELD);
         }
     }
 }

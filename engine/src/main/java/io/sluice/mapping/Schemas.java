@@ -9,6 +9,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.IndexRules;
+import io.sluice.memory.MemoryLedger;
 import java.lang.ref.SoftReference;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -30,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The compiled schema of each index's current definition, for those that this node has worked on. Any thread may call it. */
 public final class Schemas {
-    private static final long BYTES_PER_FIELD = 800;
     private static final Executor COMPILERS = Executors.newFixedThreadPool(
             2, Thread.ofPlatform().name("schema-compiler-", 0).daemon().factory());
 
@@ -58,12 +58,12 @@ public final class Schemas {
     private final ConcurrentMap<String, Weighed> weighedByUuid = new ConcurrentHashMap<>();
 
     public Schemas(CatalogService catalog) {
-        this(catalog::current, Runtime.getRuntime().maxMemory());
+        this(catalog::current, MemoryLedger.forWholeHeap());
     }
 
-    Schemas(Supplier<Catalog> catalog, long heapBytes) {
+    public Schemas(Supplier<Catalog> catalog, MemoryLedger memory) {
         this.catalog = catalog;
-        this.inUse = new FieldsInUse(heapBytes / 3 / BYTES_PER_FIELD);
+        this.inUse = new FieldsInUse(memory);
     }
 
     /** The schema of exactly this version of an index. */
@@ -129,7 +129,7 @@ public final class Schemas {
             IndexMetadata index = known.byUuid(indexUuid.apply(item));
             if (index == null || widths.containsKey(index.uuid())) continue;
             int width = index.definition().width();
-            if (inUse.mayFit(sum)) width += (int) (analysisBytes(index) / BYTES_PER_FIELD);
+            if (inUse.mayFit(sum)) width += (int) (analysisBytes(index) / FieldsInUse.BYTES_PER_FIELD);
             widths.put(index.uuid(), width);
             sum += width;
         }

@@ -8,6 +8,8 @@ import io.sluice.id.CheckpointId;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.shard.Snapshot;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,7 +30,7 @@ class CrowdedCopyTest extends ShardTestBase {
     @Test
     void aCopyWhoseSegmentsDoNotFitTheHeapFailsAloneAndOpensOnceTheyAreMerged() throws IOException {
         Snapshot wide = withWideSegments(2);
-        IndexResources small = new IndexResources(512 << 10);
+        IndexResources small = new IndexResources(new MemoryLedger(512 << 10));
         LuceneStorage copy = LuceneStorage.open(root.resolve("small"), small, damage::add);
         try (small) {
             assertThatThrownBy(() -> bucket.follow(copy, latest, wide)).hasMessageContaining("no more are opened");
@@ -52,6 +54,33 @@ class CrowdedCopyTest extends ShardTestBase {
         LuceneStorage second = copyOn(small, "second");
         bucket.follow(first, latest, wide);
         assertThatThrownBy(() -> bucket.follow(second, latest, wide)).hasMessageContaining("no more are opened");
+    }
+
+    @Test
+    void requestsLeaveACopyRoomToOpenAndAreThenRefusedInItsPlace() throws IOException {
+        Snapshot wide = withWideSegments(1);
+        MemoryLedger ledger = new MemoryLedger(4 << 20);
+        ledger.account("catalog").force(2 << 20);
+        MemoryClaim crowd = ledger.requests().open();
+        while (crowd.tryAdd(1024)) assertThat(ledger.total().usedBytes()).isLessThanOrEqualTo(3 << 20);
+        long before = ledger.account("requests").roomBytes();
+
+        LuceneStorage copy = copyOn(node(ledger), "small");
+        bucket.follow(copy, latest, wide);
+        assertThat(Shards.documents(copy)).hasSize(1);
+        assertThat(ledger.account("requests").roomBytes()).isLessThan(before - 400_000);
+    }
+
+    @Test
+    void segmentsWithinTheirOwnLimitAreNotOpenedIntoAHeapThatOthersHaveFilled() throws IOException {
+        Snapshot wide = withWideSegments(2);
+        MemoryLedger ledger = new MemoryLedger(4 << 20);
+        ledger.account("catalog").force(3_400_000);
+        LuceneStorage copy = copyOn(node(ledger), "small");
+        assertThatThrownBy(() -> bucket.follow(copy, latest, wide)).hasMessageContaining("catalog 3 MB");
+        ledger.account("catalog").set(0);
+        bucket.follow(copy, latest, wide);
+        assertThat(Shards.documents(copy)).hasSize(2);
     }
 
     /** Its old segments go only once the merged one is open. */
@@ -110,7 +139,11 @@ class CrowdedCopyTest extends ShardTestBase {
     }
 
     private IndexResources node(long heapBytes) {
-        IndexResources node = new IndexResources(heapBytes);
+        return node(new MemoryLedger(heapBytes));
+    }
+
+    private IndexResources node(MemoryLedger ledger) {
+        IndexResources node = new IndexResources(ledger);
         opened.addFirst(node::close);
         return node;
     }

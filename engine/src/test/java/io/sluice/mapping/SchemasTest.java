@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryLedger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +22,7 @@ final class SchemasTest {
             new IndexMetadata("items", "u", 0, 1, 0, 1000, Json.object(), Json.object(), 1, Json.object());
     private final IndexMetadata second = with("title");
     private Catalog catalog = new Catalog("cluster", 1, new TreeMap<>(), List.of()).with(second);
-    private final Schemas schemas = new Schemas(() -> catalog, 3 * 800 * 30);
+    private final Schemas schemas = new Schemas(() -> catalog, new MemoryLedger(3 * 800 * 30));
 
     @Test
     void eachVersionGetsItsOwnSchema() {
@@ -47,6 +48,22 @@ final class SchemasTest {
         schemas.requireRoom(uuids.subList(0, 10), uuid -> uuid);
         schemas.requireRoom(Collections.nCopies(400, "u0"), uuid -> uuid);
         assertThatThrownBy(() -> schemas.requireRoom(uuids, uuid -> uuid)).hasMessageContaining("11 indices");
+    }
+
+    @Test
+    void searchesForManyIndicesAreRefusedWhileOtherAccountsFillTheHeap() {
+        MemoryLedger ledger = new MemoryLedger(3 * 800 * 30);
+        Schemas crowded = new Schemas(() -> catalog, ledger);
+        List<String> uuids =
+                IntStream.range(0, 9).mapToObj(number -> "u" + number).toList();
+        for (String uuid : uuids) catalog = catalog.with(second.copy(uuid, uuid, 0));
+        ledger.account("index.segments").set(ledger.heapBytes() / 2);
+        assertThatThrownBy(() -> crowded.reserve(uuids, uuid -> uuid)).hasMessageContaining("out of memory");
+        crowded.reserve(uuids.subList(0, 1), uuid -> uuid).run();
+
+        ledger.account("index.segments").set(0);
+        crowded.reserve(uuids, uuid -> uuid).run();
+        assertThat(ledger.total().usedBytes()).isZero();
     }
 
     /** That it does not open is a known issue. */
@@ -85,7 +102,7 @@ final class SchemasTest {
                     weighers.add(Thread.currentThread());
                     return catalog;
                 },
-                1 << 30);
+                new MemoryLedger(1 << 30));
         restarted.prepare(List.of("a", "b"), uuid -> uuid).join();
         assertThat(weighers).as("another thread compiled them").anyMatch(thread -> !thread.equals(caller));
         assertThat(restarted.prepare(List.of("a", "b"), uuid -> uuid)).isCompleted();

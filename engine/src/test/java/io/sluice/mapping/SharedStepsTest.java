@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.ThreadMXBean;
 import io.sluice.json.Json;
 import io.sluice.mapping.analysis.Meter;
-import io.sluice.memory.HeapShares;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -46,7 +45,7 @@ class SharedStepsTest {
     }
 
     private static Schema compileNew(ObjectNode settings) {
-        return Meter.forDefinition(new HeapShares(16 << 20)).run(() -> Schema.of(settings, Json.object()));
+        return Meter.forDefinition(16 << 20).run(() -> Schema.of(settings, Json.object()));
     }
 
     private static List<String> tokens(Schema schema, String analyzer) {

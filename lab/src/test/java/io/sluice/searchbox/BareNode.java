@@ -11,6 +11,7 @@ import io.sluice.index.ShardView;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
@@ -57,9 +58,10 @@ final class BareNode implements LocalCopies, Closeable {
         CatalogService catalog = FixedCatalogs.of(index);
         OneNode node = new OneNode(index.shardIds());
         Schemas schemas = new Schemas(catalog);
-        IndexResources resources = new IndexResources();
+        MemoryLedger memory = MemoryLedger.forWholeHeap();
+        IndexResources resources = new IndexResources(memory);
         parts.push(resources::close);
-        Primaries primaries = new Primaries(catalog, schemas, node, node, Scheduler.system(), MemoryBudget.UNLIMITED);
+        Primaries primaries = new Primaries(catalog, schemas, node, node, Scheduler.system(), memory);
         parts.push(primaries::close);
         for (ShardId id : index.shardIds()) {
             String name = String.valueOf(shards.size());
@@ -69,8 +71,8 @@ final class BareNode implements LocalCopies, Closeable {
         }
         writes = new WriteRouter(catalog, node, node, Scheduler.system(), MemoryBudget.UNLIMITED);
         parts.push(writes::close);
-        SearchService searches = new SearchService(
-                this, node, node, catalog, schemas, new SimpleMeterRegistry(), MemoryBudget.UNLIMITED);
+        SearchService searches =
+                new SearchService(this, node, node, catalog, schemas, new SimpleMeterRegistry(), memory);
         parts.push(searches::close);
         IndexResolver resolver = new IndexResolver(catalog);
         DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, resolver::forWrite, schemas);

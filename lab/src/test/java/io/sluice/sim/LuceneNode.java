@@ -11,6 +11,7 @@ import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.node.LuceneHosts;
 import io.sluice.replication.Replication;
 import io.sluice.replication.cleanup.Janitor;
@@ -130,8 +131,9 @@ final class LuceneNode implements Machine {
                     transport,
                     this::audience,
                     new Retirement(fibers, bucket, writer -> replication.witnessedSlots(writer))::retire);
+            MemoryLedger ledger = new MemoryLedger(1 << 30);
             MemoryBudget memory = new MemoryBudget(256 << 20);
-            primaries = new Primaries(catalog, new Schemas(catalog), view, transport, scheduler, memory);
+            primaries = new Primaries(catalog, new Schemas(catalog), view, transport, scheduler, ledger);
             resources = new IndexResources(scheduler.threads("index"));
             ShardHost host = notingStorages(LuceneHosts.on(directory, resources, catalog, primaries));
             NodeContext context = new NodeContext(

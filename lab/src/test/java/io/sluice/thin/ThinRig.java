@@ -15,8 +15,8 @@ import io.sluice.index.document.Amendment;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.json.Json;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.search.lucene.LuceneSearch;
-import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
@@ -91,8 +91,8 @@ public final class ThinRig implements Callable<Integer> {
     @Option(names = "--seed", description = "Of the searches and updates.")
     private long seed = 1;
 
-    private final MemoryShares memory = MemoryShares.ofThisProcess();
-    private final SearchBodies bodies = new SearchBodies(memory.bodies());
+    private final MemoryLedger memory = MemoryLedger.forWholeHeap();
+    private final SearchBodies bodies = new SearchBodies(memory);
     private final LuceneSearch lucene = new LuceneSearch(memory);
     private final Costs costs = new Costs();
     /** After those of the index as it was built. */

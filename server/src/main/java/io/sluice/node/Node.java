@@ -10,6 +10,7 @@ import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.S3Settings;
 import io.sluice.capacity.LowPriority;
 import io.sluice.catalog.BucketCatalog;
+import io.sluice.catalog.CatalogAccount;
 import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.control.ClusterNode;
@@ -21,8 +22,9 @@ import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LocalCopies;
 import io.sluice.mapping.Schemas;
-import io.sluice.memory.HeapShares;
 import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryLedger;
+import io.sluice.metrics.MemoryMetrics;
 import io.sluice.metrics.MeteredStore;
 import io.sluice.metrics.Metrics;
 import io.sluice.metrics.NodeMetrics;
@@ -62,6 +64,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -77,8 +80,8 @@ final class Node {
     private final Fibers fibers = new ThreadFibers();
     private final Vertx vertx = Vertxes.start(new VertxOptions().setEventLoopPoolSize(RestServer.EVENT_LOOPS));
     private final PrometheusMeterRegistry meters = Metrics.newRegistry();
-    private final MemoryBudget memory =
-            new MemoryBudget(HeapShares.ofThisProcess().requests());
+    private final MemoryLedger ledger = MemoryLedger.forWholeHeap();
+    private final MemoryBudget memory = ledger.requests();
     private final TcpTransport transport;
     private final SharedCatalog catalog;
     private final ClusterNode cluster;
@@ -103,7 +106,7 @@ final class Node {
                 options.replaceAfter,
                 security);
         ShardDisk disk = new ShardDisk(options.directory);
-        IndexResources resources = new IndexResources();
+        IndexResources resources = new IndexResources(ledger);
         S3Settings store = options.store.toSettings(options.name, security);
         SlowStart slowStart =
                 new SlowStart(options.slowStart, Runtime.getRuntime().availableProcessors());
@@ -161,7 +164,8 @@ final class Node {
                 transport,
                 this::audience,
                 new Retirement(fibers, bucket, this::witnessedSlots)::retire);
-        Schemas schemas = new Schemas(catalog);
+        CatalogAccount.open(catalog, ledger, ForkJoinPool.commonPool());
+        Schemas schemas = new Schemas(catalog::current, ledger);
         StatusBoard status = new StatusBoard(
                 fibers,
                 bucket,
@@ -181,7 +185,7 @@ final class Node {
         RollCall roll = new RollCall(fibers, bucket);
         EarlierRuns predecessors = new EarlierRuns(roll, cluster.self());
         catalog.suspectTwinWhile(predecessors::mayServe);
-        Primaries primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), memory);
+        Primaries primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), ledger);
         LuceneHost host = new LuceneHost(disk, resources, catalog, primaries, this::onDamage);
         NodeContext context = new NodeContext(
                 fibers,
@@ -191,9 +195,7 @@ final class Node {
                 host,
                 options.cleanupGrace.toMillis(),
                 NodeContext.PACK_BYTES,
-                NodeContext.logBytesFor(
-                        Runtime.getRuntime().availableProcessors(),
-                        HeapShares.ofThisProcess().log()),
+                reserveLog(),
                 memory,
                 status::onChange);
         replication = new Replication(context);
@@ -201,7 +203,7 @@ final class Node {
                 .description("Unpublished log at which this node holds writes back")
                 .register(meters);
         LocalCopies copies = new NamedCopies(new ServedCopies(fibers, replication), standing::holdsItsName);
-        SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters, memory);
+        SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters, ledger);
         brake.watch(searches.load()::isSearched, searches::gathers, searches.load()::strainNanos);
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
         Snapshots snapshots = new Snapshots(fibers, bucket, catalog, transport, cluster);
@@ -214,6 +216,7 @@ final class Node {
                 copies,
                 writes,
                 new TrafficTotals(meters),
+                ledger,
                 snapshots,
                 new SlotWaivers(fibers, bucket, context.logBytes()),
                 options.wildcardDeletes ? WildcardDeletes.ALLOWED : WildcardDeletes.REFUSED);
@@ -240,6 +243,7 @@ final class Node {
         fibers.start(new WriteTrials(fibers, bucket, transport, cluster)::run);
         NodeMetrics metrics = new NodeMetrics(meters, status::current, cluster, catalog);
         fibers.start(() -> chores.tendMetrics(metrics));
+        MemoryMetrics.register(meters, ledger);
         Readiness readiness = new Readiness(fibers, cluster, catalog, copies);
         server = RestServer.start(
                 vertx,
@@ -252,6 +256,13 @@ final class Node {
         fibers.start(() -> roll.consult(standing));
         cluster.start(new MemberHost(standing, roll, keeper, predecessors, disk.cluster() != null));
         LOG.info("{} listens at {}", options.name, httpUrl);
+    }
+
+    /** The log's room is kept from the start, since a takeover must read another writer's log however full the heap is. */
+    private long reserveLog() {
+        long bytes = NodeContext.logBytesFor(Runtime.getRuntime().availableProcessors(), ledger.heapBytes() / 10);
+        ledger.account("writes.log", bytes).force(bytes);
+        return bytes;
     }
 
     /** Hands the primaries over, and then lets the requests under way finish. */

@@ -4,9 +4,9 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.sluice.http.VertxInternals;
-import io.sluice.memory.HeapShares;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.RequestMetrics;
 import io.sluice.runtime.Scheduler;
 import io.sluice.security.Authenticator;
@@ -58,7 +58,7 @@ public final class RestServer implements AutoCloseable {
 
     private static final AtomicInteger SERVERS = new AtomicInteger();
     /** Until its headers are complete a request counts nowhere, and they can take 45 KB. */
-    private static final long MAX_CONNECTIONS = HeapShares.ofThisProcess().heapBytes() / (128 << 10);
+    private static final long MAX_CONNECTIONS = Runtime.getRuntime().maxMemory() / (128 << 10);
 
     /** Common proxies allow 100. */
     static final int MAX_HEADERS = 128;
@@ -253,7 +253,8 @@ public final class RestServer implements AutoCloseable {
 
     /** The largest body that a node takes. */
     public static long largestBodyBytes() {
-        return RequestBody.largestBytes(HeapShares.ofThisProcess().requests());
+        return RequestBody.largestBytes(
+                MemoryLedger.requestBytesOf(Runtime.getRuntime().maxMemory()));
     }
 
     public int port() {

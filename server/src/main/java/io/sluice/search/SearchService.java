@@ -9,6 +9,7 @@ import io.sluice.index.LocalCopies;
 import io.sluice.load.LoadMeter;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.runtime.Clock;
 import io.sluice.search.answer.Answers;
 import io.sluice.search.gather.CopyChooser;
@@ -17,7 +18,6 @@ import io.sluice.search.gather.Peers;
 import io.sluice.search.gather.Reception;
 import io.sluice.search.gather.Relay;
 import io.sluice.search.gather.RemoteSearcher;
-import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.message.SearchBodies;
 import io.sluice.search.serve.Lane;
 import io.sluice.search.serve.Lanes;
@@ -64,10 +64,10 @@ public final class SearchService implements AutoCloseable {
             CatalogService catalog,
             Schemas schemas,
             MeterRegistry meters,
-            MemoryBudget budget) {
+            MemoryLedger memory) {
+        MemoryBudget budget = memory.requests();
         this.lanes = Lanes.forProcessors(Runtime.getRuntime().availableProcessors(), budget);
-        MemoryShares memory = MemoryShares.ofThisProcess();
-        this.bodies = new SearchBodies(memory.bodies());
+        this.bodies = new SearchBodies(memory);
         this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
         Reception reception = new Reception(local, lanes.load());
         this.peers =
@@ -76,8 +76,7 @@ public final class SearchService implements AutoCloseable {
                 cluster, copies, peers, () -> ThreadLocalRandom.current().nextLong());
         this.schemas = schemas;
         this.answers = new Answers(new Gatherer(chooser, peers, catalog), catalog, schemas, lanes.costly());
-        this.fixedViews =
-                new FixedViews(cluster, transport, answers, peers, catalog, schemas, budget, memory.scrolls());
+        this.fixedViews = new FixedViews(cluster, transport, answers, peers, catalog, schemas, memory);
         RemoteSearcher.offer(reception, transport, bodies);
         new Relay(chooser, peers, bodies, budget).offer(transport);
         repeat(peers::pingSilentNodes);

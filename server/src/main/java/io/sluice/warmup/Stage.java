@@ -8,6 +8,7 @@ import io.sluice.index.IndexResources;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
@@ -57,17 +58,17 @@ final class Stage implements Closeable {
         Schemas schemas = new Schemas(catalog);
         try {
             IndexResources resources = new IndexResources();
+            MemoryLedger memory = MemoryLedger.forWholeHeap();
             parts.push(resources::close);
-            Primaries primaries =
-                    new Primaries(catalog, schemas, alone, alone, Scheduler.system(), MemoryBudget.UNLIMITED);
+            Primaries primaries = new Primaries(catalog, schemas, alone, alone, Scheduler.system(), memory);
             parts.push(primaries::close);
             shard = new ScratchShard(index.shard(0), folder, resources, primaries);
             parts.push(shard);
             shard.start();
             WriteRouter writes = new WriteRouter(catalog, alone, alone, Scheduler.system(), MemoryBudget.UNLIMITED);
             parts.push(writes::close);
-            SearchService searches = new SearchService(
-                    shard, alone, alone, catalog, schemas, new SimpleMeterRegistry(), MemoryBudget.UNLIMITED);
+            SearchService searches =
+                    new SearchService(shard, alone, alone, catalog, schemas, new SimpleMeterRegistry(), memory);
             parts.push(searches::close);
             IndexResolver resolver = new IndexResolver(catalog);
             DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, resolver::forWrite, schemas);

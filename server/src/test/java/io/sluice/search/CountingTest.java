@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Decoder;
 import io.sluice.index.ShardView;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.search.PlainSearch.Match;
 import io.sluice.search.aggregation.Output;
 import io.sluice.search.aggregation.TallyBucket;
@@ -14,7 +15,6 @@ import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.count.Helpers;
 import io.sluice.search.lucene.LuceneSearch;
-import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.lucene.Pulse;
 import io.sluice.search.message.Findings;
@@ -96,7 +96,7 @@ class CountingTest {
     /** Each shard's buckets would fit the limit, and so would the answer, but not all of them side by side. */
     @Test
     void countingInPartsNeedsNoMoreRoomThanCountingWhole() throws IOException {
-        lucene = new LuceneSearch(new MemoryShares(64 << 20));
+        lucene = new LuceneSearch(new MemoryLedger(64 << 20));
         try (SearchRig opened = new SearchRig(root, SHARDS)) {
             rig = opened;
             for (int id = 0; id < 10_000; id++) {
@@ -118,7 +118,7 @@ class CountingTest {
     private void run(long seed, int items, int rounds, int searches, long heapBytes) throws IOException {
         random = new Random(seed);
         facets = new RandomFacets(random);
-        lucene = new LuceneSearch(new MemoryShares(heapBytes));
+        lucene = new LuceneSearch(new MemoryLedger(heapBytes));
         List<SearchBody> bodies = Stream.generate(this::body).limit(searches).toList();
         List<List<ShardView>> open = new ArrayList<>();
         try (SearchRig opened = new SearchRig(root, SHARDS)) {

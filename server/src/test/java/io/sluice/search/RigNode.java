@@ -11,7 +11,7 @@ import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schemas;
-import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.rest.Errors;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
@@ -67,7 +67,7 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
         this.rig = rig;
         this.catalog = new LaggingCatalog(rig.catalog);
         this.service =
-                new SearchService(this, this, this, catalog, new Schemas(catalog), meters, MemoryBudget.UNLIMITED);
+                new SearchService(this, this, this, catalog, new Schemas(catalog), meters, MemoryLedger.forWholeHeap());
         this.routes = new SearchEndpoints(
                         service,
                         new IndexResolver(catalog),

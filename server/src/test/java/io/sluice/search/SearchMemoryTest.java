@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.index.ShardView;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.count.Helpers;
 import io.sluice.search.lucene.LuceneSearch;
-import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.lucene.Pulse;
 import io.sluice.search.message.IndexRef;
@@ -264,7 +264,7 @@ class SearchMemoryTest {
         loadLargeSegments(root);
         String filters = numbered("{'match_phrase':{'title':{'query':'oak desk','slop':%d}}}", 200);
         String search = "{'size':0,'aggs':{'a%d':{'filters':{'filters':[" + filters + "]}}}}";
-        LuceneSearch node = new LuceneSearch(new MemoryShares(1 << 30));
+        LuceneSearch node = new LuceneSearch(new MemoryLedger(1 << 30));
         long most = 0;
         for (int n = 0; n < 5; n++) most = Math.max(most, claimedBy(search.formatted(n), node));
         assertThat(most).isGreaterThan(200L * BYTES_OF_A_SET);
@@ -348,7 +348,7 @@ class SearchMemoryTest {
     }
 
     private long claimedBy(String singleQuoted) throws IOException {
-        return claimedBy(singleQuoted, new LuceneSearch(new MemoryShares(1 << 30)));
+        return claimedBy(singleQuoted, new LuceneSearch(new MemoryLedger(1 << 30)));
     }
 
     private long claimedBy(String singleQuoted, LuceneSearch node) throws IOException {

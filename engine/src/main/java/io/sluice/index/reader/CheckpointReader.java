@@ -44,6 +44,7 @@ public final class CheckpointReader extends DirectoryReader {
             boolean merged = states.size() < reusable.size();
             for (ReaderState.Segment state : states)
                 segments.add(LiveSegment.open(state, reusable.get(state.name()), cores, merged));
+            cores.onOpened(segments);
             return new CheckpointReader(cores.directory(), segments, unpinFiles);
         } catch (IOException | RuntimeException e) {
             release(segments, unpinFiles);

@@ -51,6 +51,11 @@ public final class Position {
         return amendments;
     }
 
+    /** At most. Deletes are a bit for each document, in the pages that have any. */
+    long heapBytes() {
+        return amendments.heapBytes() + (deletedCount() == 0 ? 0 : deletes.maxDoc() / Byte.SIZE);
+    }
+
     /** The heap that keeping this position takes beside keeping the other, which is of the same segment. */
     public long bytesNotSharedWith(Position other) {
         return deletes.bytesNotSharedWith(other.deletes) + amendments.bytesNotSharedWith(other.amendments);

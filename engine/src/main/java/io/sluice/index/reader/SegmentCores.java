@@ -106,6 +106,13 @@ public final class SegmentCores {
         }
     }
 
+    synchronized void onOpened(List<LiveSegment> checkpoint) {
+        if (closed) return;
+        memory.onChanges(checkpoint.stream()
+                .mapToLong(segment -> segment.position().heapBytes())
+                .sum());
+    }
+
     /** See {@link SearchedParts}. */
     public long pageIn(String segment) throws IOException {
         return SearchedParts.pageIn(folder, readInfo(directory, segment));
@@ -138,6 +145,7 @@ public final class SegmentCores {
 
     public synchronized List<SegmentReader> close() {
         closed = true;
+        memory.onChanges(0);
         return forgetAll();
     }
 }

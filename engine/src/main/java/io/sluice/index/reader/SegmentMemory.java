@@ -1,6 +1,8 @@
 package io.sluice.index.reader;
 
 import io.sluice.error.SluiceException;
+import io.sluice.memory.Account;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.shard.Crowding;
 import java.util.Collections;
 import java.util.List;
@@ -25,16 +27,22 @@ public final class SegmentMemory {
     private static final int SLIGHT_BYTES = 64 << 10;
 
     private final long heapBytes;
-    private final AtomicLong bytes = new AtomicLong();
-    private final AtomicLong unflushedBytes = new AtomicLong();
+    private final MemoryLedger ledger;
+    private final Account bytes;
+    private final Account unflushedBytes;
+    private final Account changes;
 
-    public SegmentMemory(long heapBytes) {
-        this.heapBytes = heapBytes;
+    public SegmentMemory(MemoryLedger ledger) {
+        this.ledger = ledger;
+        this.heapBytes = ledger.heapBytes();
+        this.bytes = ledger.account("index.segments", heapBytes / 16 * 9);
+        this.unflushedBytes = ledger.account("writes.segments");
+        this.changes = ledger.account("index.changes");
     }
 
     public Crowding pressure() {
-        long used = bytes.get();
-        if (used > heapBytes / 4 || used + unflushedBytes.get() > heapBytes / 16 * 5) return Crowding.FULL;
+        long used = bytes.usedBytes();
+        if (used > heapBytes / 4 || used + unflushedBytes.usedBytes() > heapBytes / 16 * 5) return Crowding.FULL;
         return used > heapBytes / 8 ? Crowding.CROWDED : Crowding.NONE;
     }
 
@@ -44,7 +52,7 @@ public final class SegmentMemory {
     }
 
     private String described(String outcome) {
-        return "open segments take " + ((bytes.get() + unflushedBytes.get()) >> 20) + " of this node's "
+        return "open segments take " + ((bytes.usedBytes() + unflushedBytes.usedBytes()) >> 20) + " of this node's "
                 + (heapBytes >> 20) + " MB of heap, so " + outcome
                 + ". If that lasts, it needs a larger heap, or fewer shards or fields";
     }
@@ -53,6 +61,7 @@ public final class SegmentMemory {
     public final class Share {
         private final Set<IndexReader.CacheKey> counted = ConcurrentHashMap.newKeySet();
         private final AtomicLong own = new AtomicLong();
+        private final AtomicLong ownChanges = new AtomicLong();
 
         private volatile Crowding ofCopies = Crowding.NONE;
 
@@ -84,7 +93,7 @@ public final class SegmentMemory {
          * @param merged whether it takes the place of several, which are let go only once it is open
          */
         void admit(SegmentReader segment, boolean merged) {
-            long others = bytes.get();
+            long others = bytes.usedBytes();
             count(segment);
             if (own.get() >= SLIGHT_BYTES) requireRoom(others, heapBytes / 16 * (merged ? 9 : 8));
         }
@@ -92,12 +101,20 @@ public final class SegmentMemory {
         /** As {@link #admit}, for a new primary: it opens its segments anew, and may not refuse the writes of its log. */
         public void requireRoomFor(Unflushed replayed) {
             if (own.get() + replayed.size() >= SLIGHT_BYTES)
-                requireRoom(bytes.get() + unflushedBytes.get(), heapBytes / 16 * 9);
+                requireRoom(bytes.usedBytes(), bytes.limitBytes() - unflushedBytes.usedBytes());
         }
 
         private void requireRoom(long used, long limit) {
-            if (used > limit)
-                throw new SluiceException(503, "unavailable_shards_exception", described("no more are opened"));
+            if (used <= Math.min(limit, bytes.vitalRoomBytes())) return;
+            bytes.countRefusal();
+            String reason = described("no more are opened");
+            throw new SluiceException(
+                    503, "unavailable_shards_exception", used > limit ? reason : reason + ": " + ledger.describe());
+        }
+
+        /** Counts the deletes and amendments of the copy's latest checkpoint. Its writer has accepted them, so they are never refused. */
+        void onChanges(long now) {
+            changes.force(now - ownChanges.getAndSet(now));
         }
 
         public Unflushed nextSegment() {
@@ -118,7 +135,7 @@ public final class SegmentMemory {
 
         private void change(long more) {
             own.addAndGet(more);
-            bytes.addAndGet(more);
+            bytes.force(more);
         }
     }
 
@@ -139,7 +156,7 @@ public final class SegmentMemory {
         private synchronized void addNew(String name) {
             if (closed || !names.add(name)) return;
             size += bytesOfField(name);
-            unflushedBytes.addAndGet(bytesOfField(name));
+            unflushedBytes.force(bytesOfField(name));
         }
 
         private synchronized long size() {
@@ -148,7 +165,7 @@ public final class SegmentMemory {
 
         @Override
         public synchronized void close() {
-            if (!closed) unflushedBytes.addAndGet(-size);
+            if (!closed) unflushedBytes.release(size);
             closed = true;
         }
     }

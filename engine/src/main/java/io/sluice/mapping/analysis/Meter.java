@@ -1,7 +1,7 @@
 package io.sluice.mapping.analysis;
 
 import io.sluice.error.SluiceException;
-import io.sluice.memory.HeapShares;
+import io.sluice.memory.MemoryLedger;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -94,9 +94,9 @@ public final class Meter {
     }
 
     /** For compiling an index's new analysis, which may take as much for a moment as any request. */
-    public static Meter forDefinition(HeapShares heap) {
+    public static Meter forDefinition(long heapBytes) {
         return new Meter(Use.DEFINITION, new Shared(0), bytes -> {
-            if (bytes <= heap.requests()) return;
+            if (bytes <= MemoryLedger.requestBytesOf(heapBytes)) return;
             throw SluiceException.illegalArgument(
                     "the analysis settings compile to more than this node's heap has room for."
                             + " Use shorter lists of synonyms, or fewer analyzers that differ ahead of them, or a larger heap");

@@ -1,8 +1,9 @@
 package io.sluice.search.aggregation;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,16 +25,15 @@ public final class SegmentTerms {
 
     private record Key(IndexReader.CacheKey segment, String field) {}
 
-    private final Cache<Key, String[]> cache;
+    private final HeapCache<Key, String[]> cache;
 
-    public SegmentTerms(long maxBytes) {
-        this.cache = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .expireAfterAccess(Duration.ofMinutes(1))
-                .maximumWeight(maxBytes)
-                .weigher((Key _, String[] terms) ->
-                        200 + Arrays.stream(terms).mapToInt(SegmentTerms::bytes).sum())
-                .build();
+    public SegmentTerms(MemoryLedger memory) {
+        this.cache = memory.cache(
+                "facet_terms",
+                memory.heapBytes() / 128,
+                Caffeine.newBuilder().expireAfterAccess(Duration.ofMinutes(1)),
+                (_, terms) -> 200
+                        + Arrays.stream(terms).mapToLong(SegmentTerms::bytes).sum());
     }
 
     /** The terms by ordinal, or none if there are too many to keep. */

@@ -1,7 +1,7 @@
 package io.sluice.search.best;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
 import java.util.Map;
 import org.apache.lucene.index.IndexReader.CacheKey;
 import org.apache.lucene.index.Term;
@@ -46,21 +46,17 @@ public final class KeptFinalists {
         }
     }
 
-    private final Cache<Key, Entry> cache;
+    private final HeapCache<Key, Entry> cache;
 
-    public KeptFinalists(long maxBytes) {
-        this.cache = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(maxBytes)
-                .weigher(KeptFinalists::bytes)
-                .build();
+    public KeptFinalists(MemoryLedger memory) {
+        this.cache = memory.cache("finalists", memory.heapBytes() / 1024 * 3, KeptFinalists::bytes);
     }
 
-    private static int bytes(Key key, Entry entry) {
+    private static long bytes(Key key, Entry entry) {
         long bytes = BYTES_AN_ENTRY + RamUsageEstimator.sizeOf(key.words) + (long) BYTES_A_WORD * entry.scales.size();
         if (key.among != null) bytes += key.among.ramBytesUsed();
         for (int[] docs : entry.docs.values()) bytes += BYTES_A_SEGMENT + (long) Integer.BYTES * docs.length;
-        return Math.clamp(bytes, 0, Integer.MAX_VALUE);
+        return bytes;
     }
 
     @Nullable

@@ -1,7 +1,7 @@
 package io.sluice.search.best;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
 import java.util.Map;
 import org.apache.lucene.index.IndexReader.CacheKey;
 import org.apache.lucene.index.Term;
@@ -32,20 +32,16 @@ public final class KeptWalks {
     @SuppressWarnings("ArrayRecordComponent")
     record Start(int[] docs, long[] keys, long lastKey, int lastDoc) {}
 
-    private final Cache<Key, Map<CacheKey, Start>> cache;
+    private final HeapCache<Key, Map<CacheKey, Start>> cache;
 
-    public KeptWalks(long maxBytes) {
-        this.cache = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(maxBytes)
-                .weigher(KeptWalks::bytes)
-                .build();
+    public KeptWalks(MemoryLedger memory) {
+        this.cache = memory.cache("walks", memory.heapBytes() / 1024, KeptWalks::bytes);
     }
 
-    private static int bytes(Key key, Map<CacheKey, Start> starts) {
+    private static long bytes(Key key, Map<CacheKey, Start> starts) {
         long bytes = BYTES_AN_ENTRY + (key.among == null ? 0 : key.among.ramBytesUsed());
         for (Start start : starts.values()) bytes += BYTES_A_SEGMENT + (long) BYTES_A_DOC * start.docs.length;
-        return Math.clamp(bytes, 0, Integer.MAX_VALUE);
+        return bytes;
     }
 
     Map<CacheKey, Start> get(Key key) {

@@ -1,10 +1,11 @@
 package io.sluice.search.column;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +24,13 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentColumns {
     private static final int BYTES_PER_ENTRY = 400;
 
-    /** No one column or dictionary may push out most others. */
-    private static final int LEAST_COLUMNS = 4;
+    /** So many of the largest column or dictionary would fill the heap, so none pushes out most others. */
+    private static final int LEAST_COLUMNS = 16;
+
+    /** What is set aside while a column is packed. Few take more. */
+    private static final long BYTES_PER_NUMBER = 4;
+
+    private static final long BYTES_PER_DOC_OF_TERMS = 8;
 
     private static final int LEAST_BYTES_PER_TERM = 24;
 
@@ -58,32 +64,33 @@ public final class SegmentColumns {
     /** A column with the dictionary that its ids are from. */
     public record Terms(PackedTerms column, TermIds dictionary) {}
 
-    private final Cache<Record, Entry> cache;
+    private final HeapCache<Record, Entry> cache;
     private final long maxColumnBytes;
     private final boolean hasNumbers;
     private final boolean patient;
 
     /** @param onDropped hears of a dictionary that no longer counts against the limit, so that nothing else keeps it */
-    public SegmentColumns(long maxBytes, Consumer<TermIds> onDropped) {
+    public SegmentColumns(MemoryLedger memory, Consumer<TermIds> onDropped) {
         this(
-                Caffeine.newBuilder()
-                        .executor(Runnable::run)
-                        .scheduler(Scheduler.systemScheduler())
-                        .expireAfterAccess(Duration.ofMinutes(2))
-                        .maximumWeight(maxBytes)
-                        .weigher((Record _, Entry entry) -> (int) (BYTES_PER_ENTRY + entry.bytes()))
-                        .removalListener((@Nullable Record _, @Nullable Entry entry, RemovalCause cause) -> {
-                            if (cause != RemovalCause.REPLACED
-                                    && entry != null
-                                    && entry.values() instanceof TermIds dictionary) onDropped.accept(dictionary);
-                        })
-                        .build(),
-                Math.min(maxBytes / LEAST_COLUMNS, 1 << 30),
+                memory.cache(
+                        "columns",
+                        memory.heapBytes(),
+                        Caffeine.newBuilder()
+                                .scheduler(Scheduler.systemScheduler())
+                                .expireAfterAccess(Duration.ofMinutes(2))
+                                .removalListener((@Nullable Record _, @Nullable Entry entry, RemovalCause cause) -> {
+                                    if (cause != RemovalCause.REPLACED
+                                            && entry != null
+                                            && entry.values() instanceof TermIds dictionary)
+                                        onDropped.accept(dictionary);
+                                }),
+                        (_, entry) -> BYTES_PER_ENTRY + entry.bytes()),
+                Math.min(memory.heapBytes() / LEAST_COLUMNS, 1 << 30),
                 true,
                 false);
     }
 
-    private SegmentColumns(Cache<Record, Entry> cache, long maxColumnBytes, boolean hasNumbers, boolean patient) {
+    private SegmentColumns(HeapCache<Record, Entry> cache, long maxColumnBytes, boolean hasNumbers, boolean patient) {
         this.cache = cache;
         this.maxColumnBytes = maxColumnBytes;
         this.hasNumbers = hasNumbers;
@@ -120,7 +127,8 @@ public final class SegmentColumns {
     }
 
     private @Nullable PackedNumbers packNumbers(Key key, LiveSegment segment) throws IOException {
-        PackedNumbers made = PackedNumbers.of(segment, key.field(), maxColumnBytes);
+        PackedNumbers made = withRoom(
+                key, BYTES_PER_NUMBER * segment.maxDoc(), () -> PackedNumbers.of(segment, key.field(), maxColumnBytes));
         if (made != null) cache.put(key, Entry.of(made, made.bytes()));
         return made;
     }
@@ -142,7 +150,10 @@ public final class SegmentColumns {
 
     private @Nullable PackedTerms packTerms(Key key, LeafReader leaf, FieldKey fieldKey, TermIds dictionary)
             throws IOException {
-        PackedTerms made = PackedTerms.of(leaf, key.field(), dictionary, maxColumnBytes);
+        long bytes = BYTES_PER_DOC_OF_TERMS * leaf.maxDoc()
+                + LEAST_BYTES_PER_TERM
+                        * DocValues.getSortedSet(leaf, key.field()).getValueCount();
+        PackedTerms made = withRoom(key, bytes, () -> PackedTerms.of(leaf, key.field(), dictionary, maxColumnBytes));
         // A full one may hold mostly terms that are long gone, so it starts again. Its columns are then never found.
         cache.asMap().computeIfPresent(fieldKey, (_, now) -> {
             if (!dictionary.equals(now.values())) return now;
@@ -150,6 +161,15 @@ public final class SegmentColumns {
         });
         if (made != null) cache.put(key, Entry.of(made, made.bytes()));
         return made;
+    }
+
+    /** Without room the field starts to count its reads again, and so is tried again later. */
+    private <T> @Nullable T withRoom(Key key, long bytes, IOSupplier<@Nullable T> packer) throws IOException {
+        try (HeapCache.Room room = cache.roomToBuild(Math.min(bytes, maxColumnBytes))) {
+            if (room != null) return packer.get();
+        }
+        cache.asMap().remove(key);
+        return null;
     }
 
     private static Entry weighed(TermIds dictionary) {

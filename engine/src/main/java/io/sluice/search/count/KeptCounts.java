@@ -1,10 +1,11 @@
 package io.sluice.search.count;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import io.sluice.index.reader.ChangeLog;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.search.column.TermIds;
 import java.time.Duration;
 import java.util.Map;
@@ -51,30 +52,28 @@ public final class KeptCounts {
 
     private record LogKey(IndexReader.CacheKey segment, int bytes) {}
 
-    private final Cache<Key, KeptCount> counts;
-    private final Cache<LogKey, ChangeLog> logs;
+    private final HeapCache<Key, KeptCount> counts;
+    private final HeapCache<LogKey, ChangeLog> logs;
 
     private final long maxCountBytes;
 
     final LongAdder corrected = new LongAdder();
 
-    public KeptCounts(long maxBytes) {
+    public KeptCounts(MemoryLedger memory) {
+        long maxBytes = memory.heapBytes() / 128 * 3;
         this.maxCountBytes = maxBytes / LEAST_COUNTS;
-        this.counts = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .scheduler(Scheduler.systemScheduler())
-                .expireAfterAccess(Duration.ofMinutes(20))
-                .maximumWeight(maxBytes - maxBytes / LOGS_SHARE)
-                .weigher((Key _, KeptCount kept) -> (int) Math.min(Integer.MAX_VALUE, kept.bytes()))
-                .build();
+        this.counts = memory.cache(
+                "counts",
+                maxBytes - maxBytes / LOGS_SHARE,
+                droppingAfter(Duration.ofMinutes(20)),
+                (_, kept) -> kept.bytes());
         // A log holds its latest position, and an idle one would keep what the shard has since replaced.
-        this.logs = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .scheduler(Scheduler.systemScheduler())
-                .expireAfterAccess(Duration.ofMinutes(2))
-                .maximumWeight(maxBytes / LOGS_SHARE)
-                .weigher((LogKey key, ChangeLog _) -> key.bytes())
-                .build();
+        this.logs = memory.cache(
+                "counts", maxBytes / LOGS_SHARE, droppingAfter(Duration.ofMinutes(2)), (key, _) -> key.bytes());
+    }
+
+    private static Caffeine<Object, Object> droppingAfter(Duration unused) {
+        return Caffeine.newBuilder().scheduler(Scheduler.systemScheduler()).expireAfterAccess(unused);
     }
 
     /** How many times a tier of segments was answered by correcting a kept count. */

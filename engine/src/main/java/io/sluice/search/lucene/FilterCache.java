@@ -1,9 +1,9 @@
 package io.sluice.search.lucene;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.index.amendment.Amendments;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.OpenClauses;
 import java.io.IOException;
 import java.util.HashSet;
@@ -42,22 +42,18 @@ final class FilterCache {
 
     private record Key(IndexReader.CacheKey segment, Query filter) {}
 
-    private final Cache<Key, FilterMatches> cache;
+    private final HeapCache<Key, FilterMatches> cache;
     private final Set<IndexReader.CacheKey> segments = ConcurrentHashMap.newKeySet();
-    private final long maxBytes;
     private final int leastDocs;
 
-    FilterCache(long maxBytes, int leastDocs) {
-        this.maxBytes = maxBytes;
+    FilterCache(MemoryLedger memory, int leastDocs) {
         this.leastDocs = leastDocs;
-        this.cache = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(maxBytes)
-                .weigher((Key key, FilterMatches matches) -> Math.clamp(
-                        BYTES_PER_ENTRY + RamUsageEstimator.sizeOf(key.filter(), BYTES_PER_QUERY) + matches.heapBytes(),
-                        0,
-                        Integer.MAX_VALUE))
-                .build();
+        this.cache = memory.cache(
+                "filters",
+                memory.heapBytes() / 64,
+                (key, matches) -> BYTES_PER_ENTRY
+                        + RamUsageEstimator.sizeOf(key.filter(), BYTES_PER_QUERY)
+                        + matches.heapBytes());
     }
 
     /** For one search, which holds the matches that it adds even if the cache drops them at once. */
@@ -110,7 +106,7 @@ final class FilterCache {
         public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext context) throws IOException {
             if (!used.getAndSet(true)) policy.onUse(getQuery());
             int maxDoc = context.reader().maxDoc();
-            boolean fits = maxDoc >= leastDocs && (long) maxDoc / Byte.SIZE * LEAST_ENTRIES < maxBytes;
+            boolean fits = maxDoc >= leastDocs && (long) maxDoc / Byte.SIZE * LEAST_ENTRIES < cache.limitBytes();
             if (!fits || !(context.reader() instanceof LiveSegment segment) || !filter.isCacheable(context))
                 return filter.scorerSupplier(context);
             Key key = new Key(segment.coreKey().getKey(), getQuery());

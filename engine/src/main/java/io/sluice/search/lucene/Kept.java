@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.memory.MemoryLedger;
 import io.sluice.search.best.KeptFinalists;
 import io.sluice.search.best.KeptWalks;
 import io.sluice.search.term.KeptTerms;
@@ -7,12 +8,8 @@ import io.sluice.search.total.KeptTotals;
 
 /** What searches for hits leave for the next. */
 record Kept(KeptTerms terms, KeptFinalists finalists, KeptWalks walks, KeptTotals totals) {
-    static Kept within(MemoryShares memory) {
-        long hits = memory.hits();
+    static Kept within(MemoryLedger memory) {
         return new Kept(
-                new KeptTerms(memory.terms()),
-                new KeptFinalists(hits / 8 * 3),
-                new KeptWalks(hits / 8),
-                new KeptTotals(hits / 2));
+                new KeptTerms(memory), new KeptFinalists(memory), new KeptWalks(memory), new KeptTotals(memory));
     }
 }

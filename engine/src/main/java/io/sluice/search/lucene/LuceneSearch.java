@@ -2,6 +2,7 @@ package io.sluice.search.lucene;
 
 import io.sluice.binary.Encoder;
 import io.sluice.index.document.StoredDocuments;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.limit.PhraseMemory;
 import io.sluice.search.aggregation.Aggregations;
@@ -54,7 +55,7 @@ public final class LuceneSearch {
     /** A smaller segment is soon merged away, and is as quick to search as to look up. */
     private static final int MIN_DOCS_TO_CACHE = 2_000;
 
-    private final MemoryShares memory;
+    private final SearchLimits limits;
     private final Plans plans;
     private final Kept keptHits;
     private final SegmentTerms terms;
@@ -66,14 +67,14 @@ public final class LuceneSearch {
     /** It is timeless if the same request would find the same at any time. */
     public record Result(Findings findings, boolean timeless) {}
 
-    public LuceneSearch(MemoryShares memory) {
-        this.memory = memory;
+    public LuceneSearch(MemoryLedger memory) {
+        this.limits = new SearchLimits(memory.heapBytes());
         this.keptHits = Kept.within(memory);
-        this.plans = new Plans(memory.plans());
-        this.terms = new SegmentTerms(memory.facetTerms());
-        this.kept = new KeptCounts(memory.keptCounts());
-        this.columns = new SegmentColumns(memory.columns(), kept::dropUsersOf);
-        this.filters = new FilterCache(memory.filters(), MIN_DOCS_TO_CACHE);
+        this.plans = new Plans(memory);
+        this.terms = new SegmentTerms(memory);
+        this.kept = new KeptCounts(memory);
+        this.columns = new SegmentColumns(memory, kept::dropUsersOf);
+        this.filters = new FilterCache(memory, MIN_DOCS_TO_CACHE);
     }
 
     public KeptCounts keptCounts() {
@@ -178,7 +179,7 @@ public final class LuceneSearch {
             this.task = task;
             this.request = task.body().request();
             this.pulse = pulse;
-            this.open = new OpenClauses(pulse::beatAndHold, memory.openClauses());
+            this.open = new OpenClauses(pulse::beatAndHold, limits.openClauses());
             for (OpenShard shard : shards) {
                 ShardScanner scanner = new ShardScanner(shard.rank(), shard.reader(), keptHits, columns, open, pulse);
                 scanner.setQueryCache(filters.claimingIn(open));
@@ -195,7 +196,7 @@ public final class LuceneSearch {
         }
 
         TallyBucket count(Aggregations aggregations, Function<Plan, Conjunction> queries) throws IOException {
-            Workspace workspace = new Workspace(memory.oneSearch(), pulse::hold);
+            Workspace workspace = new Workspace(limits.oneSearch(), pulse::hold);
             TallyBucket root = aggregations.newBucket(workspace);
             pulse.hold(Census.bindingBytes(aggregations, byRank.size()));
             Census census = new Census(aggregations, root, workspace, kept, this::lend);
@@ -230,7 +231,7 @@ public final class LuceneSearch {
         }
 
         private boolean hasRoomForHelpers() {
-            return !hasLargeFilters && open.bytesForAnotherThread(largestSegment) <= memory.oneHelper();
+            return !hasLargeFilters && open.bytesForAnotherThread(largestSegment) <= limits.oneHelper();
         }
 
         private Scope scope(Part part, Query counted, long candidates, Workspace workspace) {
@@ -306,7 +307,7 @@ public final class LuceneSearch {
                 // A hit is kept, and then encoded in a buffer that doubles and is copied.
                 pulse.hold(4L * fetched.get(i).json().length);
                 // One hit is always allowed, so that any document can be read.
-                if (i > from) memory.requireRoomForAnswer(bytes);
+                if (i > from) limits.requireRoomForAnswer(bytes);
             }
             return fetched;
         }

@@ -3,6 +3,8 @@ package io.sluice.search.lucene;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.mapping.Schema;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.Task;
@@ -14,7 +16,7 @@ final class Plans {
 
     private static final Duration UNUSED = Duration.ofMinutes(1);
 
-    private final Cache<Key, Plan> cache;
+    private final HeapCache<Key, Plan> cache;
 
     /** A plan keeps its schema alive, which no weight can tell, so only those of an index's newest mapping are kept. */
     private final Cache<String, Long> mappingVersions = Caffeine.newBuilder()
@@ -22,17 +24,13 @@ final class Plans {
             .expireAfterAccess(UNUSED.multipliedBy(2))
             .build();
 
-    Plans(long maxBytes) {
-        this.cache = Caffeine.newBuilder()
-                .executor(Runnable::run)
+    Plans(MemoryLedger memory) {
+        this.cache = memory.cache(
+                "plans",
+                memory.heapBytes() / 128,
                 // Those of many wide indices must give way with their schemas when the heap runs short.
-                .softValues()
-                .expireAfterWrite(UNUSED)
-                .maximumWeight(maxBytes)
-                .weigher((Key key, Plan plan) -> (int) Math.min(
-                        Integer.MAX_VALUE,
-                        2L * key.body().memoryBytes() + key.index().memoryBytes() + plan.memoryBytes()))
-                .build();
+                Caffeine.newBuilder().softValues().expireAfterWrite(UNUSED),
+                (key, plan) -> 2L * key.body().memoryBytes() + key.index().memoryBytes() + plan.memoryBytes());
     }
 
     /** The index carries the schema's own mapping version. */

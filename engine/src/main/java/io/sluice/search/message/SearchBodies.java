@@ -1,7 +1,7 @@
 package io.sluice.search.message;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.util.BytesRef;
 
@@ -13,17 +13,13 @@ import org.apache.lucene.util.BytesRef;
 public final class SearchBodies {
     private static final int RECENT_BITS = 13;
 
-    private final Cache<BytesRef, SearchBody> cache;
+    private final HeapCache<BytesRef, SearchBody> cache;
 
     /** The hashes of recent bodies. A race only makes one be kept a little sooner or later. */
     private final int[] recent = new int[1 << RECENT_BITS];
 
-    public SearchBodies(long maxBytes) {
-        this.cache = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(maxBytes)
-                .weigher((BytesRef _, SearchBody body) -> body.memoryBytes())
-                .build();
+    public SearchBodies(MemoryLedger memory) {
+        this.cache = memory.cache("bodies", memory.heapBytes() / 128, (_, body) -> body.memoryBytes());
     }
 
     /** What is malformed or unsupported is a 400. */

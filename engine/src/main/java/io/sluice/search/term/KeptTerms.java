@@ -2,6 +2,8 @@ package io.sluice.search.term;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
@@ -36,7 +38,7 @@ public final class KeptTerms {
         }
     }
 
-    private final Cache<Key, Entry> terms;
+    private final HeapCache<Key, Entry> terms;
     private final Cache<CacheKey, Map<String, Integer>> leastNorms =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
@@ -47,13 +49,11 @@ public final class KeptTerms {
             .maximumSize(MAX_SHARDS)
             .build();
 
-    public KeptTerms(long maxBytes) {
-        this.terms = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(maxBytes)
-                .weigher((Key key, Entry entry) ->
-                        BYTES_AN_ENTRY + key.term.bytes().length + BYTES_A_SEGMENT * entry.room)
-                .build();
+    public KeptTerms(MemoryLedger memory) {
+        this.terms = memory.cache(
+                "terms",
+                memory.heapBytes() / 128,
+                (key, entry) -> BYTES_AN_ENTRY + key.term.bytes().length + (long) BYTES_A_SEGMENT * entry.room);
     }
 
     /** The identity is the same at each checkpoint of a shard. Two shards that share one only push out each other's terms. */

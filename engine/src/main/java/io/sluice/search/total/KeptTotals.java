@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.index.reader.ChangeLog.Mark;
 import io.sluice.index.reader.Position;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
 import java.util.Map;
 import java.util.function.ToIntFunction;
 import org.apache.lucene.index.IndexReader.CacheKey;
@@ -22,17 +24,19 @@ public final class KeptTotals {
     record Listing(int[] docs, int deleted) {}
 
     /** For conditions that had more matches than the limit. */
-    final Cache<Signature, Map<CacheKey, Tally>> tallies;
+    final HeapCache<Signature, Map<CacheKey, Tally>> tallies;
 
     /** For fixed conditions with few matches. */
-    final Cache<Signature, Map<CacheKey, Listing>> listings;
+    final HeapCache<Signature, Map<CacheKey, Listing>> listings;
 
     private final Cache<CacheKey, Odometer> odometers =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
-    public KeptTotals(long maxBytes) {
-        this.tallies = cache(maxBytes / 4, _ -> 0);
-        this.listings = cache(maxBytes / 4 * 3, listing -> Integer.BYTES * listing.docs.length);
+    public KeptTotals(MemoryLedger memory) {
+        long share = memory.heapBytes() / 1024;
+        this.tallies = memory.cache("totals", share, (key, kept) -> bytes(key, kept, _ -> 0));
+        this.listings = memory.cache(
+                "totals", 3 * share, (key, kept) -> bytes(key, kept, listing -> Integer.BYTES * listing.docs.length));
     }
 
     /** Null for a position older than another search has seen. */
@@ -43,15 +47,9 @@ public final class KeptTotals {
         return reading < 0 ? null : new Tally(count, Mark.of(position), odometer, reading);
     }
 
-    private static <T> Cache<Signature, Map<CacheKey, T>> cache(long maxBytes, ToIntFunction<T> size) {
-        return Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(maxBytes)
-                .weigher((Signature key, Map<CacheKey, T> bySegment) -> {
-                    long bytes = BYTES_AN_ENTRY + key.bytes();
-                    for (T kept : bySegment.values()) bytes += BYTES_A_SEGMENT + size.applyAsInt(kept);
-                    return Math.clamp(bytes, 0, Integer.MAX_VALUE);
-                })
-                .build();
+    private static <T> long bytes(Signature key, Map<CacheKey, T> bySegment, ToIntFunction<T> size) {
+        long bytes = BYTES_AN_ENTRY + key.bytes();
+        for (T kept : bySegment.values()) bytes += BYTES_A_SEGMENT + size.applyAsInt(kept);
+        return bytes;
     }
 }

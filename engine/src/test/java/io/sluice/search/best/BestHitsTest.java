@@ -10,6 +10,7 @@ import static io.sluice.search.best.Draws.word;
 import static io.sluice.search.best.Draws.words;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.memory.MemoryLedger;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.Thresholds;
@@ -57,8 +58,8 @@ import org.junit.jupiter.api.Test;
 /** Random queries must find the very documents and scores that Lucene's own collectors do, ties included. */
 class BestHitsTest {
     private static final int ROUNDS = 1_500;
-    private static final KeptTerms TERMS = new KeptTerms(1 << 20);
-    private static final SegmentColumns COLUMNS = new SegmentColumns(1 << 20, _ -> {});
+    private static final KeptTerms TERMS = new KeptTerms(new MemoryLedger(128 << 20));
+    private static final SegmentColumns COLUMNS = new SegmentColumns(new MemoryLedger(4 << 20), _ -> {});
     private static DirectoryReader reader;
     private static IndexSearcher searcher;
 
@@ -89,7 +90,7 @@ class BestHitsTest {
 
     @Test
     void wordsScoreAsInLucene() throws IOException {
-        KeptFinalists kept = new KeptFinalists(1 << 20);
+        KeptFinalists kept = new KeptFinalists(new MemoryLedger(340 << 20));
         int taken = 0;
         for (int round = 0; round < ROUNDS; round++) taken += check(searcher, words(2), kept) ? 1 : 0;
         assertThat(taken).isGreaterThan(ROUNDS / 2);
@@ -98,7 +99,7 @@ class BestHitsTest {
     /** The new documents move every statistic, some steps by far more than a real shard's ever do. */
     @Test
     void keptFinalistsFollowShiftingScoresInEitherDirection() throws IOException {
-        KeptFinalists kept = new KeptFinalists(1 << 24);
+        KeptFinalists kept = new KeptFinalists(new MemoryLedger(6L << 30));
         List<Query> queries = Stream.generate(() -> words(2)).limit(60).toList();
         List<DirectoryReader> views = new ArrayList<>();
         var config = new IndexWriterConfig(new WhitespaceAnalyzer()).setMergeScheduler(new SerialMergeScheduler());
@@ -127,7 +128,7 @@ class BestHitsTest {
     /** More documents make every word rarer, which lifts a boosted common word most. */
     @Test
     void aDocumentThatWasFarBehindCanOvertakeTheFinalists() throws IOException {
-        KeptFinalists kept = new KeptFinalists(1 << 20);
+        KeptFinalists kept = new KeptFinalists(new MemoryLedger(340 << 20));
         Query words = new BooleanQuery.Builder()
                 .add(new TermQuery(new Term("word", "rare")), Occur.SHOULD)
                 .add(new BoostQuery(new TermQuery(new Term("word", "common")), 3), Occur.SHOULD)
@@ -166,7 +167,7 @@ class BestHitsTest {
 
     @Test
     void contendersHoldThePageOfASort() throws IOException {
-        KeptWalks walks = new KeptWalks(1 << 24);
+        KeptWalks walks = new KeptWalks(new MemoryLedger(16L << 30));
         int taken = 0;
         for (int round = 0; round < ROUNDS; round++) {
             Sort sort = RANDOM.nextBoolean() ? new Sort(sortField()) : new Sort(sortField(), sortField());

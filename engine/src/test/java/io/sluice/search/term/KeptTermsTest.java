@@ -2,6 +2,7 @@ package io.sluice.search.term;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 
 class KeptTermsTest {
-    private final KeptTerms kept = new KeptTerms(1 << 20);
+    private final KeptTerms kept = new KeptTerms(new MemoryLedger(128 << 20));
 
     @Test
     void aClosedCheckpointIsNotKeptInTheHeap() throws IOException {

@@ -5,6 +5,7 @@ import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.TrafficTotals;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
@@ -48,13 +49,14 @@ public final class AdminEndpoints {
             LocalCopies copies,
             WriteRouter writes,
             TrafficTotals traffic,
+            MemoryLedger memory,
             Snapshots snapshots,
             LogLoss logLoss,
             WildcardDeletes wildcards) {
         IndexResolver resolver = new IndexResolver(catalogs);
         CatalogEditor editor = new CatalogEditor(catalogs, writes);
         health = new HealthWatch(catalogs, admin);
-        NodeReports reports = new NodeReports(cluster, transport, copies, traffic);
+        NodeReports reports = new NodeReports(cluster, transport, copies, traffic, memory);
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
         routes = Stream.of(
                         new IndexEndpoints(resolver, editor, lifecycle, schemas, wildcards).routes(),

@@ -10,7 +10,7 @@ import io.sluice.rest.RestResponse;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.answer.Answer;
-import io.sluice.search.lucene.MemoryShares;
+import io.sluice.search.lucene.SearchLimits;
 import io.sluice.search.syntax.JsonOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -93,7 +93,7 @@ final class MultiSearch {
     private CompletableFuture<Answer> start(Item item) {
         try {
             return Cancellable.map(item.source().get(), answer -> {
-                MemoryShares.ofThisProcess()
+                SearchLimits.ofThisProcess()
                         .requireRoomForAnswer(
                                 heldBytes.addAndGet(answer.gathered().sizeBytes()));
                 return answer;

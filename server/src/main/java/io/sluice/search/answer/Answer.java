@@ -13,7 +13,7 @@ import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Search;
 import io.sluice.search.hit.Hit;
-import io.sluice.search.lucene.MemoryShares;
+import io.sluice.search.lucene.SearchLimits;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.JsonOutput;
@@ -160,7 +160,7 @@ public record Answer(
         TallyBucket root = search.task()
                 .body()
                 .aggregations()
-                .newBucket(new Workspace(MemoryShares.ofThisProcess().oneSearch(), search.memory()::add));
+                .newBucket(new Workspace(SearchLimits.ofThisProcess().oneSearch(), search.memory()::add));
         for (byte[] part : gathered.aggregations()) root.add(new Decoder(part));
         json.writeObjectFieldStart("aggregations");
         root.renderChildren(new Output(

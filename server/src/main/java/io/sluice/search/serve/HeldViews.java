@@ -4,6 +4,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.memory.Account;
 import io.sluice.search.message.Task.Lease;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,12 +50,12 @@ final class HeldViews {
 
     private final PinnedBytes pinned = new PinnedBytes();
     private final PinnedDefinitions definitions = new PinnedDefinitions();
-    private final long limitBytes;
+    private final Account account;
     private final BooleanSupplier mappingsAreScarce;
 
-    HeldViews(long limitBytes, BooleanSupplier mappingsAreScarce) {
+    HeldViews(Account account, BooleanSupplier mappingsAreScarce) {
         this.mappingsAreScarce = mappingsAreScarce;
-        this.limitBytes = limitBytes;
+        this.account = account;
     }
 
     private static Lease orFetchHold(@Nullable Lease lease, Key key) {
@@ -76,7 +77,10 @@ final class HeldViews {
                     "this node holds views for " + MAX_LEASES + " scrolls and points in time already");
         }
         long bytes = pinned.bytes() + definitions.bytes();
-        if (lease != null && bytes > limitBytes && !(pinned.has(shard, key.checkpoint()) && definitions.has(index))) {
+        if (lease != null
+                && bytes > account.roomBytes()
+                && !(pinned.has(shard, key.checkpoint()) && definitions.has(index))) {
+            account.countRefusal();
             throw SluiceException.rejected("scrolls and points in time keep " + (bytes >> 20)
                     + " MB of this node's memory, which is their limit. Delete those that are finished.");
         }
@@ -140,6 +144,7 @@ final class HeldViews {
                 }
                 return over;
             });
+            account.set(pinned.bytes() + definitions.bytes());
         }
         expired.forEach(SharedView::release);
     }

@@ -13,10 +13,10 @@ import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
 import io.sluice.index.folder.Damage;
 import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.lucene.LuceneSearch;
-import io.sluice.search.lucene.MemoryShares;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
@@ -76,15 +76,16 @@ public final class LocalSearcher implements ShardSearcher {
             CatalogService catalog,
             Schemas schemas,
             Lanes lanes,
-            MemoryShares memory,
+            MemoryLedger memory,
             MeterRegistry meters) {
         this.copies = copies;
         this.catalog = catalog;
         this.schemas = schemas;
         this.lanes = lanes;
-        this.held = new HeldViews(memory.views(), MemoryMappings.ofThisProcess()::areScarce);
+        this.held = new HeldViews(
+                memory.account("scrolls.views", memory.heapBytes() / 64), MemoryMappings.ofThisProcess()::areScarce);
         this.lucene = new LuceneSearch(memory);
-        this.results = new Results(memory.results(), meters);
+        this.results = new Results(memory, meters);
         for (Cause cause : Cause.values())
             refused.put(
                     cause,

@@ -1,11 +1,11 @@
 package io.sluice.search.serve;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.capacity.Cancellable;
 import io.sluice.id.CheckpointId;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
@@ -43,28 +43,24 @@ final class Results {
         int waiters;
     }
 
-    private final Cache<Question, Finished> finished;
+    private final HeapCache<Question, Finished> finished;
     private final ConcurrentMap<FlightKey, Flight> flights = new ConcurrentHashMap<>();
     private final Counter cached;
     private final Counter joined;
     private final Counter searched;
 
-    Results(long maxBytes, MeterRegistry meters) {
-        this.finished = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(maxBytes)
-                .weigher(Results::weight)
-                .build();
+    Results(MemoryLedger memory, MeterRegistry meters) {
+        this.finished = memory.cache("results", memory.heapBytes() / 64, Results::weight);
         this.cached = meters.counter("sluice.search.results", "source", "cached");
         this.joined = meters.counter("sluice.search.results", "source", "joined");
         this.searched = meters.counter("sluice.search.results", "source", "searched");
     }
 
-    private static int weight(Question question, Finished result) {
+    private static long weight(Question question, Finished result) {
         long bytes = result.findings().memoryBytes();
         for (Shard shard : question.shards())
             bytes += BYTES_PER_SHARD + shard.index().memoryBytes();
-        return (int) Math.min(Integer.MAX_VALUE, bytes + question.body().memoryBytes());
+        return bytes + question.body().memoryBytes();
     }
 
     /**

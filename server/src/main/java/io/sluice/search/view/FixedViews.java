@@ -8,8 +8,9 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schemas;
-import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.Account;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.AnswerStyle;
 import io.sluice.search.answer.Answers;
@@ -71,9 +72,10 @@ public final class FixedViews {
     private final Answers answers;
     private final Peers peers;
     private final CatalogService catalog;
-    private final long limitBytes;
+    private final Account account;
     private final ConcurrentMap<String, OpenView> open = new ConcurrentHashMap<>();
     private final Set<String> opening = ConcurrentHashMap.newKeySet();
+    private volatile int measuredViews;
 
     public FixedViews(
             ClusterView cluster,
@@ -82,9 +84,8 @@ public final class FixedViews {
             Peers peers,
             CatalogService catalog,
             Schemas schemas,
-            MemoryBudget budget,
-            long limitBytes) {
-        this.limitBytes = limitBytes;
+            MemoryLedger ledger) {
+        this.account = ledger.account("scrolls.bodies", ledger.heapBytes() / 64);
         this.cluster = cluster;
         this.transport = transport;
         this.answers = answers;
@@ -92,7 +93,7 @@ public final class FixedViews {
         this.catalog = catalog;
         handle(NEXT_PAGE, in -> {
             OpenView scroll = find(in.string(), Kind.SCROLL);
-            MemoryClaim memory = budget.open();
+            MemoryClaim memory = ledger.requests().open();
             return memory.closeAfter(scroll.nextPage(answers, in.number(), in.number(), in.flag(), memory));
         });
         handleAtOnce(RELEASE_SECOND, (in, _) -> find(in.string(), Kind.SCROLL).releaseSecondPage());
@@ -184,13 +185,21 @@ public final class FixedViews {
 
     /** One is always allowed, so that any search can be scrolled. */
     private synchronized void keep(String id, OpenView view) {
-        long bytes = open.values().stream().mapToLong(OpenView::memoryBytes).sum()
-                + OpeningMappings.replacedBytes(open.values().stream().map(other -> other.mappings), catalog.current());
-        if (bytes > 0 && bytes + view.memoryBytes() > limitBytes) {
+        long bytes = measure();
+        if (bytes > 0 && bytes + view.memoryBytes() > account.roomBytes()) {
+            account.countRefusal();
             throw SluiceException.rejected("this node's open scrolls and points in time take " + (bytes >> 20)
                     + " MB of its memory, and this one does not fit beside them. Delete those that are finished.");
         }
         open.put(id, view);
+    }
+
+    private synchronized long measure() {
+        measuredViews = open.size();
+        account.set(open.values().stream().mapToLong(OpenView::memoryBytes).sum()
+                + OpeningMappings.replacedBytes(
+                        open.values().stream().map(other -> other.mappings), catalog.current()));
+        return account.usedBytes();
     }
 
     /** The JSON of the page after the one that gave this id. */
@@ -323,6 +332,7 @@ public final class FixedViews {
         open.forEach((id, view) -> {
             if (view.expired()) closeHere(id, view.kind);
         });
+        if (open.size() != measuredViews) measure();
     }
 
     /** Whether a view whose home is this node is open, or about to be. */

@@ -11,6 +11,7 @@ import io.sluice.index.LuceneStorage;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.Primary;
@@ -40,7 +41,7 @@ public final class Primaries implements AutoCloseable {
     private final CatalogService catalog;
     private final Schemas schemas;
     private final ClusterView cluster;
-    private final PrimaryMemory memory = new PrimaryMemory(Runtime.getRuntime().maxMemory());
+    private final PrimaryMemory memory;
     private final Scheduler scheduler;
     private final MemoryBudget budget;
     private final WriteCapacity capacity;
@@ -58,8 +59,9 @@ public final class Primaries implements AutoCloseable {
             ClusterView cluster,
             Transport transport,
             Scheduler scheduler,
-            MemoryBudget budget) {
-        this.budget = budget;
+            MemoryLedger ledger) {
+        this.budget = ledger.requests();
+        this.memory = new PrimaryMemory(ledger);
         this.scheduler = scheduler;
         this.capacity = new WriteCapacity(scheduler, Runtime.getRuntime().availableProcessors(), budget.limitBytes());
         this.helpers = new HelperPool(
@@ -78,6 +80,7 @@ public final class Primaries implements AutoCloseable {
         if (closed) return;
         scheduler.after(LoadPace.PERIOD_MILLIS, this::expireNowAndThen);
         active.values().forEach(ShardQueue::expire);
+        memory.measure();
     }
 
     /** The longest that a request has now waited for its turn at any primary. */

@@ -1,5 +1,7 @@
 package io.sluice.write.primary;
 
+import io.sluice.memory.Account;
+import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.Set;
@@ -9,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Shares a node's heap among its primaries, for unflushed documents and for amendments. A busy shard may use far
- * more than an equal share while the others leave it free. Thread-safe.
+ * more than an equal share while the others leave it free. Both limits fall when the node's heap is short. Thread-safe.
  */
 final class PrimaryMemory {
     static final long SHARD_UNFLUSHED_BYTES = 160 << 20;
@@ -18,14 +20,20 @@ final class PrimaryMemory {
 
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryMemory.class);
 
-    private final long unflushedLimit;
-    private final long amendedLimit;
+    private final Account unflushed;
+    private final Account amended;
     private final ReplayRoom replayRoom = new ReplayRoom(this);
     private final Set<ShardDocuments> shards = ConcurrentHashMap.newKeySet();
 
-    PrimaryMemory(long heapBytes) {
-        unflushedLimit = heapBytes / 8;
-        amendedLimit = heapBytes / 16;
+    PrimaryMemory(MemoryLedger ledger) {
+        unflushed = ledger.account("writes.unflushed", ledger.heapBytes() / 8);
+        amended = ledger.account("writes.amendments", ledger.heapBytes() / 16);
+    }
+
+    /** Brings the accounts up to date. Refreshes and merges free memory without telling, so call it now and then. */
+    void measure() {
+        unflushed.set(unflushedBytes());
+        amended.set(amendedBytes());
     }
 
     /** How many threads may work on a batch. Shards that want more than one share the cores. */
@@ -39,7 +47,9 @@ final class PrimaryMemory {
 
     /** A batch on every core may index so much plain text unmeasured, and together they stay within the limit. */
     long trustedCharacters(ShardDocuments documents) {
-        return unflushedLimit / MOST_BYTES_FOR_A_CHARACTER / documents.helpers().size();
+        return unflushed.roomBytes()
+                / MOST_BYTES_FOR_A_CHARACTER
+                / documents.helpers().size();
     }
 
     ReplayRoom replayRoom() {
@@ -56,6 +66,8 @@ final class PrimaryMemory {
 
     /** Flushes if a shard that has grown, or the node, is over its limit. The delay is what slows a bulk load down. */
     void relieve(ShardDocuments grown, boolean busy) {
+        measure();
+        long unflushedLimit = unflushed.roomBytes();
         try {
             if (grown.unflushedBytes() > SHARD_UNFLUSHED_BYTES) grown.flush();
             // Others may have grown too, while their own threads waited for the same flush as this one.
@@ -68,7 +80,7 @@ final class PrimaryMemory {
                 if (unflushedBytes() <= limit) break;
                 largest.flushIf(() -> unflushedBytes() > limit && largest.unflushedBytes() > 0);
             }
-            if (amendedBytes() > amendedLimit / 4 * 3) {
+            if (amended.usedBytes() > amended.roomBytes() / 4 * 3) {
                 shards.stream()
                         .max(Comparator.comparingLong(ShardDocuments::amendedBytes))
                         .ifPresent(ShardDocuments::foldAmendments);
@@ -80,7 +92,7 @@ final class PrimaryMemory {
 
     /** Every copy keeps amendments in its heap. Past the limit updates are indexed whole, until merges have made room. */
     boolean hasRoomToAmend() {
-        return amendedBytes() < amendedLimit;
+        return amendedBytes() < amended.roomBytes();
     }
 
     private long unflushedBytes() {

@@ -11,6 +11,7 @@ import io.sluice.index.IndexResources;
 import io.sluice.index.ShardView;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.search.RigShard;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.message.IndexRef;
@@ -30,7 +31,8 @@ final class HeldViewsTest {
     private static final IndexMetadata INDEX = new FakeCatalog(1, "{}").index();
 
     private boolean mappingsAreScarce;
-    private final HeldViews held = new HeldViews(100_000, () -> mappingsAreScarce);
+    private final HeldViews held =
+            new HeldViews(new MemoryLedger(1 << 30).account("views", 100_000), () -> mappingsAreScarce);
 
     @Test
     void viewsOfAChangingShardAreRefusedAtTheLimitUntilSomeEnd(@TempDir Path folder) throws IOException {

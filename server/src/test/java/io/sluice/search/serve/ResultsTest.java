@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.sluice.id.CheckpointId;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.search.lucene.LuceneSearch.Result;
 import io.sluice.search.message.Findings;
 import io.sluice.search.message.NodeQuery.Share;
@@ -14,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ResultsTest {
-    private final Results results = new Results(1 << 20, new SimpleMeterRegistry());
+    private final Results results = new Results(new MemoryLedger(64 << 20), new SimpleMeterRegistry());
     private final List<CompletableFuture<Result>> searches = new ArrayList<>();
 
     private CompletableFuture<Findings> ask(long checkpoint) {

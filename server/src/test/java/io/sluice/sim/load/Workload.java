@@ -1,5 +1,6 @@
 package io.sluice.sim.load;
 
+import io.sluice.memory.MemoryLedger;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchBodies;
 import io.sluice.search.message.SearchBody;
@@ -47,7 +48,7 @@ final class Workload {
     private static final int BODIES = 2_000;
 
     final List<ShardRef> shards = new ArrayList<>();
-    final SearchBodies parser = new SearchBodies(1L << 30);
+    final SearchBodies parser = new SearchBodies(new MemoryLedger(128L << 30));
 
     /** Each has a mean of 1. */
     final double[] size;

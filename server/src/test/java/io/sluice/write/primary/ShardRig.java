@@ -9,6 +9,7 @@ import io.sluice.index.Unaudited;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.FakeLink;
@@ -58,7 +59,7 @@ final class ShardRig implements AutoCloseable {
         helpers = new HelperPool(Scheduler.system().threads("helper"), cores);
         catalog = new FakeCatalog(1, mappingsJson.replace('\'', '"'));
         mappings = new Mappings(catalog, new Schemas(catalog), "u1");
-        memory = new PrimaryMemory(heapBytes);
+        memory = new PrimaryMemory(new MemoryLedger(heapBytes));
         this.resources = resources;
         storage = LuceneStorage.open(folder, resources, _ -> {});
         promote(List.of());

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.index.IndexResources;
 import io.sluice.index.ShardView;
 import io.sluice.index.folder.SegmentFiles;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.write.Operation;
 import io.sluice.write.WriteCondition;
 import io.sluice.write.message.ShardReply;
@@ -29,7 +30,7 @@ class WideSegmentsTest {
 
     @Test
     void writesWaitWhileOpenSegmentsFillTheHeapAndGoOnOnceTheyAreMerged() throws IOException {
-        try (ShardRig rig = new ShardRig(folder, "{}", 1 << 30, 4, new IndexResources(3 << 20))) {
+        try (ShardRig rig = new ShardRig(folder, "{}", 1 << 30, 4, new IndexResources(new MemoryLedger(3 << 20)))) {
             for (String id : List.of("a", "b")) {
                 rig.write(index(id, WIDE));
                 rig.publish();
@@ -51,7 +52,7 @@ class WideSegmentsTest {
 
     @Test
     void segmentsCountFromTheirFirstWriteAndAnEmptyShardIsSparedOnlyIfItsIndexIsNarrow() throws IOException {
-        IndexResources node = new IndexResources(1 << 20);
+        IndexResources node = new IndexResources(new MemoryLedger(1 << 20));
         String mappings = IntStream.range(0, 900)
                 .mapToObj(n -> "'f" + n + "':{'type':'long'}")
                 .collect(Collectors.joining(",", "{'properties':{", "}}"));

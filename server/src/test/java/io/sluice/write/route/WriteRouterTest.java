@@ -19,6 +19,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.FakeLink;
@@ -136,7 +137,7 @@ class WriteRouterTest {
                             viewOf(name),
                             new Network(name),
                             withClock("wallMillis", () -> System.currentTimeMillis() + primariesAheadMillis.get()),
-                            MemoryBudget.UNLIMITED));
+                            MemoryLedger.forWholeHeap()));
         clock = Objects.requireNonNull(handlers.get("a"));
         router = new WriteRouter(
                 catalog, viewOf("router"), new Network("router"), Scheduler.system(), MemoryBudget.UNLIMITED);

@@ -128,7 +128,11 @@ public final class NodeEndpoints {
     }
 
     private CompletableFuture<RestResponse> stats(RestRequest request) {
-        List<String> sections = sections(request.list("metric"), ProcessStats.SECTIONS);
+        // OpenSearch's metric is in the singular, and its section in the plural.
+        List<String> asked = request.list("metric").stream()
+                .map(metric -> metric.equals("breaker") ? "breakers" : metric)
+                .toList();
+        List<String> sections = sections(asked, ProcessStats.SECTIONS);
         List<Layout.Member> members = select(request.list("node"));
         return reports.processes(members.stream().map(Layout.Member::name).toList())
                 .thenApply(answers -> {

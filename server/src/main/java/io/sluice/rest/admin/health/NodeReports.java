@@ -7,6 +7,7 @@ import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.TrafficTotals;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
@@ -72,13 +73,15 @@ public final class NodeReports {
         }
     }
 
-    public NodeReports(ClusterView cluster, Transport transport, LocalCopies copies, TrafficTotals traffic) {
+    public NodeReports(
+            ClusterView cluster, Transport transport, LocalCopies copies, TrafficTotals traffic, MemoryLedger memory) {
         this.cluster = cluster;
         this.transport = transport;
         this.copies = copies;
         transport.register(TRAFFIC, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(traffic.read())));
         transport.register(DOCS, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(localDocs())));
-        transport.register(PROCESS, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(ProcessStats.read())));
+        transport.register(
+                PROCESS, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(ProcessStats.read(memory))));
     }
 
     public CompletableFuture<DocCounts> docs(Collection<String> nodes) {

@@ -3,6 +3,7 @@ package io.sluice.rest.admin.health;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryLedger;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -13,11 +14,11 @@ import java.util.concurrent.TimeUnit;
 
 /** This process's figures, in the shape of {@code _nodes/stats}. */
 public final class ProcessStats {
-    public static final List<String> SECTIONS = List.of("os", "process", "jvm");
+    public static final List<String> SECTIONS = List.of("os", "process", "jvm", "breakers");
 
     private ProcessStats() {}
 
-    static ObjectNode read() {
+    static ObjectNode read(MemoryLedger ledger) {
         UnixOperatingSystemMXBean system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         ObjectNode stats = Json.object().put("timestamp", System.currentTimeMillis());
         ObjectNode os = stats.putObject("os");
@@ -44,7 +45,17 @@ public final class ProcessStats {
                 .put("count", ManagementFactory.getThreadMXBean().getThreadCount());
         putMemory(jvm.putObject("mem"));
         putCollectors(jvm.putObject("gc").putObject("collectors"));
+        ObjectNode breakers = stats.putObject("breakers");
+        putBalance(breakers.putObject("parent"), ledger.total());
+        for (MemoryLedger.Balance balance : ledger.balances()) putBalance(breakers.putObject(balance.name()), balance);
         return stats;
+    }
+
+    private static void putBalance(ObjectNode breaker, MemoryLedger.Balance balance) {
+        breaker.put("limit_size_in_bytes", balance.limitBytes())
+                .put("estimated_size_in_bytes", balance.usedBytes())
+                .put("overhead", 1.0)
+                .put("tripped", balance.refusals());
     }
 
     private static void putMemory(ObjectNode memory) {

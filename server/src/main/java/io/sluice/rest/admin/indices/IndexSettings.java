@@ -12,7 +12,6 @@ import io.sluice.json.TimeValues;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.IndexRules;
-import io.sluice.memory.HeapShares;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +126,8 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         if (index.settings().has(IndexRules.CORRECTED)) rest.put(IndexRules.CORRECTED, "true");
         boolean newAnalysis = !rest.path("analysis").equals(index.settings().path("analysis"));
         Schema schema = newAnalysis
-                ? Meter.forDefinition(HeapShares.ofThisProcess()).run(() -> compiler.apply(rest, index.mappings()))
+                ? Meter.forDefinition(Runtime.getRuntime().maxMemory())
+                        .run(() -> compiler.apply(rest, index.mappings()))
                 : compiler.apply(rest, index.mappings());
         return new IndexMetadata(
                 index.name(),
