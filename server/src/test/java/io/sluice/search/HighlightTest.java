@@ -211,6 +211,52 @@ class HighlightTest {
                 .containsExactly(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            蓝    | 夏季蓝色衬衫 | 夏季<em>蓝</em>色衬衫
+            衫    | 夏季蓝色衬衫 | 夏季蓝色衬<em>衫</em>
+            𠮷    | 大𠮷家       | 大<em>𠮷</em>家
+            and   | salt&pepper  | salt<em>&</em>pepper
+            mark  | oak™ table   | oak<em>™</em> table
+            """)
+    void aWordThatACharacterFilterAddsIsMarkedWhereItCameFrom(String word, String text, String expected)
+            throws IOException {
+        String settings = """
+                {'analysis':{'char_filter':{'apart':{'type':'pattern_replace','pattern':'([一-龥𠮷])','replacement':' $1 '},
+                    'signs':{'type':'mapping','mappings':['& => -and-','™ => -trade-mark-']}},
+                  'analyzer':{'default':{'char_filter':['apart','signs'],'tokenizer':'letter'}}}}""";
+        assertThat(marks(settings, "{'properties':{'t':{'type':'text'}}}", "t", word, "{'t':'" + text + "'}"))
+                .containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            lowercase | lowercase | match_phrase        | 0 | 1000
+            lowercase | lowercase | match_phrase        | 1 | 1000
+            shingle   | shingle   | match_phrase        | 0 | 300
+            shingle   | shingle   | match_phrase        | 2 | 300
+            same      | lowercase | match_phrase        | 0 | 170
+            same      | lowercase | match_phrase_prefix | 0 | 170
+            lowercase | lowercase | match_phrase_prefix | 0 | 1000
+            lowercase | same      | match_phrase        | 0 | 150
+            plain     | plain     | match_phrase        | 0 | 190
+            """)
+    void aPhraseOfAnyLengthIsMarked(String indexing, String searching, String type, int slop, int pairs)
+            throws IOException {
+        String settings = """
+                {'analysis':{'filter':{'same':{'type':'synonym_graph','synonyms':['usa, united states of america']},
+                    'plain':{'type':'synonym','synonyms':['usa, us, america, states, united']}},
+                  'analyzer':{'default':{'tokenizer':'standard','filter':['%s']},
+                    'default_search':{'tokenizer':'standard','filter':['%s']}}}}""".formatted(indexing, searching);
+        Schema schema =
+                Schema.of((ObjectNode) json(settings), (ObjectNode) json("{'properties':{'t':{'type':'text'}}}"));
+        String text = IntStream.range(0, pairs).mapToObj(n -> "usa w" + n).collect(Collectors.joining(" "));
+        JsonNode query = json("{'%s':{'t':{'query':'%s','slop':%d}}}".formatted(type, text, slop));
+        assertThat(marks(schema, "t", QueryCompiler.compile(schema, query, 0).query(), "{'t':'oak " + text + "'}"))
+                .isNotEmpty()
+                .allMatch(fragment -> fragment.contains("<em>") && !fragment.contains("<em>oak"));
+    }
+
     private static List<String> marks(String settings, String mappings, String field, String word, String source)
             throws IOException {
         Schema schema = Schema.of((ObjectNode) json(settings), (ObjectNode) json(mappings));

@@ -125,8 +125,7 @@ public final class PhrasePrefixQuery extends Query {
         if (words.length == 1)
             return Queries.any(
                     Arrays.stream(words[0]).<Query>map(PrefixQuery::new).toList());
-        int terms = Arrays.stream(words).mapToInt(forms -> forms.length).sum();
-        int endings = 1 + Math.max(0, IndexSearcher.getMaxClauseCount() - terms) / words[words.length - 1].length;
+        int endings = Math.max(1, IndexSearcher.getMaxClauseCount() / words[words.length - 1].length);
         List<SpanQuery> spans = new ArrayList<>();
         for (Term[] forms : words) {
             boolean last = spans.size() == words.length - 1;

@@ -47,8 +47,8 @@ final class Fragments {
 
     /** Each passage is a value with its matches. */
     List<String> of(Passage[] values) {
-        if (values.length == 0) return opening();
         for (Passage value : values) cut(value);
+        if (fragments.isEmpty()) return opening();
         for (Passage fragment : fragments) fragment.setScore(SCORER.score(fragment, text.length()));
         Stream<Passage> best = fragments.stream()
                 .sorted(Comparator.comparingDouble(Passage::getScore).reversed())
@@ -78,9 +78,12 @@ final class Fragments {
         words.setText(new StringCharacterIterator(text, from, to, from));
         Passage fragment = null;
         for (int i = 0; i < value.getNumMatches(); i++) {
-            int start = value.getMatchStarts()[i];
-            int end = Math.min(value.getMatchEnds()[i], to);
-            if (start >= end) continue;
+            // What a character filter adds has no length in the text, and lies at the last character that it replaced.
+            int start = Math.min(value.getMatchStarts()[i], to - 1);
+            if (start < from) continue;
+            int end = Math.clamp(value.getMatchEnds()[i], start + 1, to);
+            if (start > from && Character.isLowSurrogate(text.charAt(start))) start--;
+            if (end < to && Character.isLowSurrogate(text.charAt(end))) end++;
             if (fragment == null || start >= fragment.getEndOffset()) {
                 fragment = whole ? span(from, to) : around(start, to);
                 fragments.add(fragment);

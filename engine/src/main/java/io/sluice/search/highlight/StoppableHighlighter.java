@@ -1,5 +1,6 @@
 package io.sluice.search.highlight;
 
+import org.apache.lucene.queries.spans.SpanQuery;
 import io.sluice.query.limit.WatchedPositions;
 import java.io.IOException;
 import java.util.List;
@@ -28,7 +29,7 @@ final class StoppableHighlighter extends UnifiedHighlighter {
 
     @Override
     protected PhraseHelper getPhraseHelper(String field, Query query, Set<HighlightFlag> flags) {
-        return new PhraseHelper(
+        var phrases = new PhraseHelper(
                 query, field, getFieldMatcher(field), this::requiresRewrite, this::preSpanQueryRewrite, false) {
             @Override
             public void createOffsetsEnumsForSpans(LeafReader text, int doc, List<OffsetsEnum> found)
@@ -36,6 +37,12 @@ final class StoppableHighlighter extends UnifiedHighlighter {
                 super.createOffsetsEnumsForSpans(WatchedPositions.checking(text, check), doc, found);
             }
         };
+        // Lucene has no hook between making these spans and running them, but hands out its own set.
+        Set<SpanQuery> spans = phrases.getSpanQueries();
+        List<UncountedSpans> uncounted = spans.stream().map(UncountedSpans::new).toList();
+        spans.clear();
+        spans.addAll(uncounted);
+        return phrases;
     }
 
     @Override
