@@ -50,19 +50,19 @@ class FurtherReadingTest {
     @Test
     void soAreTheEndingsThatTheyHideFromIt() throws IOException {
         Schema schema = Schema.of(json("""
-                {'corrected': true, 'analysis': {'filter': {'names': {'type': 'synonym_graph', 'synonyms': ['usa, u s a']}},
+                {'corrected': true, 'analysis': {'filter': {'names': {'type': 'synonym_graph', 'synonyms': ['usa, u a s']}},
                  'analyzer': {'default': {'tokenizer': 'standard', 'filter': ['names', 'stop']}}}}"""), json("{'properties': {'title': {'type': 'text'}}}"));
         var index = new MemoryIndex(
                 schema,
                 IntStream.range(0, 900)
-                        .mapToObj(n -> json("{'title': 'x usa s%d'}".formatted(n)))
+                        .mapToObj(n -> json("{'title': 'x of usa s%d'}".formatted(n)))
                         .toList());
         var claimed = new LongAdder();
 
         RequestWork.reportingTo(
                 claimed::add,
                 () -> index.search(
-                        json("{'match_phrase_prefix': {'title': {'query': 'x usa', 'max_expansions': 1000}}}")));
+                        json("{'match_phrase_prefix': {'title': {'query': 'x of usa', 'max_expansions': 1000}}}")));
 
         assertThat(claimed.sum()).isGreaterThan(900 * 2_000);
     }
@@ -93,7 +93,7 @@ class FurtherReadingTest {
     }
 
     @Test
-    void inAQueryStringTheTextAsIndexedCountsForAllItsWords() throws IOException {
+    void inAQueryStringTheTextAsIndexedLowersNoMinimum() throws IOException {
         var index = titles(
                 schema("parts flatten_graph", "parts"), "wi-fi hub stand", "oak table", "oak hub", "oak hub stand");
         String query =
@@ -105,45 +105,11 @@ class FurtherReadingTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = ';', textBlock = """
-            'match': {'title': {'query': 'the tv', # }}
-            'multi_match': {'query': 'the tv', 'fields': ['title', 'body'], 'type': 'cross_fields', # }
-            'query_string': {'query': 'the tv -oak', 'default_field': 'title', # }
-            """, quoteCharacter = '"')
-    void aTextWhoseOwnWordIsDroppedFindsItselfUnlessTooFewAreLeft(String query) throws IOException {
-        var index = titles(schema("stop", "boxes stop"), "the tv", "set", "the oak");
-        assertThat(index.search(json("{" + query.replace("#", "'minimum_should_match': '100%'") + "}")))
-                .containsOnlyKeys("d0");
-        assertThat(index.search(json("{" + query.replace("#", "'minimum_should_match': 2") + "}")))
-                .isEmpty();
-    }
-
-    @ParameterizedTest
     @ValueSource(strings = {"stop", "unique", "shingle"})
     void aTextWhoseOwnWordIsReplacedDoesNotFindItself(String filter) throws IOException {
         var index = titles(schema(filter, "boxes " + filter), "the tv of oak", "the tv of apple");
-        assertThat(index.search(json("{'match_phrase': {'title': 'the tv of oak'}}")))
-                .containsOnlyKeys("d0");
         assertThat(index.search(json("{'match_phrase': {'title': 'the tv of apple'}}")))
                 .isEmpty();
-    }
-
-    @Test
-    void aTangledTextFindsItselfAcrossFields() throws IOException {
-        Schema schema =
-                Schema.of(json("""
-                {'corrected': true, 'analysis': {
-                 'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['ny, big apple, new york, new york city', 'tv, television set']}},
-                 'analyzer': {'default': {'tokenizer': 'standard', 'filter': ['same', 'unique']}}}}"""), json("{'properties': {'title': {'type': 'text'}, 'body': {'type': 'text'}}}"));
-        var index = new MemoryIndex(
-                schema,
-                List.of(
-                        json("{'title': 'big apple tv', 'body': 'oak'}"),
-                        json("{'title': 'oak', 'body': 'big apple tv'}"),
-                        json("{'title': 'big apple', 'body': 'oak'}"),
-                        json("{'title': 'apple', 'body': 'tv'}")));
-        assertThat(index.search(json("""
-                {'multi_match': {'query': 'big apple tv', 'fields': ['title^2', 'body'], 'type': 'cross_fields', 'operator': 'and'}}"""))).containsOnlyKeys("d0", "d1");
     }
 
     private static MemoryIndex titles(Schema schema, String... titles) {

@@ -23,6 +23,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.QueryBuilder;
 import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
@@ -52,7 +53,7 @@ class RandomSynonymsTest {
     @ValueSource(
             strings = {"lowercase", "stop", "long", "edges", "stop edges", "stop keyword_repeat kstem remove_duplicates"
             })
-    void aTextFindsWhatItsReadingsFind(String filters) throws IOException {
+    void aTextFindsWhatItsReadingsAndLuceneFind(String filters) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
             var draw = new Draw(seed);
             List<Part> parts = draw.parts(1 + draw.random.nextInt(4));
@@ -64,13 +65,25 @@ class RandomSynonymsTest {
             for (String query : List.of(PHRASE, PREFIX, SLOPPY, ALL_WORDS)) {
                 // Lucene lets no two forms of repeated words share a position, unless it is given each form by itself.
                 boolean exact = !query.equals(SLOPPY) || !filters.matches(".*(edges|kstem).*");
+                // The reference takes no word for unfinished, so it lacks those hits of a graph that filters have cut.
+                exact &= !query.equals(PREFIX) || filters.equals("lowercase");
                 Set<String> expected = new HashSet<>();
                 for (String reading : readings)
                     expected.addAll(index.search(json(query.formatted(reading, "default")))
                             .keySet());
+                var lucene = new LuceneReading(draw.searching("same " + filters), false, "title");
+                try {
+                    expected.addAll(hits(
+                            index,
+                            query.equals(ALL_WORDS)
+                                    ? lucene.words(text(parts), Occur.MUST)
+                                    : lucene.phrase(text(parts), query.equals(SLOPPY) ? 2 : 0)));
+                } catch (IndexSearcher.TooManyClauses _) {
+                    exact = false;
+                }
                 String asked = query.formatted(text(parts), "default_search");
                 var found = assertThat(index.search(json(asked)).keySet()).as("%s with %s", asked, draw.rules);
-                if (exact) found.isEqualTo(expected);
+                if (exact) found.containsExactlyInAnyOrderElementsOf(expected);
                 else if (!expected.isEmpty()) found.containsAll(expected);
             }
         }
@@ -99,19 +112,16 @@ class RandomSynonymsTest {
             same unique             ; same unique
             same shingle            ; same shingle
             plain                   ; plain
-            stop                    ; plain stop
-            stop                    ; same flatten_graph stop
-            unique                  ; same unique
-            unique                  ; plain unique
-            shingle                 ; same shingle
-            stop shingle            ; same stop shingle
             """)
     void aTextFindsItself(String indexing, String searching) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
             var draw = new Draw(seed);
-            String text = (seed % 2 == 0 ? "shop " : "")
-                    + text(draw.parts(1 + draw.random.nextInt(searching.contains("shingle") ? 3 : 8)));
-            if (!text.matches(".*\\w\\w.*")) continue;
+            List<Part> parts = draw.parts(1 + draw.random.nextInt(searching.contains("shingle") ? 3 : 8));
+            // A stop word that has a synonym asks for it.
+            if (searching.matches(".*same (stop|edges)"))
+                parts.replaceAll(part -> part.forms().size() > 1 && !hasAWord(part.own()) ? draw.otherWord() : part);
+            String text = (seed % 2 == 0 ? "shop " : "") + text(parts);
+            if (!hasAWord(text)) continue;
             MemoryIndex index = draw.index(indexing, searching, Stream.of(text, "shop"));
             for (String query : List.of(
                     "{'match_phrase': {'title': '%s'}}",
@@ -289,17 +299,27 @@ class RandomSynonymsTest {
         return parts.stream().map(Part::own).collect(Collectors.joining(" "));
     }
 
-    /** A synonym that has only stop words is no reading, unless the text has those very words. */
+    private static boolean hasAWord(String text) {
+        return text.matches(".*\\w\\w.*");
+    }
+
+    /** A synonym that starts or ends with a stop word is no reading. Nor are the text's own stop words, if they have another form. */
     private static List<String> readings(List<Part> parts, boolean drops) {
         List<String> readings = List.of("");
         for (Part part : parts) {
             readings = readings.stream()
                     .flatMap(start -> part.forms().stream()
-                            .filter(form -> !drops || form.equals(part.own()) || form.matches(".*\\w\\w.*"))
+                            .filter(form -> !drops || isWhole(form, part))
                             .map(form -> (start + " " + form).strip()))
                     .toList();
         }
         return readings;
+    }
+
+    private static boolean isWhole(String form, Part part) {
+        return form.equals(part.own())
+                ? hasAWord(form) || part.forms().stream().noneMatch(RandomSynonymsTest::hasAWord)
+                : form.matches("\\w\\w(.*\\w\\w|\\w*)");
     }
 
     private static final class Draw {

@@ -57,8 +57,11 @@ record Chain(
         if ((branched && next.contains(Trait.DROPS))
                 || (isSynonymGraph && (traits.contains(Trait.BRANCHES) || traits.contains(Trait.DROPS))))
             all.add(Trait.CUTS_BRANCHES);
-        boolean renumbers =
-                Stream.of(Trait.SHIFTS_NODES, Trait.KEEPS_GRAPH, Trait.BRANCHES).anyMatch(next::contains);
+        if (isSynonymGraph && traits.contains(Trait.SPLITS)) all.add(Trait.SPLITS_BEFORE_SYNONYMS);
+        // The graph of a split word is flat already.
+        boolean renumbers = next.contains(Trait.SHIFTS_NODES)
+                || next.contains(Trait.BRANCHES)
+                || (next.contains(Trait.KEEPS_GRAPH) && traits.contains(Trait.ADDS_SYNONYMS));
         if (!isSynonymGraph && (filter.kind() == Kind.SYNONYMS || (branched && renumbers)))
             all.add(Trait.TANGLES_PATHS);
         return new Chain(

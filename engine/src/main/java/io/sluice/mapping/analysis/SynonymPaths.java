@@ -3,6 +3,7 @@ package io.sluice.mapping.analysis;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -52,7 +53,11 @@ final class SynonymPaths {
     private final Set<Place> matched = new HashSet<>();
     private final Set<Token> replaced = new HashSet<>();
 
+    /** An entry may pass over a stop word, but not over the dropped part of a word that is still there. */
+    private final BitSet insideAWord = new BitSet();
+
     private SynonymPaths(List<Token> tokens) {
+        for (Token token : withWords(tokens)) insideAWord.set(token.from(), token.to());
         for (Token token : tokens)
             leaving.computeIfAbsent(token.from(), _ -> new ArrayList<>()).add(token);
         for (int node = 0; node < leaving.lastKey(); node++) {
@@ -99,7 +104,7 @@ final class SynonymPaths {
                     longest == null || walk.last().to() > longest.last().to();
             if (longer && walk.last().word() != null && walk.entry().isWhole()) longest = walk;
             List<Token> following = leaving.getOrDefault(walk.last().to(), List.of());
-            boolean isGap = following.stream().allMatch(token -> token.word() == null);
+            boolean isGap = !insideAWord.get(walk.last().to());
             for (Token next : following) {
                 meter.addSteps(1);
                 if (next.word() == null && !isGap) continue;

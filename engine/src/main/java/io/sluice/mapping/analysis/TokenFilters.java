@@ -112,7 +112,7 @@ final class TokenFilters {
                 normalizing(PatternReplace.read(options, options.flag("all", true), corrected)::inTokens)
                         .with(Trait.METERED);
             case "word_delimiter_graph" ->
-                wordDelimiter(options).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
+                wordDelimiter(options).with(Trait.SPLITS).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
             case "synonym" -> synonyms(options, before, false, corrected).with(Trait.MULTIPLIES);
             case "synonym_graph" ->
                 synonyms(options, before, true, corrected)

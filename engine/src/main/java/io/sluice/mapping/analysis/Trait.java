@@ -18,6 +18,10 @@ public enum Trait {
     KEEPS_GRAPH,
     /** It can make paths of different lengths through a text. */
     BRANCHES,
+    /** It has {@code word_delimiter_graph}. */
+    SPLITS,
+    /** It {@link #SPLITS} words ahead of {@code synonym_graph}, which cannot read their parts without a {@link WholeGraph}. */
+    SPLITS_BEFORE_SYNONYMS,
     /** It has {@code synonym} or {@code synonym_graph}. */
     ADDS_SYNONYMS,
     /** It has a {@link DroppingFilter}, a {@link ShortWordsFilter} or a {@link DuplicatesFilter}. */

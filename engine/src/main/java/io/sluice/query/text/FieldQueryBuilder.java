@@ -17,11 +17,11 @@ import io.sluice.query.phrase.PhrasePrefixQuery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -30,6 +30,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SynonymQuery;
@@ -39,7 +40,10 @@ import org.apache.lucene.util.QueryBuilder;
 import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 import org.jspecify.annotations.Nullable;
 
-/** Lucene's walk over analyzed text, with each term looked up as its field's type demands. Used once. */
+/**
+ * Lucene's walk over analyzed text, with each term looked up as its field's type demands. That usual reading finds what OpenSearch does.
+ * Where it can miss, a {@link WordGraph} and an {@link IndexedText} are searched beside it. Used once.
+ */
 final class FieldQueryBuilder extends QueryBuilder {
     /** In hundreds of fields it takes long enough to outlast a search. */
     private static final int LONG_TEXT = 1_000;
@@ -51,10 +55,13 @@ final class FieldQueryBuilder extends QueryBuilder {
     private final MappedField field;
     private final Map<MappedField, Float> group;
     private final float tieBreaker;
-    private @Nullable Query lastTermQuery;
-    private String lastTerm = "";
+    private final Map<Query, String> termsByQuery = new HashMap<>();
     private int phraseExpansions;
     private boolean sawGraph;
+
+    /** Whether filters may have left Lucene a graph whose paths are not the text's. */
+    private boolean spoiled;
+
     private boolean spellingOut;
 
     /** The group is the field alone, or the fields in which each term is looked up as if they were one. */
@@ -109,92 +116,47 @@ final class FieldQueryBuilder extends QueryBuilder {
         Meter meter = matcher.scope().meter();
         if (text.length() > LONG_TEXT) RequestWork.checkIn();
         meter.addText(analyzer, text.length());
-        return meter.run(() -> {
-            IndexedText indexed =
-                    field instanceof MappedText words ? IndexedText.ifUnlike(analyzer, words, text, meter) : null;
-            WordGraph graph = Trait.CUTS_BRANCHES.isOf(analyzer) && !Trait.SHIFTS_NODES.isOf(analyzer)
-                    ? WordGraph.ifCut(
-                            analyzer, name, text, matcher.scope(), word -> indexed != null && indexed.addsSynonym(word))
-                    : null;
-            return quoted ? phrase(text, graph, indexed, slop) : words(text, graph, indexed, operator);
-        });
+        return meter.run(() -> readings(text, operator, quoted, slop));
     }
 
-    private @Nullable Query phrase(String text, @Nullable WordGraph graph, @Nullable IndexedText indexed, int slop) {
-        // Documents that were indexed through such filters have the positions of the spoiled graph.
-        boolean asLucene =
-                graph == null || (field instanceof MappedText words && Trait.CUTS_BRANCHES.isOf(words.analyzer()));
-        Query mended = graph != null && asLucene ? matcher.scope().further(() -> phraseOf(graph, slop)) : null;
-        Query usual = graph != null && !asLucene
-                ? phraseOf(graph, slop)
-                : super.createFieldQuery(analyzer, BooleanClause.Occur.MUST, field.name(), text, true, slop);
-        List<Query> any = new ArrayList<>();
-        if (usual != null) any.add(usual);
+    private @Nullable Query readings(String text, BooleanClause.Occur operator, boolean quoted, int slop) {
+        WordGraph graph = WordGraph.ifMisread(analyzer, field.name(), text, matcher.scope(), quoted && slop == 0);
+        spoiled = graph != null || Trait.TANGLES_PATHS.isOf(analyzer);
+        // OpenSearch refuses such an analyzer, so nothing calls for what Lucene makes of it.
+        boolean onlyMended = graph != null && graph.isMended() && Trait.SPLITS_BEFORE_SYNONYMS.isOf(analyzer);
+        Query usual = onlyMended
+                ? mended(graph, operator, quoted, slop)
+                : super.createFieldQuery(analyzer, operator, field.name(), text, quoted, slop);
+        Query mended = onlyMended ? null : matcher.scope().further(() -> mended(graph, operator, quoted, slop));
+        if (usual == null) return mended;
+        IndexedText indexed = field instanceof MappedText words
+                ? IndexedText.ifUnlike(analyzer, words, text, matcher.scope().meter())
+                : null;
+        PhraseQuery own = indexed == null
+                        || (graph == null && (quoted ? indexed.isFoundByPhrase(slop) : indexed.isFoundByWords()))
+                ? null
+                : asIndexed(indexed);
+        return quoted ? anyPhrase(usual, mended, own) : Readings.of(usual, mended, own);
+    }
+
+    private @Nullable Query mended(@Nullable WordGraph graph, BooleanClause.Occur operator, boolean quoted, int slop) {
+        if (graph == null || !graph.isMended()) return null;
+        return quoted ? phraseOf(graph, slop) : wordsOf(graph, operator);
+    }
+
+    private static Query anyPhrase(Query usual, @Nullable Query mended, @Nullable PhraseQuery own) {
+        List<Query> any = new ArrayList<>(List.of(usual));
         if (mended != null && !mended.equals(usual)) any.add(new FurtherReading(mended));
-        if (any.isEmpty()) return null;
-        PhraseQuery own = indexed == null || indexed.isFoundByPhrase(slop) ? null : asIndexed(indexed);
-        if (own != null && !own.equals(usual) && !own.equals(mended))
-            any.add(Queries.boost(new FurtherReading(own), asOneWord(own)));
+        if (own != null && !own.equals(usual) && !own.equals(mended)) any.add(Readings.asFurtherReading(own));
         return Queries.best(any, 0);
     }
 
-    private @Nullable Query words(
-            String text, @Nullable WordGraph graph, @Nullable IndexedText indexed, BooleanClause.Occur operator) {
-        Query usual = graph == null
-                ? super.createFieldQuery(analyzer, operator, field.name(), text, false, 0)
-                : new GraphWords(operator, word -> queryOf(word, false, 0), this::waysOf).build(graph);
-        if (usual == null) return null;
-        if (group.size() > 1 && Trait.TANGLES_PATHS.isOf(analyzer)) return orOwnWordsInAnyField(usual, text, graph);
-        PhraseQuery own = ownWords(indexed, graph);
-        return own == null ? usual : new OrOwnWords(usual, own, asOneWord(own), wordsOf(own));
-    }
-
-    private Query orOwnWordsInAnyField(Query usual, String text, @Nullable WordGraph graph) {
-        List<Query> any = new ArrayList<>();
-        int fewestWords = Integer.MAX_VALUE;
-        for (var member : group.entrySet()) {
-            if (!(member.getKey() instanceof MappedText words)) continue;
-            PhraseQuery own = new FieldQueryBuilder(matcher, words, analyzer, Map.of(words, 1f), 0)
-                    .ownWords(
-                            IndexedText.ifUnlike(
-                                    analyzer, words, text, matcher.scope().meter()),
-                            graph);
-            if (own == null) continue;
-            any.add(Queries.boost(own, member.getValue() * asOneWord(own)));
-            fewestWords = Math.min(fewestWords, wordsOf(own));
-        }
-        return any.isEmpty() ? usual : new OrOwnWords(usual, Queries.best(any, 0), 1, fewestWords);
-    }
-
-    private static int wordsOf(PhraseQuery own) {
-        return (int) IntStream.of(own.getPositions()).distinct().count();
-    }
-
-    private @Nullable PhraseQuery ownWords(@Nullable IndexedText indexed, @Nullable WordGraph graph) {
-        return indexed == null || (graph == null && indexed.isFoundByWords()) ? null : asIndexed(indexed);
-    }
-
-    /** Indexing through a spoiled graph can tear a wording and all its synonyms apart. It is then also searched as it is indexed. */
-    private List<Query> waysOf(List<Wording> ways) {
-        sawGraph = true;
-        boolean phrases = getAutoGenerateMultiTermSynonymsPhraseQuery();
-        List<Query> any = new ArrayList<>();
-        for (Wording way : ways) any.add(queryOf(way, phrases, 0));
-        if (phrases && field instanceof MappedText words && Trait.CUTS_BRANCHES.isOf(words.analyzer())) {
-            for (int i = 0; i < ways.size(); i++) {
-                Wording way = ways.get(i);
-                // What stood in a gap is not known, and the words would close up without it.
-                if (way.words() < 2 || way.words() < way.end() - way.start()) continue;
-                IndexedText indexed = IndexedText.of(way, words, matcher.scope().meter());
-                PhraseQuery torn = ways.stream().anyMatch(indexed::has) ? null : asIndexed(indexed);
-                if (torn == null) continue;
-                // Beside its way it would count, once Lucene has made one list of all optional clauses.
-                any.set(
-                        i,
-                        Queries.best(List.of(any.get(i), Queries.boost(new FurtherReading(torn), asOneWord(torn))), 0));
-            }
-        }
-        return any;
+    private @Nullable Query wordsOf(WordGraph graph, BooleanClause.Occur operator) {
+        return new GraphWords(operator, word -> queryOf(word, false, 0), way -> {
+                    sawGraph = true;
+                    return queryOf(way, getAutoGenerateMultiTermSynonymsPhraseQuery(), 0);
+                })
+                .build(graph);
     }
 
     private @Nullable PhraseQuery asIndexed(IndexedText indexed) {
@@ -207,11 +169,6 @@ final class FieldQueryBuilder extends QueryBuilder {
                 scope.phrases().onToken(number, 1, 1);
             return phrase;
         });
-    }
-
-    /** The boost with which a text as indexed adds hits, and leaves the scores of the others. */
-    private static float asOneWord(PhraseQuery own) {
-        return 1f / own.getTerms().length;
     }
 
     private @Nullable Query phraseOf(WordGraph graph, int slop) {
@@ -254,10 +211,8 @@ final class FieldQueryBuilder extends QueryBuilder {
     @Override
     protected Query analyzeGraphBoolean(String name, TokenStream stream, BooleanClause.Occur operator)
             throws IOException {
-        // Lucene fails on a graph that a filter such as [unique] has left with no path to its end.
-        if (Trait.TANGLES_PATHS.isOf(analyzer)
-                && !new GraphTokenStreamFiniteStrings(stream).getFiniteStrings().hasNext())
-            return analyzeMultiBoolean(name, stream, operator);
+        // Lucene fails on a graph that filters have left with no path to its end.
+        if (!new GraphTokenStreamFiniteStrings(stream).getFiniteStrings().hasNext()) return MatchNoDocsQuery.INSTANCE;
         sawGraph = true;
         return super.analyzeGraphBoolean(name, stream, operator);
     }
@@ -275,11 +230,11 @@ final class FieldQueryBuilder extends QueryBuilder {
         if (group.size() > 1) return acrossFields(List.of(term.bytes()));
         String text = term.text();
         Fuzziness fuzziness = matcher.fuzziness();
-        lastTerm = text;
-        lastTermQuery = matcher.leaf(() -> fuzziness == null
+        Query query = matcher.leaf(() -> fuzziness == null
                 ? field.termQuery(text, matcher.scope()::now)
                 : Patterns.fuzzy(field, text, fuzziness));
-        return lastTermQuery;
+        termsByQuery.put(query, text);
+        return query;
     }
 
     @Override
@@ -308,6 +263,8 @@ final class FieldQueryBuilder extends QueryBuilder {
 
     @Override
     protected Query analyzeGraphPhrase(TokenStream stream, String name, int slop) throws IOException {
+        if (slop == 0 && spoiled && matcher.scope().maySpellOut())
+            return phrases(other -> graphPhrase(other, 0).asOrderedSpans(stream));
         spellingOut =
                 slop > 0 && GraphPhrase.hasFewPaths(stream) && matcher.scope().maySpellOut();
         if (spellingOut) return super.analyzeGraphPhrase(stream, name, slop);
@@ -347,10 +304,7 @@ final class FieldQueryBuilder extends QueryBuilder {
     }
 
     private static Query withLastWord(Query query, UnaryOperator<Query> change) {
-        if (query instanceof OrOwnWords readings) {
-            Query last = lastWord(readings.usual);
-            return readings.withEach(words -> lastWord(words).equals(last) ? withLastWord(words, change) : words);
-        }
+        if (query instanceof Readings readings) return readings.withEach(words -> withLastWord(words, change), true);
         if (!(query instanceof BooleanQuery bool) || bool.clauses().isEmpty()) return change.apply(query);
         List<BooleanClause> clauses = bool.clauses();
         return new BooleanQuery.Builder()
@@ -359,14 +313,9 @@ final class FieldQueryBuilder extends QueryBuilder {
                 .build();
     }
 
-    private static Query lastWord(Query query) {
-        return query instanceof BooleanQuery bool && !bool.clauses().isEmpty()
-                ? bool.clauses().getLast().query()
-                : query;
-    }
-
     private Query asPrefix(Query lastWord) {
-        if (lastWord.equals(lastTermQuery)) return Patterns.prefix(field, lastTerm);
+        String term = termsByQuery.get(lastWord);
+        if (term != null) return Patterns.prefix(field, term);
         boolean synonymPhrases = (lastWord instanceof BooleanQuery || lastWord instanceof DisjunctionMaxQuery)
                 && getAutoGenerateMultiTermSynonymsPhraseQuery();
         return synonymPhrases ? PhrasePrefixQuery.from(lastWord, matcher.maxExpansions()) : lastWord;

@@ -1,6 +1,5 @@
 package io.sluice.query.text;
 
-import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.phrase.PhrasePrefixQuery;
 import io.sluice.query.phrase.SpanChainQuery;
@@ -8,13 +7,17 @@ import io.sluice.query.phrase.SpanChainQuery.Way;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.queries.spans.SpanNearQuery;
+import org.apache.lucene.queries.spans.SpanOrQuery;
 import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +65,7 @@ record GraphPhrase(QueryScope scope, String field, int slop, int expansions) {
         for (int i = 0; i <= joints.length; i++) {
             var paths = graph.getFiniteStrings(i == 0 ? 0 : joints[i - 1], i == joints.length ? -1 : joints[i]);
             // A filter such as [unique] can leave a graph with no path to its end.
-            if (!paths.hasNext()) return Queries.best(List.of(), 0);
+            if (!paths.hasNext()) return MatchNoDocsQuery.INSTANCE;
             List<Wording> stretch = new ArrayList<>();
             while (paths.hasNext()) {
                 if (stretch.size() == IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
@@ -73,14 +76,50 @@ record GraphPhrase(QueryScope scope, String field, int slop, int expansions) {
         return build(stretches);
     }
 
-    /** If the last stretch can be a gap, the word before it can be the prefix. */
     Query build(List<List<Wording>> stretches) {
-        List<Query> chains = new ArrayList<>();
-        for (var rest = trimmed(stretches); !rest.isEmpty(); rest = trimmed(rest.subList(0, rest.size() - 1))) {
-            chains.add(chain(rest));
-            if (expansions == 0 || rest.getLast().stream().noneMatch(Wording::isGap)) break;
+        List<List<Wording>> worded = trimmed(stretches);
+        return worded.isEmpty() ? MatchNoDocsQuery.INSTANCE : chain(worded);
+    }
+
+    /**
+     * An exact phrase as OpenSearch runs it. Those spans keep no gap ahead of a word without synonyms, put each other gap one word early,
+     * and never go back. Over a graph that filters have spoiled, anything else would find other documents, which could lack a word.
+     */
+    Query asOrderedSpans(TokenStream tokens) throws IOException {
+        var graph = new GraphTokenStreamFiniteStrings(tokens);
+        if (!graph.getFiniteStrings().hasNext()) return MatchNoDocsQuery.INSTANCE;
+        int[] joints = graph.articulationPoints();
+        var stretches = new SpanQuery[joints.length + 1];
+        for (int i = 0; i < stretches.length; i++) {
+            int start = i == 0 ? 0 : joints[i - 1];
+            boolean last = i == joints.length;
+            List<SpanQuery> any = new ArrayList<>();
+            for (var paths = graph.getFiniteStrings(start, last ? -1 : joints[i]); paths.hasNext(); )
+                any.add(inOrder(read(paths.next()), graph.hasSidePath(start), last && expansions > 0));
+            stretches[i] = any.size() == 1 ? any.getFirst() : new SpanOrQuery(any.toArray(SpanQuery[]::new));
         }
-        return Queries.best(chains, 0);
+        return stretches.length == 1 ? stretches[0] : new SpanNearQuery(stretches, 0, true);
+    }
+
+    private SpanQuery inOrder(Wording path, boolean withGaps, boolean endsInPrefix) {
+        var near = SpanNearQuery.newOrderedNearQuery(field);
+        SpanQuery previous = null;
+        int gap = 0;
+        int parts = 0;
+        for (List<SpanQuery> forms : way(path, endsInPrefix).positions()) {
+            if (forms.isEmpty()) {
+                if (withGaps) gap++;
+                continue;
+            }
+            scope.countClause();
+            if (gap > 0) near.addGap(gap);
+            if (previous != null) near.addClause(previous);
+            parts += 1 + gap;
+            previous = forms.getFirst();
+            gap = 0;
+        }
+        Objects.requireNonNull(previous);
+        return parts == 1 ? previous : near.addClause(previous).build();
     }
 
     private Wording read(TokenStream tokens) throws IOException {

@@ -1,7 +1,6 @@
 package io.sluice.query.text;
 
 import io.sluice.query.clause.Queries;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -14,27 +13,17 @@ import org.jspecify.annotations.Nullable;
  * A {@code match} of a {@link WordGraph}: a clause for each stretch, as Lucene makes of a whole graph.
  *
  * @param rowOf makes the query of a stretch that is one word with its forms
- * @param waysOf makes those of a stretch's wordings, of which any will do
+ * @param wayOf makes that of one among a stretch's wordings, of which any will do
  */
-record GraphWords(Occur operator, Function<Wording, Query> rowOf, Function<List<Wording>, List<Query>> waysOf) {
+record GraphWords(Occur operator, Function<Wording, Query> rowOf, Function<Wording, Query> wayOf) {
     /** Of the combinations of the forms of a synonym's words, which n-grams multiply. */
     private static final int MOST_SPELLED_OUT = 16;
 
-    /** Null if it has no words. A stretch that can be a gap is not needed. */
+    /** Null if it has no words. */
     @Nullable
     Query build(WordGraph graph) {
-        List<Query> all = new ArrayList<>();
-        List<Query> needed = new ArrayList<>();
-        for (List<Wording> stretch : graph.clauses()) {
-            List<Wording> worded = stretch.stream().filter(way -> !way.isGap()).toList();
-            if (worded.isEmpty()) continue;
-            all.add(anyOf(worded));
-            if (worded.size() == stretch.size()) needed.add(all.getLast());
-        }
-        if (all.isEmpty()) return null;
-        return needed.isEmpty() || needed.size() == all.size()
-                ? joined(all)
-                : new OrOwnWords(joined(all), joined(needed));
+        List<Query> all = graph.clauses().stream().map(this::anyOf).toList();
+        return all.isEmpty() ? null : joined(all);
     }
 
     private Query joined(List<Query> stretches) {
@@ -48,11 +37,12 @@ record GraphWords(Occur operator, Function<Wording, Query> rowOf, Function<List<
     private Query anyOf(List<Wording> ways) {
         Wording word = GraphPhrase.asRow(List.of(ways));
         if (word != null) return rowOf.apply(word);
-        List<Query> any = waysOf.apply(ways.stream()
+        List<Query> any = ways.stream()
                 .flatMap(way -> way.words() > 1 && way.combinations() > MOST_SPELLED_OUT
                         ? Stream.of(way)
                         : way.spelledOut().stream())
-                .toList());
+                .map(wayOf)
+                .toList();
         return any.size() == 1 ? any.getFirst() : Queries.any(any);
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.query.text;
 
-import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.analysis.WholeGraph;
@@ -12,7 +11,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -30,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * can miss the very text that they were made of.
  *
  * <p>The cure must find nothing else. So it asks for <em>all</em> the stored tokens, each in its place, and only if they include all that
- * the query's own analyzer asks for, or if its rules only add to the text, and the query would find those tokens without them.
+ * the query's own analyzer asks for.
  */
 final class IndexedText {
     private static final int BYTES_FOR_A_TOKEN = 160;
@@ -43,26 +41,17 @@ final class IndexedText {
     private final String field;
     private final List<Token> stored;
     private final List<Token> asked;
-    private final Supplier<List<Token>> askedWithoutSynonyms;
     private final Wording storedRow;
     private final Set<String> terms;
-    private final Set<String> synonyms;
     private final Meter meter;
 
-    private IndexedText(
-            String field,
-            List<Token> stored,
-            List<Token> asked,
-            Supplier<List<Token>> askedWithoutSynonyms,
-            Meter meter) {
+    private IndexedText(String field, List<Token> stored, List<Token> asked, Meter meter) {
         this.field = field;
         this.stored = stored;
         this.asked = asked;
-        this.askedWithoutSynonyms = askedWithoutSynonyms;
         this.meter = meter;
         storedRow = row(stored);
         terms = stored.stream().map(Token::term).collect(Collectors.toSet());
-        synonyms = stored.stream().filter(Token::synonym).map(Token::term).collect(Collectors.toSet());
     }
 
     /** Null unless the field's documents could have the text otherwise than the paths that the query's analyzer makes of it. */
@@ -72,31 +61,13 @@ final class IndexedText {
         if (!tangles && !Trait.BRANCHES.isOf(indexing) && !Trait.ADDS_SYNONYMS.isOf(indexing)) return null;
         List<Token> stored = tokens(indexing, field.name(), text, meter);
         List<Token> asked = searching.equals(indexing) ? stored : tokens(searching, field.name(), text, meter);
-        var indexed = new IndexedText(
-                field.name(), stored, asked, () -> withoutSynonyms(searching, field.name(), text, meter), meter);
-        boolean stacksRepeats = !indexed.synonyms.isEmpty() && indexed.storedRow.repeatsAWord();
-        if ((tangles && branches(asked)) || branches(stored) || stacksRepeats) return indexed;
-        // A filter can drop every trace of a synonym, and leave the text's own words in other places.
-        return tangles && !indexed.has(row(asked)) && indexed.isFoundWithoutSynonyms() ? indexed : null;
-    }
-
-    /** Of a text that is written in these words, with the last form of each, which is the longest of its n-grams. */
-    static IndexedText of(Wording words, MappedText field, Meter meter) {
-        List<Token> asked = new ArrayList<>();
-        for (List<String> forms : words.positions()) {
-            if (!forms.isEmpty()) asked.add(new Token(forms.getLast(), asked.size(), 1, 0, 0, false));
-        }
-        String text = asked.stream().map(Token::term).collect(Collectors.joining(" "));
-        return new IndexedText(
-                field.name(), tokens(field.analyzer(), field.name(), text, meter), asked, List::of, meter);
-    }
-
-    boolean addsSynonym(String word) {
-        return synonyms.contains(word);
+        var indexed = new IndexedText(field.name(), stored, asked, meter);
+        boolean stacksRepeats = stored.stream().anyMatch(Token::synonym) && indexed.storedRow.repeatsAWord();
+        return (tangles && branches(asked)) || branches(stored) || stacksRepeats ? indexed : null;
     }
 
     /** Whether a phrase of these words would find it. */
-    boolean has(Wording phrase) {
+    private boolean has(Wording phrase) {
         List<List<String>> words = phrase.part(phrase.start(), Math.max(phrase.start(), phrase.end()))
                 .positions();
         List<List<String>> held = storedRow.positions();
@@ -126,8 +97,7 @@ final class IndexedText {
     /** All its tokens, each in its place. Null if that could find what the query's analyzer does not ask for. */
     @Nullable
     PhraseQuery exactly() {
-        if (stored.isEmpty() || stored.size() > MOST_TOKENS) return null;
-        if (!hasAllThatIsAsked() && !isFoundWithoutSynonyms()) return null;
+        if (stored.isEmpty() || stored.size() > MOST_TOKENS || !hasAllThatIsAsked()) return null;
         var phrase = new PhraseQuery.Builder();
         int first = storedRow.start();
         for (int at = first; at < storedRow.positions().size(); at++) {
@@ -143,29 +113,6 @@ final class IndexedText {
         return asked.stream()
                 .allMatch(token -> terms.contains(token.term)
                         || (token.synonym && !kept.get(token.start, token.end).isEmpty()));
-    }
-
-    /** A filter after the synonyms can drop the text's own words or join them to others, so that they only seem to be replaced. */
-    private boolean isFoundWithoutSynonyms() {
-        if (stored.size() > MOST_TOKENS) return false;
-        List<Token> own = askedWithoutSynonyms.get();
-        return !own.isEmpty() && has(row(own));
-    }
-
-    /** Empty unless the analyzer has synonyms, and each of the text's tokens comes out of those filters as it went in. */
-    private static List<Token> withoutSynonyms(Analyzer analyzer, String field, String text, Meter meter) {
-        if (!Trait.ADDS_SYNONYMS.isOf(analyzer) || !Trait.TANGLES_PATHS.isOf(analyzer)) return List.of();
-        try (Analyzer after = Analyzers.upToLastSynonyms(analyzer);
-                Analyzer before = Analyzers.withoutSynonyms(after);
-                Analyzer others = Analyzers.withoutSynonyms(analyzer)) {
-            boolean keepsAll =
-                    ownTerms(tokens(after, field, text, meter)).equals(ownTerms(tokens(before, field, text, meter)));
-            return keepsAll ? tokens(others, field, text, meter) : List.of();
-        }
-    }
-
-    private static List<String> ownTerms(List<Token> tokens) {
-        return tokens.stream().filter(token -> !token.synonym).map(Token::term).toList();
     }
 
     private static boolean isGraph(List<Token> tokens) {

@@ -13,11 +13,8 @@ public final class MinimumShouldMatch {
 
     public static Query apply(Query query, @Nullable String rule) {
         if (rule == null) return query;
-        if (query instanceof OrOwnWords readings) {
-            return phraseFallsShort(readings, rule)
-                    ? apply(readings.usual, rule)
-                    : readings.withEach(reading -> apply(reading, rule));
-        }
+        if (query instanceof Readings readings)
+            return readings.withEach(reading -> apply(reading, rule), canBeMet(readings.usual, rule));
         if (!(query instanceof BooleanQuery bool)) return query;
         int required = required(bool.getClauses(BooleanClause.Occur.SHOULD).size(), rule);
         if (required <= 0) return query;
@@ -27,11 +24,11 @@ public final class MinimumShouldMatch {
                 .build();
     }
 
-    /** No minimum applies to a phrase, so one with too few words would still match. */
-    private static boolean phraseFallsShort(OrOwnWords readings, String rule) {
-        return readings.ownIsPhrase()
-                && readings.allWords() instanceof BooleanQuery
-                && required(readings.phraseWorth(), rule) > readings.phraseWorth();
+    /** The text as it is indexed is a phrase, to which no minimum applies. It counts for all the words, and for no more. */
+    private static boolean canBeMet(Query query, String rule) {
+        if (!(query instanceof BooleanQuery words)) return true;
+        int optional = words.getClauses(BooleanClause.Occur.SHOULD).size();
+        return required(optional, rule) <= optional;
     }
 
     static int required(int optional, String rule) {

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -29,8 +28,10 @@ import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A text's token graph with its stop words still in it. Dropping one from the start or end of a synonym cuts that synonym's path, and
- * Lucene then loses it, or joins it to another. So does {@code remove_duplicates}, to two synonyms that start alike.
+ * A text's token graph with its stop words still in it. Dropping one from the start or end of a path cuts that path, and Lucene then
+ * loses others too, or joins them. So does {@code remove_duplicates}, to two synonyms that start alike.
+ *
+ * <p>It keeps only the paths that still say what the text does; see {@link #isWhole}.
  */
 final class WordGraph {
     /** For each position of each path, and for the path itself. */
@@ -38,14 +39,14 @@ final class WordGraph {
 
     /** All the tokens from one node to another. */
     private static final class Link {
+        final int from;
         final int to;
         final Set<String> forms = new LinkedHashSet<>();
         /** Whether one of them is the text's own, and no synonym. */
         boolean own;
 
-        boolean keepsOwn;
-
-        Link(int to) {
+        Link(int from, int to) {
+            this.from = from;
             this.to = to;
         }
     }
@@ -55,40 +56,49 @@ final class WordGraph {
 
     private final List<List<Wording>> stretches = new ArrayList<>();
     private final List<List<Wording>> clauses = new ArrayList<>();
-    private boolean drops;
+    /** The nodes from which a part leaves, of a word that is still there as a whole. */
+    private final BitSet insideAWord = new BitSet();
+
     private boolean twoPathsStartAlike;
-    private boolean neighborsHaveSynonyms;
     private boolean cut;
+    private boolean hasGaps;
+    private boolean branches;
+    private boolean lostAWord;
 
     private WordGraph() {}
 
     /**
-     * Null if the text's graph is whole without its stop words.
+     * Null if Lucene reads the text's graph rightly, or if the analyzer leaves no paths to follow.
      *
-     * @param addedByIndexing whether a document of this text would be given that word as a synonym
+     * @param exact whether it is for an exact phrase, in which OpenSearch loses the gaps of any graph
      */
-    static @Nullable WordGraph ifCut(
-            Analyzer analyzer, String field, String text, QueryScope scope, Predicate<String> addedByIndexing) {
+    static @Nullable WordGraph ifMisread(
+            Analyzer analyzer, String field, String text, QueryScope scope, boolean exact) {
+        if (!Trait.CUTS_BRANCHES.isOf(analyzer) && !(exact && Trait.BRANCHES.isOf(analyzer))) return null;
+        if (Trait.TANGLES_PATHS.isOf(analyzer) || Trait.SHIFTS_NODES.isOf(analyzer)) return null;
         try (TokenStream tokens = new QueryTokens(analyzer.tokenStream(field, text), scope, 1, false)) {
             var whole = new WholeGraph();
             WordGraph graph = whole.during(() -> read(tokens));
             graph.cut = whole.wasMended() || (Trait.KEEPS_POSITION.isOf(analyzer) && graph.twoPathsStartAlike);
-            if (!graph.cut && !graph.drops) return null;
-            // Such neighbors may be the words of one synonym, and a gap for one would let the other match alone.
-            boolean noGaps = Trait.TANGLES_PATHS.isOf(analyzer) && graph.neighborsHaveSynonyms;
-            graph.findStretches(scope.meter(), word -> noGaps || addedByIndexing.test(word));
-            return graph.cut ? graph : null;
+            if (!graph.cut && !(graph.hasGaps && graph.branches)) return null;
+            graph.findStretches(scope.meter());
+            return graph.cut || exact ? graph : null;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** The wordings between each two nodes at which all paths meet. One is a gap only if the text itself has nothing else there. */
+    /** False if some stretch has words, but no whole path. Such a graph is not searched. */
+    boolean isMended() {
+        return !lostAWord;
+    }
+
+    /** The wordings between each two nodes at which all paths meet. A gap is alone in its stretch. */
     List<List<Wording>> stretches() {
         return stretches;
     }
 
-    /** The {@link #stretches}, but word by word where filters have left only one path: such words have no synonym to bind them. */
+    /** The {@link #stretches} that are no gaps, but word by word where filters have left only one path: such words have no synonym to bind them. */
     List<List<Wording>> clauses() {
         return clauses;
     }
@@ -115,25 +125,18 @@ final class WordGraph {
         var type = tokens.addAttribute(TypeAttribute.class);
         var graph = new WordGraph();
         Set<String> wordsOfNode = new HashSet<>();
-        var withSynonyms = new BitSet();
         tokens.reset();
         for (int node = -1; tokens.incrementToken(); ) {
             if (increment.getPositionIncrement() > 0) wordsOfNode = new HashSet<>();
             node = Math.max(0, node + increment.getPositionIncrement());
-            Link link = graph.links
-                    .computeIfAbsent(node, _ -> new LinkedHashMap<>())
-                    .computeIfAbsent(node + length.getPositionLength(), Link::new);
+            int to = node + length.getPositionLength();
+            Link link = graph.link(node, to);
             boolean own = !WholeGraph.isSynonym(type);
             link.own |= own;
-            if (!own) {
-                withSynonyms.set(node);
-                graph.neighborsHaveSynonyms |= node > 0 && withSynonyms.get(node - 1);
-            }
-            if (WholeGraph.isDropped(type)) {
-                graph.drops = true;
-                continue;
-            }
-            link.keepsOwn |= own;
+            graph.branches |= to > node + 1;
+            graph.hasGaps |= increment.getPositionIncrement() > 1 || WholeGraph.isDropped(type);
+            if (WholeGraph.isDropped(type)) continue;
+            if (own) graph.insideAWord.set(node, to);
             String word = term.toString();
             if (link.forms.add(word) && !wordsOfNode.add(word)) graph.twoPathsStartAlike = true;
         }
@@ -141,19 +144,19 @@ final class WordGraph {
         return graph;
     }
 
-    private void findStretches(Meter meter, Predicate<String> rulesOutGap) {
+    private Link link(int from, int to) {
+        return links.computeIfAbsent(from, _ -> new LinkedHashMap<>()).computeIfAbsent(to, _ -> new Link(from, to));
+    }
+
+    private void findStretches(Meter meter) {
         for (int start = 0, end; !links.isEmpty() && start <= links.lastKey(); start = end) {
             end = start + 1;
             for (int node = start; node < end; node++) {
-                for (int to :
-                        links.computeIfAbsent(node, WordGraph::emptyPosition).keySet()) end = Math.max(end, to);
+                if (!links.containsKey(node)) link(node, node + 1).own = true;
+                for (Iterator<Link> next = leaving(node); next.hasNext(); ) end = Math.max(end, next.next().to);
             }
-            addStretch(paths(start, end, meter), rulesOutGap);
+            addStretch(paths(start, end, meter));
         }
-    }
-
-    private static Map<Integer, Link> emptyPosition(int node) {
-        return Map.of(node + 1, new Link(node + 1));
     }
 
     private List<List<Link>> paths(int start, int end, Meter meter) {
@@ -188,41 +191,41 @@ final class WordGraph {
         return Objects.requireNonNull(links.get(node)).values().iterator();
     }
 
-    /**
-     * A synonym that has only stop words is left out, since it would match anything. If the text's own words are such, its documents
-     * have a gap there, unless indexing adds the synonyms too.
-     */
-    private void addStretch(List<List<Link>> paths, Predicate<String> rulesOutGap) {
+    private void addStretch(List<List<Link>> paths) {
         List<Wording> all = paths.stream().map(WordGraph::wording).toList();
-        cut |= all.size() > 1
-                && all.stream()
-                        .anyMatch(path -> path.start() > 0
-                                || path.end() < path.positions().size());
-        List<Wording> kept =
-                all.stream().filter(path -> !path.isGap()).distinct().toList();
-        List<List<Link>> own = paths.stream()
-                .filter(path -> path.stream().allMatch(link -> link.own))
-                .toList();
-        boolean ownIsGap = !own.isEmpty() && own.stream().flatMap(List::stream).noneMatch(link -> link.keepsOwn);
-        List<Wording> stretch = new ArrayList<>(kept);
-        if (kept.isEmpty()) {
-            stretch.add(own.isEmpty() ? all.getFirst() : wording(own.getFirst()));
-        } else if (ownIsGap && kept.stream().noneMatch(path -> hasOnly(path, rulesOutGap))) {
-            stretch.add(new Wording(
-                    own.getFirst().stream().map(_ -> List.<String>of()).toList()));
-            cut = true;
+        if (all.stream().allMatch(Wording::isGap)) {
+            stretches.add(List.of(
+                    wording(paths.stream().filter(WordGraph::isOwn).findFirst().orElse(paths.getFirst()))));
+            cut |= all.size() > 1;
+            return;
         }
-        stretches.add(stretch);
-        if (stretch.size() == 1 && all.stream().filter(path -> !path.isGap()).count() == 1) {
-            for (List<String> forms : stretch.getFirst().positions()) clauses.add(List.of(new Wording(List.of(forms))));
-        } else {
-            clauses.add(stretch);
+        cut |= all.size() > 1 && !all.stream().allMatch(Wording::hasItsEnds);
+        List<Wording> whole =
+                paths.stream().filter(this::isWhole).map(WordGraph::wording).toList();
+        lostAWord |= whole.isEmpty();
+        stretches.add(whole.stream().distinct().toList());
+        if (whole.size() != 1) clauses.add(stretches.getLast());
+        else {
+            for (List<String> forms : whole.getFirst().positions())
+                if (!forms.isEmpty()) clauses.add(List.of(new Wording(List.of(forms))));
         }
     }
 
-    private static boolean hasOnly(Wording path, Predicate<String> words) {
-        return path.positions().stream()
-                .allMatch(forms -> forms.isEmpty() || forms.stream().anyMatch(words));
+    /**
+     * Whether a path may stand for its stretch, though filters have dropped some of it. The text may lose its own stop words, as it does
+     * without synonyms. But {@code tb} is no form of {@code 2tb} while that is left, and {@code shirt} is no synonym of {@code tee}.
+     */
+    private boolean isWhole(List<Link> path) {
+        for (int at = 0; at < path.size(); at++) {
+            Link link = path.get(at);
+            if (!link.forms.isEmpty()) continue;
+            if (link.own ? insideAWord.get(link.from) : at == 0 || at == path.size() - 1) return false;
+        }
+        return !wording(path).isGap();
+    }
+
+    private static boolean isOwn(List<Link> path) {
+        return path.stream().allMatch(link -> link.own);
     }
 
     private static Wording wording(List<Link> path) {

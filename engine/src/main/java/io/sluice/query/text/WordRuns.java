@@ -1,7 +1,6 @@
 package io.sluice.query.text;
 
 import io.sluice.query.clause.Queries;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -27,48 +26,16 @@ public final class WordRuns {
     public Query withMinimum(Query query, String rule) {
         if (!(query instanceof BooleanQuery bool) || bool.clauses().stream().noneMatch(runs::contains))
             return MinimumShouldMatch.apply(query, rule);
-        Query all = spread(bool.clauses(), OrOwnWords::allWords);
-        Query needed = spread(bool.clauses(), WordRuns::neededWords);
-        Query words = MinimumShouldMatch.apply(needed.equals(all) ? all : new OrOwnWords(all, needed), rule);
-        return orOwnPhrases(words, bool, rule);
+        // A run as it is indexed is left out: as one clause it would lower a minimum such as 75%.
+        Query usual = spread(bool.clauses(), readings -> readings.usual);
+        return MinimumShouldMatch.apply(
+                Readings.of(usual, spread(bool.clauses(), Readings::mendedOrUsual), null), rule);
     }
 
-    private static Query neededWords(OrOwnWords readings) {
-        if (!readings.ownIsPhrase()) return readings.own;
-        return readings.usual instanceof OrOwnWords inner ? inner.own : readings.usual;
-    }
-
-    /** A run that is found as it was indexed counts for all its words. As one clause it would lower a minimum such as 75%. */
-    private Query orOwnPhrases(Query words, BooleanQuery bool, String rule) {
-        List<Query> phrases = new ArrayList<>();
-        List<BooleanClause> others = new ArrayList<>();
-        int worth = 0;
-        float ownBoost = 1;
-        for (BooleanClause clause : bool) {
-            if (runs.contains(clause) && unboosted(clause) instanceof OrOwnWords run && run.ownIsPhrase()) {
-                phrases.add(Queries.boost(run.own, boostOf(clause)));
-                worth += run.phraseWorth();
-                ownBoost = Math.min(ownBoost, run.ownBoost);
-            } else {
-                others.add(clause);
-            }
-        }
-        if (phrases.isEmpty()) return words;
-        BooleanQuery rest = spread(others, OrOwnWords::allWords);
-        int required = MinimumShouldMatch.required(
-                worth + rest.getClauses(BooleanClause.Occur.SHOULD).size(), rule);
-        var own = new BooleanQuery.Builder()
-                .add(rest.clauses())
-                .setMinimumNumberShouldMatch(Math.max(0, required - worth));
-        for (Query phrase : required <= 1 ? List.of(Queries.any(phrases)) : phrases)
-            own.add(phrase, BooleanClause.Occur.MUST);
-        return new OrOwnWords(words, own.build(), ownBoost, 0);
-    }
-
-    private BooleanQuery spread(List<BooleanClause> clauses, Function<OrOwnWords, Query> reading) {
+    private BooleanQuery spread(List<BooleanClause> clauses, Function<Readings, Query> reading) {
         var spread = new BooleanQuery.Builder();
         for (BooleanClause clause : clauses) {
-            Query run = unboosted(clause) instanceof OrOwnWords readings ? reading.apply(readings) : unboosted(clause);
+            Query run = unboosted(clause) instanceof Readings readings ? reading.apply(readings) : unboosted(clause);
             float boost = boostOf(clause);
             if (!runs.contains(clause)) spread.add(clause);
             else if (run instanceof BooleanQuery words && anyOneWillDo(words))

@@ -21,6 +21,10 @@ record Wording(List<List<String>> positions) {
         return words() == 0;
     }
 
+    boolean hasItsEnds() {
+        return start() == 0 && end() == positions.size();
+    }
+
     /** Of its first word, or its length if it has none. */
     int start() {
         int start = 0;

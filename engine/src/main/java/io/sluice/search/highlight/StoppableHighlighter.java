@@ -1,12 +1,12 @@
 package io.sluice.search.highlight;
 
-import org.apache.lucene.queries.spans.SpanQuery;
 import io.sluice.query.limit.WatchedPositions;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.uhighlight.LabelledCharArrayMatcher;
 import org.apache.lucene.search.uhighlight.OffsetsEnum;
@@ -29,14 +29,15 @@ final class StoppableHighlighter extends UnifiedHighlighter {
 
     @Override
     protected PhraseHelper getPhraseHelper(String field, Query query, Set<HighlightFlag> flags) {
-        var phrases = new PhraseHelper(
-                query, field, getFieldMatcher(field), this::requiresRewrite, this::preSpanQueryRewrite, false) {
-            @Override
-            public void createOffsetsEnumsForSpans(LeafReader text, int doc, List<OffsetsEnum> found)
-                    throws IOException {
-                super.createOffsetsEnumsForSpans(WatchedPositions.checking(text, check), doc, found);
-            }
-        };
+        var phrases =
+                new PhraseHelper(
+                        query, field, getFieldMatcher(field), this::requiresRewrite, this::preSpanQueryRewrite, false) {
+                    @Override
+                    public void createOffsetsEnumsForSpans(LeafReader text, int doc, List<OffsetsEnum> found)
+                            throws IOException {
+                        super.createOffsetsEnumsForSpans(WatchedPositions.checking(text, check), doc, found);
+                    }
+                };
         // Lucene has no hook between making these spans and running them, but hands out its own set.
         Set<SpanQuery> spans = phrases.getSpanQueries();
         List<UncountedSpans> uncounted = spans.stream().map(UncountedSpans::new).toList();

@@ -1,0 +1,174 @@
+package io.sluice.query;
+
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedText;
+import io.sluice.query.RandomShop.Item;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
+
+/**
+ * Judges which of a text's words a product has, with no query and no graph of synonyms. It knows the text's items and their rules, and
+ * analyzes each word alone.
+ */
+final class RequiredWords {
+    private record Token(String term, int from, int to) {}
+
+    private static final Map<String, List<String>> SECOND_LIST = Map.of(
+            "new", List.of("new", "fresh"),
+            "fresh", List.of("new", "fresh"),
+            "wide", List.of("wide", "very broad"),
+            "oak", List.of("teak"));
+
+    private final RandomShop shop;
+    private final Analyzer indexing;
+    private final Analyzer alone;
+    private final Analyzer beforeSynonyms;
+    private final List<Item> required;
+    private final Map<String, List<Token>> analyzed = new HashMap<>();
+    private final Map<Item, List<String>> forms = new HashMap<>();
+
+    RequiredWords(RandomShop shop) {
+        this.shop = shop;
+        List<String> unjoined = RandomShop.without(shop.searching, "pairs", "unique", "flatten_graph");
+        MappedText field = title(shop.schema(shop.indexing, unjoined));
+        indexing = field.analyzer();
+        alone = title(shop.schema(RandomShop.without(unjoined, "same", "plain", "other"), List.of()))
+                .analyzer();
+        List<String> early =
+                unjoined.stream().takeWhile(step -> !step.matches("same|plain")).toList();
+        beforeSynonyms = title(shop.schema(RandomShop.without(early, "other"), List.of()))
+                .analyzer();
+        required = shop.items.stream()
+                .filter(item -> !tokens(field.searchAnalyzer(false), item.own()).isEmpty())
+                .filter(item -> formsOf(item).findAny().isPresent())
+                .toList();
+    }
+
+    static MappedText title(Schema schema) {
+        return (MappedText) Objects.requireNonNull(schema.field("title"));
+    }
+
+    boolean hasAny() {
+        return !required.isEmpty();
+    }
+
+    /** How many of the required items the product lacks in every form. With {@code prefixes}, a word's start is enough. */
+    long lackedBy(List<String> values, boolean prefixes) {
+        Predicate<String> held = termsOf(values, prefixes);
+        return required.stream()
+                .filter(item -> formsOf(item).noneMatch(form -> hasAll(form, held)))
+                .count();
+    }
+
+    /** Whether it has any term of any form. */
+    boolean isTouchedBy(List<String> values) {
+        Predicate<String> held = termsOf(values, false);
+        return shop.items.stream()
+                .flatMap(item -> required.contains(item) ? formsOf(item) : item.forms().stream())
+                .flatMap(RequiredWords::words)
+                .flatMap(this::bySecondList)
+                .flatMap(RequiredWords::words)
+                .anyMatch(word -> tokensOf(word).stream().map(Token::term).anyMatch(held));
+    }
+
+    private Predicate<String> termsOf(List<String> values, boolean prefixes) {
+        Set<String> terms = new HashSet<>();
+        for (String value : values)
+            tokens(indexing, value).forEach(token -> words(token.term()).forEach(terms::add));
+        return prefixes ? start -> terms.stream().anyMatch(term -> term.startsWith(start)) : terms::contains;
+    }
+
+    /** A synonym that has lost its first or last word is no form: [shirt] does not say [tee]. */
+    private Stream<String> formsOf(Item item) {
+        return forms
+                .computeIfAbsent(
+                        item,
+                        _ -> item.forms().stream()
+                                .filter(form -> {
+                                    // A rule is read without the stop words that end an entry.
+                                    List<String> words = words(form).toList().reversed().stream()
+                                            .dropWhile(word ->
+                                                    tokens(beforeSynonyms, word).isEmpty())
+                                            .toList();
+                                    return form.equals(item.own())
+                                            ? words.stream().anyMatch(this::survives)
+                                            : !words.isEmpty()
+                                                    && survives(words.getFirst())
+                                                    && survives(words.getLast());
+                                })
+                                .toList())
+                .stream();
+    }
+
+    private boolean survives(String word) {
+        return !tokensOf(word).isEmpty();
+    }
+
+    private boolean hasAll(String form, Predicate<String> held) {
+        return words(form)
+                .allMatch(word ->
+                        bySecondList(word).anyMatch(other -> words(other).allMatch(each -> has(each, held))));
+    }
+
+    private Stream<String> bySecondList(String word) {
+        return shop.searching.contains("other")
+                ? SECOND_LIST.getOrDefault(word, List.of(word)).stream()
+                : Stream.of(word);
+    }
+
+    /** By a path through its tokens. That may pass over a dropped part only if no token that is left has that part in it. */
+    private boolean has(String word, Predicate<String> held) {
+        List<Token> tokens = tokensOf(word);
+        var covered = new BitSet();
+        for (Token token : tokens) covered.set(token.from(), token.to());
+        var reached = new BitSet();
+        reached.set(0);
+        for (int node = 0; node < covered.length(); node++) {
+            if (!reached.get(node)) continue;
+            if (!covered.get(node)) reached.set(node + 1);
+            for (Token token : tokens) if (token.from() == node && held.test(token.term())) reached.set(token.to());
+        }
+        return reached.get(covered.length());
+    }
+
+    private List<Token> tokensOf(String word) {
+        return analyzed.computeIfAbsent(word, _ -> tokens(alone, word));
+    }
+
+    private static Stream<String> words(String text) {
+        return Stream.of(text.split(" ", -1));
+    }
+
+    private static List<Token> tokens(Analyzer analyzer, String text) {
+        List<Token> tokens = new ArrayList<>();
+        try (TokenStream stream = analyzer.tokenStream("title", text)) {
+            var term = stream.addAttribute(CharTermAttribute.class);
+            var increment = stream.addAttribute(PositionIncrementAttribute.class);
+            var length = stream.addAttribute(PositionLengthAttribute.class);
+            stream.reset();
+            for (int node = -1; stream.incrementToken(); ) {
+                node = Math.max(0, node + increment.getPositionIncrement());
+                tokens.add(new Token(term.toString(), node, node + length.getPositionLength()));
+            }
+            stream.end();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return tokens;
+    }
+}
