@@ -6,7 +6,7 @@
 
 **Cause.** A setting was refused unless Sluice acted on it. That is right only for those that can change an answer.
 
-**Fix.** `CopiedSettings` sorts the others into those that describe the original, which are dropped, and hints. They come from what OpenSearch 3.5 shows for plain, cloned, shrunk, split, closed and blocked indices, and from its list of defaults. Three more things stood in the way:
+**Fix.** `CopiedSettings` sorts the others into those that describe the original, which are dropped, and hints. They come from what OpenSearch 3.5 shows for plain, cloned, shrunk, split, restored, closed and blocked indices, and from its list of defaults. Three more things stood in the way:
 
 - `verified_before_close` is also how Sluice marks a closed index, so keeping it would have created one.
 - `codec` and `codec.compression_level` are both set, and a tree of settings had no room for that.

@@ -19,6 +19,6 @@ The hard part is to raise no false alarm, since exit code 3 stops a script.
 
 The command does not choose a better type itself, for the reasons in [loading in order](../loading-in-order.md). A small whole number with `.0` is a float and raises nothing: it is kept exactly, and cannot be told from a price.
 
-**Cost.** A script that loads such values with no mapping now gets exit code 3.
+**Cost.** A script that loads such values with no mapping now gets exit code 3. With 150,000 lines of seven fields, on three cores shared with one node, three runs each in turn loaded 12,300, 15,300 and 15,200 lines a second, against 11,900, 14,900 and 14,800 with 0.3.0's command. The command took 3 to 5% more CPU in two pairs, and 4% less in one.
 
 **Tests.** `InputKindTest`, `MisreadingsTest`, `LoadIT.aLoadThatMapsCodesAsDatesOrFloatsIsNoSuccess`.
