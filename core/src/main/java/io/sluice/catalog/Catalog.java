@@ -33,10 +33,18 @@ public final class Catalog {
             long fence,
             SortedMap<String, IndexMetadata> indices,
             List<ShardId> deleted,
-            Holds holds) {}
+            Holds holds,
+            StoredScripts scripts) {}
 
     public Catalog(String clusterUuid, long version, SortedMap<String, IndexMetadata> indices, List<ShardId> deleted) {
-        this(new State(clusterUuid, version, 0, byName(indices.values()), List.copyOf(deleted), Holds.NONE));
+        this(new State(
+                clusterUuid,
+                version,
+                0,
+                byName(indices.values()),
+                List.copyOf(deleted),
+                Holds.NONE,
+                StoredScripts.NONE));
     }
 
     private Catalog(State state) {
@@ -75,6 +83,10 @@ public final class Catalog {
 
     public Holds holds() {
         return state.holds;
+    }
+
+    public StoredScripts scripts() {
+        return state.scripts;
     }
 
     /** A definition that was uploaded before this last rose can no longer enter the catalog, so cleanup may take it. */
@@ -120,7 +132,12 @@ public final class Catalog {
     }
 
     public Catalog with(Holds next) {
-        return new Catalog(new State(clusterUuid(), version(), fence(), indices(), deleted(), next));
+        return new Catalog(new State(clusterUuid(), version(), fence(), indices(), deleted(), next, scripts()));
+    }
+
+    public Catalog with(StoredScripts next) {
+        if (next.equals(scripts())) return this;
+        return new Catalog(new State(clusterUuid(), version(), fence(), indices(), deleted(), holds(), next));
     }
 
     /** Throws a 400 while a snapshot of the index is being taken, which its user may be counting on. */
@@ -162,7 +179,7 @@ public final class Catalog {
 
     /** Of two with one name, the later counts. */
     Catalog withIndices(Collection<IndexMetadata> next) {
-        return new Catalog(new State(clusterUuid(), version(), fence(), byName(next), deleted(), holds()));
+        return new Catalog(new State(clusterUuid(), version(), fence(), byName(next), deleted(), holds(), scripts()));
     }
 
     Catalog withDefinitions(Function<IndexMetadata, Definition> next) {
@@ -172,18 +189,18 @@ public final class Catalog {
     }
 
     Catalog withFenceRaised() {
-        return new Catalog(new State(clusterUuid(), version(), fence() + 1, indices(), deleted(), holds()));
+        return new Catalog(new State(clusterUuid(), version(), fence() + 1, indices(), deleted(), holds(), scripts()));
     }
 
     Catalog withVersion(long next) {
-        return new Catalog(new State(clusterUuid(), next, fence(), indices(), deleted(), holds()));
+        return new Catalog(new State(clusterUuid(), next, fence(), indices(), deleted(), holds(), scripts()));
     }
 
     private Catalog withDeleted(Stream<ShardId> next) {
-        return new Catalog(new State(clusterUuid(), version(), fence(), indices(), next.toList(), holds()));
+        return new Catalog(new State(clusterUuid(), version(), fence(), indices(), next.toList(), holds(), scripts()));
     }
 
-    /** Without the holds, which a change seldom touches. */
+    /** Without the holds and the scripts, which a change seldom touches. */
     static Catalog readFrom(Decoder in) {
         return new Catalog(new State(
                 in.string(),
@@ -191,7 +208,8 @@ public final class Catalog {
                 in.number(),
                 byName(in.list(IndexMetadata::readFrom)),
                 List.copyOf(in.list(ShardId::readFrom)),
-                Holds.NONE));
+                Holds.NONE,
+                StoredScripts.NONE));
     }
 
     void writeTo(Encoder out) {

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param changed the new catalog, with only those indices that differ
  * @param removed the names that it no longer has
  * @param holds null if they are as they were
+ * @param scripts likewise
  */
 record CatalogDelta(
         long baseVersion,
         Catalog changed,
         List<String> removed,
-        @Nullable Holds holds) {
+        @Nullable Holds holds,
+        @Nullable StoredScripts scripts) {
     static CatalogDelta between(Catalog base, Catalog next) {
         List<IndexMetadata> differing = new ArrayList<>();
         for (IndexMetadata index : next.indices().values()) {
@@ -36,7 +38,8 @@ record CatalogDelta(
                 base.indices().keySet().stream()
                         .filter(name -> !next.indices().containsKey(name))
                         .toList(),
-                base.holds().equals(next.holds()) ? null : next.holds());
+                base.holds().equals(next.holds()) ? null : next.holds(),
+                base.scripts().equals(next.scripts()) ? null : next.scripts());
     }
 
     /** The base must have {@link #baseVersion}. */
@@ -50,7 +53,9 @@ record CatalogDelta(
                                 ? index.with(Objects.requireNonNull(base.byUuid(index.uuid()))
                                         .definition())
                                 : index));
-        return changed.withIndices(indices.values()).with(holds == null ? base.holds() : holds);
+        return changed.withIndices(indices.values())
+                .with(holds == null ? base.holds() : holds)
+                .with(scripts == null ? base.scripts() : scripts);
     }
 
     byte[] toBytes() {
@@ -59,11 +64,19 @@ record CatalogDelta(
 
     byte[] toBytes(Encoder out) {
         changed.writeTo(out.number(baseVersion));
-        return out.strings(removed).optional(holds, Holds::writeTo).toBytes();
+        return out.strings(removed)
+                .optional(holds, Holds::writeTo)
+                .optional(scripts, StoredScripts::writeTo)
+                .toBytes();
     }
 
     static CatalogDelta fromBytes(byte[] bytes) {
         Decoder in = new Decoder(bytes);
-        return new CatalogDelta(in.number(), Catalog.readFrom(in), in.strings(), in.optional(Holds::readFrom));
+        return new CatalogDelta(
+                in.number(),
+                Catalog.readFrom(in),
+                in.strings(),
+                in.optional(Holds::readFrom),
+                in.optional(StoredScripts::readFrom));
     }
 }

@@ -33,7 +33,10 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
         return Envelope.CATALOG.wrap(out -> {
             catalog.withDefinitions(index -> index.definition().reference()).writeTo(out);
             out.list(recentChanges, (id, _) -> out.fixedLong(id));
-            if (!catalog.holds().equals(Holds.NONE)) catalog.holds().writeTo(out);
+            boolean hasScripts = !catalog.scripts().equals(StoredScripts.NONE);
+            if (hasScripts || !catalog.holds().equals(Holds.NONE))
+                catalog.holds().writeTo(out);
+            if (hasScripts) catalog.scripts().writeTo(out);
         });
     }
 
@@ -42,7 +45,8 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
         if (in.format() == 1) return FirstFormat.decode(in.bytes());
         Catalog catalog = Catalog.readFrom(in);
         List<Long> changes = in.list(Decoder::fixedLong);
-        return new CatalogObject(
-                in.format(), in.remaining() == 0 ? catalog : catalog.with(Holds.readFrom(in)), changes);
+        if (in.remaining() > 0) catalog = catalog.with(Holds.readFrom(in));
+        if (in.remaining() > 0) catalog = catalog.with(StoredScripts.readFrom(in));
+        return new CatalogObject(in.format(), catalog, changes);
     }
 }

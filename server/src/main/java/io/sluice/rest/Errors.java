@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
+import io.sluice.script.ScriptErrors;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,8 @@ public final class Errors {
 
     /** Just type and reason, as in a bulk item. */
     public static ObjectNode cause(SluiceException failure) {
+        ObjectNode ofScript = ScriptErrors.describe(failure);
+        if (ofScript != null) return ofScript;
         String reason = failure.reason();
         ObjectNode cause = Json.object().put("type", failure.type()).put("reason", reason);
         if (failure.type().equals(SluiceException.INDEX_NOT_FOUND)

@@ -4,6 +4,7 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
+import io.sluice.script.Script;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +19,32 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
 
     public record Index(byte[] source) implements Action {}
 
-    /** Merges {@code changes} into the document. If there is none, {@code upsert} becomes it. */
+    /** Makes a new source of the document's own. If there is no document, {@link #upsert} becomes it. */
+    public sealed interface Change extends Action {
+        byte @Nullable [] upsert();
+
+        boolean returnSource();
+    }
+
+    /** Merges {@code changes} into the document. */
     public record Update(byte[] changes, byte @Nullable [] upsert, boolean detectNoop, boolean returnSource)
-            implements Action {}
+            implements Change {}
+
+    /**
+     * Runs a script on the document. It carries its clock and its seed, so that deciding it again gives the same result.
+     *
+     * @param runsOnUpsert whether the script is run on {@code upsert} too
+     * @param index the name that the script sees
+     */
+    public record Scripted(
+            Script script,
+            byte @Nullable [] upsert,
+            boolean runsOnUpsert,
+            boolean returnSource,
+            String index,
+            long nowMillis,
+            long seed)
+            implements Change {}
 
     public record Delete() implements Action {}
 
@@ -44,6 +68,15 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
                     case 1 -> new Update(in.bytes(), in.optional(Decoder::bytes), in.flag(), in.flag());
                     case 2 -> new Delete();
                     case 3 -> new Get(in.flag());
+                    case 4 ->
+                        new Scripted(
+                                Script.readFrom(in),
+                                in.optional(Decoder::bytes),
+                                in.flag(),
+                                in.flag(),
+                                in.string(),
+                                in.number(),
+                                in.fixedLong());
                     default -> throw new CorruptDataException("unknown operation");
                 });
     }
@@ -58,6 +91,13 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
                         .optional(update.upsert(), (bytes, _) -> out.bytes(bytes))
                         .flag(update.detectNoop())
                         .flag(update.returnSource());
+            case Scripted scripted -> {
+                scripted.script().writeTo(out.number(4));
+                out.optional(scripted.upsert(), (bytes, _) -> out.bytes(bytes))
+                        .flag(scripted.runsOnUpsert())
+                        .flag(scripted.returnSource());
+                out.string(scripted.index()).number(scripted.nowMillis()).fixedLong(scripted.seed());
+            }
             case Delete _ -> out.number(2);
             case Get get -> out.number(3).flag(get.realtime());
         }
@@ -75,6 +115,8 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
                     case Index index -> index.source().length;
                     case Update update ->
                         update.changes().length + (update.upsert() == null ? 0 : update.upsert().length);
+                    case Scripted scripted ->
+                        scripted.script().length() + (scripted.upsert() == null ? 0 : scripted.upsert().length);
                     case Delete _, Get _ -> 0;
                 };
     }

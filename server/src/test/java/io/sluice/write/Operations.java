@@ -1,5 +1,6 @@
 package io.sluice.write;
 
+import io.sluice.script.Script;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -18,6 +19,16 @@ public final class Operations {
 
     public static Operation index(String id, String source, WriteCondition condition) {
         return new Operation(id, null, condition, new Operation.Index(json(source)));
+    }
+
+    /** Its upsert is empty, and the script runs on that too. */
+    public static Operation script(String id, String source, String params) {
+        Script script = new Script(source, params.replace('\'', '"'));
+        return new Operation(
+                id,
+                null,
+                WriteCondition.NONE,
+                new Operation.Scripted(script, json("{}"), true, false, "items", 1000, 7));
     }
 
     public static Operation update(String id, String changes) {

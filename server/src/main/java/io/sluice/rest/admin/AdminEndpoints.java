@@ -25,6 +25,7 @@ import io.sluice.rest.admin.indices.ForceMergeEndpoint;
 import io.sluice.rest.admin.indices.IndexEndpoints;
 import io.sluice.rest.admin.indices.IndexLifecycle;
 import io.sluice.rest.admin.indices.OpenCloseEndpoints;
+import io.sluice.rest.admin.indices.ScriptEndpoints;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
 import io.sluice.rest.admin.indices.WildcardDeletes;
 import io.sluice.shard.LogLoss;
@@ -61,6 +62,7 @@ public final class AdminEndpoints {
         routes = Stream.of(
                         new IndexEndpoints(resolver, editor, lifecycle, schemas, wildcards).routes(),
                         new AnalyzeEndpoint(resolver, schemas).routes(),
+                        new ScriptEndpoints(resolver, editor).routes(),
                         new AliasEndpoints(resolver, editor, wildcards).routes(),
                         new SnapshotEndpoints(snapshots, resolver, editor, lifecycle, health, wildcards).routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),

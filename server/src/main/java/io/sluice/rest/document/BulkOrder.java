@@ -51,7 +51,7 @@ final class BulkOrder {
         if (!(write.outcome instanceof Outcome.Failed(SluiceException cause))) return write.outcome != null;
         return write.item != null
                 && (cause.status() >= 500
-                        || (cause.status() == 400 && write.item.operation().action() instanceof Operation.Update));
+                        || (cause.status() == 400 && write.item.operation().action() instanceof Operation.Change));
     }
 
     private void fail(WriteRequest write, String index, String why) {

@@ -68,7 +68,7 @@ final class Dispatcher {
             hold.requireTimeLeft();
             FirstWrites first = new FirstWrites(name, own);
             firsts.add(first);
-            return first.create(creator);
+            return first.create(creator, resolver.cached(), memory);
         })));
         return send(writes, targets, items -> router.execute(items, refresh, hold, memory), MAX_REDIRECTS)
                 .whenComplete((_, _) -> firsts.forEach(FirstWrites::amend));
@@ -198,7 +198,7 @@ final class Dispatcher {
             if (request.outcome != null) continue;
             try {
                 items.add(request.resolve(
-                        Objects.requireNonNull(targets.get(request.index)).join(), schemas));
+                        Objects.requireNonNull(targets.get(request.index)).join(), schemas, resolver.cached()));
                 sent.add(request);
             } catch (SluiceException | CompletionException e) {
                 request.fail(Errors.explain(e));

@@ -63,6 +63,7 @@ final class DocumentAnswers {
     }
 
     static void writeSeqNo(JsonGenerator out, Revision revision) throws IOException {
+        if (revision.equals(Revision.NONE)) return;
         out.writeNumberField("_seq_no", revision.seqNo());
         out.writeNumberField("_primary_term", revision.term());
     }

@@ -1,6 +1,7 @@
 package io.sluice.rest.document;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
@@ -39,7 +40,7 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
     @Nullable
     Outcome outcome;
 
-    abstract Operation operation(String checkedId, @Nullable String checkedRouting);
+    abstract Operation operation(String checkedId, @Nullable String checkedRouting, Catalog catalog);
 
     /** A request keeps it only if its answer needs it, since one bulk may go to hundreds of wide indices. */
     void onSchema(Schema schema) {}
@@ -52,7 +53,7 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
         if (outcome == null) outcome = new Outcome.Failed(cause);
     }
 
-    WriteRouter.Item resolve(IndexTarget target, Schemas schemas) {
+    WriteRouter.Item resolve(IndexTarget target, Schemas schemas, Catalog catalog) {
         String named = Objects.requireNonNull(index);
         index = target.index().name();
         Schema schema = schemas.of(target.index());
@@ -64,7 +65,7 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
             throw new SluiceException(
                     400, "routing_missing_exception", "routing is required for [" + index + "]/[" + id + "]");
         }
-        item = WriteRouter.Item.of(target.index(), operation(Objects.requireNonNull(id), key));
+        item = WriteRouter.Item.of(target.index(), operation(Objects.requireNonNull(id), key, catalog));
         if (!target.aliases().isEmpty()) item = item.through(named);
         return item;
     }

@@ -1,6 +1,8 @@
 package io.sluice.rest.document;
 
+import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexTarget;
 import io.sluice.write.Outcome;
@@ -14,12 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** One request's writes to an index that does not exist. A 4xx says that nothing was changed, so it creates no index. */
 record FirstWrites(String name, List<WriteRequest> writes) {
     /** Creates the index if it would take one of the writes. If not, each gets the answer that it would have given. */
-    CompletableFuture<IndexTarget> create(IndexCreator creator) {
+    CompletableFuture<IndexTarget> create(IndexCreator creator, Catalog catalog, MemoryClaim memory) {
+        EmptyIndex index = new EmptyIndex(memory);
         List<Outcome> refusals = new ArrayList<>();
         List<WriteRequest> creating =
                 writes.stream().filter(WriteRequest::createsIndex).toList();
         for (WriteRequest write : creating) {
-            Outcome refusal = refusalOf(write);
+            Outcome refusal = refusalOf(write, index, catalog);
             if (refusal == null) return creator.createForWrite(name);
             refusals.add(refusal);
         }
@@ -27,13 +30,13 @@ record FirstWrites(String name, List<WriteRequest> writes) {
         return CompletableFuture.failedFuture(SluiceException.indexNotFound(name));
     }
 
-    private static @Nullable Outcome refusalOf(WriteRequest write) {
+    private static @Nullable Outcome refusalOf(WriteRequest write, EmptyIndex index, Catalog catalog) {
         try {
             if (write.routing != null) Checks.routing(write.routing);
+            return index.refusalOf(write.operation(Objects.requireNonNull(write.id), null, catalog));
         } catch (SluiceException e) {
             return new Outcome.Failed(e);
         }
-        return EmptyIndex.refusalOf(write.operation(Objects.requireNonNull(write.id), null));
     }
 
     /** Leaves the outcome open where overload or want of memory refused all the writes after their index was created. */

@@ -2,6 +2,7 @@ package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
@@ -78,7 +79,7 @@ final class GetRequest extends DocumentRequest {
     }
 
     @Override
-    Operation operation(String checkedId, @Nullable String checkedRouting) {
+    Operation operation(String checkedId, @Nullable String checkedRouting, Catalog catalog) {
         Checks.wellFormed("_id", checkedId);
         return new Operation(checkedId, checkedRouting, WriteCondition.NONE, new Operation.Get(realtime));
     }

@@ -1,27 +1,40 @@
 package io.sluice.rest.document;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.RawJson;
 import io.sluice.rest.RestRequest;
+import io.sluice.script.Script;
 import io.sluice.source.SourceFilter;
 import io.sluice.write.Operation;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.apache.lucene.util.automaton.Operations;
 
 /** Reads the body of an update. */
 final class UpdateBody {
-    private static final List<String> KEYS =
-            List.of("doc", "upsert", "doc_as_upsert", "detect_noop", "_source", "if_seq_no", "if_primary_term");
+    private static final List<String> KEYS = List.of(
+            "doc",
+            "script",
+            "scripted_upsert",
+            "upsert",
+            "doc_as_upsert",
+            "detect_noop",
+            "_source",
+            "if_seq_no",
+            "if_primary_term");
 
     private UpdateBody() {}
 
     /** Options that the URL or the action line could have given too are set on {@code request}. */
-    static Operation.Update parse(RawJson body, WriteRequest request) {
+    static Operation.Change parse(RawJson body, WriteRequest request) {
         if (body.length() == 0) throw SluiceException.invalid("script or doc is missing");
         byte[] changes = null;
         byte[] upsert = null;
+        JsonNode script = null;
+        boolean scriptedUpsert = false;
         boolean docAsUpsert = request.docAsUpsert;
         boolean detectNoop = request.detectNoop;
         for (Map.Entry<String, RawJson> member : body.members().entrySet()) {
@@ -35,14 +48,30 @@ final class UpdateBody {
                 case "_source" -> request.sourceFilter = SourceFilter.fromJson(value.tree());
                 case "if_seq_no", "if_primary_term" ->
                     request.set(key, value.tree().asText());
-                case "script", "scripted_upsert" ->
-                    throw SluiceException.illegalArgument(
-                            "[" + key + "] is not supported in updates; send the changes as [doc]");
+                case "script" -> script = request.tree(value);
+                case "scripted_upsert" -> scriptedUpsert = flag(key, value);
                 default -> throw malformed("unknown field [" + key + "]" + suggestion(key));
             }
         }
-        if (changes == null) throw SluiceException.invalid("script or doc is missing");
         boolean returnSource = request.sourceFilter != null && request.sourceFilter.enabled();
+        if (script != null) {
+            if (changes != null) throw SluiceException.invalid("can't provide both script and doc");
+            if (docAsUpsert) throw SluiceException.invalid("doc must be specified if doc_as_upsert is enabled");
+            // The index, and a stored script's source, are filled in once the catalog is known to be fresh.
+            Script parsed = Script.parse(script, id -> {
+                request.storedScript = id;
+                return "";
+            });
+            return new Operation.Scripted(
+                    parsed,
+                    upsert,
+                    scriptedUpsert,
+                    returnSource,
+                    "",
+                    System.currentTimeMillis(),
+                    ThreadLocalRandom.current().nextLong());
+        }
+        if (changes == null) throw SluiceException.invalid("script or doc is missing");
         return new Operation.Update(changes, docAsUpsert ? changes : upsert, detectNoop, returnSource);
     }
 

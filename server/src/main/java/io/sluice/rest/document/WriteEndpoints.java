@@ -150,7 +150,7 @@ final class WriteEndpoints {
     }
 
     private static WriteRequest fromUrl(Verb verb, RestRequest request, @Nullable SourceFilter filter) {
-        WriteRequest write = new WriteRequest(verb);
+        WriteRequest write = new WriteRequest(verb, request.memory());
         write.index = request.param("index");
         write.sourceFilter = filter;
         request.params().forEach(write::set);

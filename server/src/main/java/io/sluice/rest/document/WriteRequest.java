@@ -1,10 +1,16 @@
 package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
+import io.sluice.json.JsonSize;
 import io.sluice.json.RawJson;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
+import io.sluice.script.Script;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
@@ -43,6 +49,11 @@ final class WriteRequest extends DocumentRequest {
 
     boolean detectNoop = true;
 
+    /** The id of the script that an update runs, if that is a stored one. */
+    @Nullable
+    String storedScript;
+
+    private final MemoryClaim memory;
     private Verb verb;
     private Operation.Action action = new Operation.Delete();
     private WriteCondition condition = WriteCondition.NONE;
@@ -52,7 +63,8 @@ final class WriteRequest extends DocumentRequest {
     private @Nullable Long ifPrimaryTerm;
     private boolean requireAlias;
 
-    WriteRequest(Verb verb) {
+    WriteRequest(Verb verb, MemoryClaim memory) {
+        this.memory = memory;
         this.verb = verb;
     }
 
@@ -118,6 +130,14 @@ final class WriteRequest extends DocumentRequest {
         }
     }
 
+    /** Parses a part of its body, if there is room. The next item may use that room again. */
+    JsonNode tree(RawJson part) {
+        long bytes = JsonSize.of(part.toBytes()).treeBytes();
+        if (!memory.tryAdd(bytes)) throw memory.refusalOf(bytes);
+        memory.spare(bytes);
+        return part.tree();
+    }
+
     private static byte[] source(RawJson body) {
         if (body.isObject()) return body.toBytes();
         String problem = body.length() == 0 ? "document is empty" : "a document must be a JSON object";
@@ -168,7 +188,7 @@ final class WriteRequest extends DocumentRequest {
         if (ifPrimaryTerm == null || ifPrimaryTerm <= 0)
             throw SluiceException.invalid(
                     "ifSeqNo is set, but primary term is [" + (ifPrimaryTerm == null ? 0 : ifPrimaryTerm) + "]");
-        if (action instanceof Operation.Update update && update.upsert() != null) {
+        if (action instanceof Operation.Change change && change.upsert() != null) {
             throw SluiceException.invalid("compare and write operations can not be used with upsert");
         }
         return new WriteCondition(WriteCondition.Kind.SEQ_NO, ifSeqNo, ifPrimaryTerm);
@@ -193,8 +213,34 @@ final class WriteRequest extends DocumentRequest {
     }
 
     @Override
-    Operation operation(String checkedId, @Nullable String checkedRouting) {
-        return new Operation(checkedId, checkedRouting, condition, action);
+    Operation operation(String checkedId, @Nullable String checkedRouting, Catalog catalog) {
+        return new Operation(
+                checkedId,
+                checkedRouting,
+                condition,
+                action instanceof Operation.Scripted given ? completed(given, catalog) : action);
+    }
+
+    private Operation.Scripted completed(Operation.Scripted given, Catalog catalog) {
+        Script script = given.script();
+        if (storedScript != null) {
+            String source = catalog.scripts().source(storedScript);
+            if (source == null)
+                throw SluiceException.illegalArgument("failed to execute script: "
+                        + StoredScripts.missing(storedScript).reason());
+            // Each item carries its own copy to its shard.
+            long bytes = 2L * source.length();
+            if (!memory.tryAdd(bytes)) throw memory.refusalOf(bytes);
+            script = new Script(source, script.params());
+        }
+        return new Operation.Scripted(
+                script,
+                given.upsert(),
+                given.runsOnUpsert(),
+                given.returnSource(),
+                Objects.requireNonNull(index),
+                given.nowMillis(),
+                given.seed());
     }
 
     @Override
@@ -202,7 +248,11 @@ final class WriteRequest extends DocumentRequest {
     SluiceException error() {
         return switch (Objects.requireNonNull(outcome)) {
             case Outcome.Written written
-            when written.source() == null && action instanceof Operation.Update update && update.returnSource() ->
+            when written.source() == null
+                    && action instanceof Operation.Change change
+                    && change.returnSource()
+                    && written.result() != Outcome.Result.DELETED
+                    && !written.revision().equals(Revision.NONE) ->
                 new SluiceException(
                         503,
                         "unavailable_shards_exception",

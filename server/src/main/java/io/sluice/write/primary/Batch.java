@@ -102,9 +102,15 @@ final class Batch {
         }
         if (hasNewFields(needs)
                 && (needs.keySet().stream().anyMatch(i -> prepared[i] == null)
+                        || IntStream.range(0, prepared.length).anyMatch(this::isLaterScript)
                         || needs.values().stream().anyMatch(need -> need.costlyRefusal() != null)
                         || decider.schema().mayMapIgnoredValues())) needs = rehearse(term);
         return hasNewFields(needs) ? needs : Map.of();
+    }
+
+    /** Its new fields cannot be told without the source that the writes before it leave. */
+    private boolean isLaterScript(int position) {
+        return prepared[position] == null && operations.get(position).action() instanceof Operation.Scripted;
     }
 
     private static boolean hasNewFields(Map<Integer, Mappings.Need> needs) {
@@ -182,7 +188,7 @@ final class Batch {
                 Decision ifAbsent = newFieldsOf(operation, upsert);
                 yield ifAbsent instanceof Decision.Unsettled ? ifAbsent : decision;
             }
-            case Operation.Delete _, Operation.Get _ -> null;
+            case Operation.Scripted _, Operation.Delete _, Operation.Get _ -> null;
         };
     }
 
@@ -197,11 +203,14 @@ final class Batch {
         for (int i = 0; i < length; i++) {
             Operation operation = operations.get(i);
             if (refusal == null) ahead.from(i, prepared, ledger.maxSeqNo() + 1 + written.size(), term, indexers);
-            Decision decision = prepared[i];
+            boolean isLaterScript = isLaterScript(i);
+            Decision decision = prepared[i] != null || refusal != null ? prepared[i] : decide(operation);
             prepared[i] = null;
+            // The router sends the rest again, and there this write is the first on its id.
+            if (isLaterScript && decision instanceof Decision.NeedsMapping) return;
             Outcome outcome = refusal != null
                     ? refusal
-                    : switch (decision != null ? decision : decide(operation)) {
+                    : switch (Objects.requireNonNull(decision)) {
                         case Decision.Answer answer -> answer.outcome();
                         case Decision.Unfit unfit -> new Outcome.Failed(unfit.cause());
                         case Decision.NeedsMapping _ ->
@@ -233,7 +242,7 @@ final class Batch {
     }
 
     private Decision decide(Operation operation) throws IOException {
-        boolean isUpdate = operation.action() instanceof Operation.Update;
+        boolean isUpdate = operation.action() instanceof Operation.Change;
         if (isUpdate && loadedBytes.get() > MAX_DOCUMENT_BYTES) return new Decision.Answer(tooManyBytes());
         IOSupplier<Document> unindexed = latest.get(operation.id());
         Document earlier = unindexed == null ? null : unindexed.get();
@@ -253,7 +262,10 @@ final class Batch {
     private Decision decide(Operation operation, @Nullable Held current) {
         try {
             byte[] old = current == null ? null : current.document().source();
-            return memory.decide(operation, old, () -> decider.decide(operation, current));
+            Decision decision = memory.decide(operation, old, scripts -> decider.decide(operation, current, scripts));
+            if (operation.action() instanceof Operation.Scripted)
+                loadedBytes.addAndGet(Math.max(0, decision.sourceBytes() - (old == null ? 0 : old.length)));
+            return decision;
         } catch (RuntimeException e) {
             LOG.error("a document could not be parsed", e);
             return new Decision.Answer(new Outcome.Failed(SluiceException.mapping("failed to parse: " + e)));
@@ -291,7 +303,7 @@ final class Batch {
 
     private static Outcome outcome(
             Operation operation, Outcome.Result result, Revision revision, byte @Nullable [] source) {
-        boolean returnSource = operation.action() instanceof Operation.Update update && update.returnSource();
+        boolean returnSource = operation.action() instanceof Operation.Change change && change.returnSource();
         return new Outcome.Written(result, revision, returnSource ? source : null);
     }
 }

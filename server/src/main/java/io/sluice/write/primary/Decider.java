@@ -9,10 +9,12 @@ import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.SourceEdits;
+import io.sluice.script.Rewrite;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Outcome.Result;
+import io.sluice.write.Revision;
 import io.sluice.write.WriteCondition;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -69,18 +71,19 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
 
     /** Whether {@link #decide} would use the source of the document that it finds. */
     boolean wantsSource(Operation operation) {
-        return operation.action() instanceof Operation.Update
+        return operation.action() instanceof Operation.Change
                 || (mayAmend
                         && operation.action() instanceof Operation.Index
                         && operation.condition().kind() != WriteCondition.Kind.ABSENT);
     }
 
-    /** Decides a write, given the document, its delete marker, or null if there is neither. */
-    Decision decide(Operation operation, @Nullable Held held) {
+    /** Decides a write, given the document, its delete marker, or null if there is neither. A script pays the account. */
+    Decision decide(Operation operation, @Nullable Held held, ScriptAccount account) {
         try {
             return switch (operation.action()) {
                 case Operation.Index index -> index(operation, index.source(), held);
                 case Operation.Update update -> update(operation, update, held);
+                case Operation.Scripted scripted -> scripted(operation, scripted, held, account);
                 case Operation.Delete _ -> delete(operation.condition(), documentOf(held));
                 case Operation.Get _ -> throw SluiceException.illegalArgument("a batch cannot both read and write");
             };
@@ -136,6 +139,38 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
                         : RawJson.object(merged).toBytes(),
                 held,
                 mayAmend ? SourceEdits.between(members, merged, schema, true) : null);
+    }
+
+    /** As in OpenSearch, an {@code op} that makes no sense for the document does nothing. */
+    private Decision scripted(
+            Operation operation, Operation.Scripted scripted, @Nullable Held held, ScriptAccount account) {
+        Document current = documentOf(held);
+        byte[] old = current == null ? null : current.source();
+        if (current == null || old == null) {
+            byte[] upsert = scripted.upsert();
+            if (upsert == null) return new Decision.Answer(new Outcome.Missing());
+            if (!scripted.runsOnUpsert()) return index(operation, upsert, held);
+            Rewrite created = account.run(scripted, operation.id(), null, upsert);
+            return created.op().equals("create")
+                    ? index(operation, created.source(), held)
+                    : new Decision.Answer(new Outcome.Written(Result.NOOP, Revision.NONE, null));
+        }
+        if (!operation.condition().allows(current))
+            return new Decision.Answer(operation.condition().conflictWith(current));
+        Rewrite rewrite = account.run(scripted, operation.id(), current, old);
+        return switch (rewrite.op()) {
+            case "index" ->
+                put(
+                        operation,
+                        current.routing(),
+                        rewrite.changesSource() ? rewrite.source() : old,
+                        held,
+                        mayAmend ? SourceEdits.between(rewrite.before(), rewrite.after(), schema, true) : null);
+            case "delete" -> delete(operation.condition(), current);
+            default ->
+                new Decision.Answer(
+                        new Outcome.Written(Result.NOOP, current.revision(), scripted.returnSource() ? old : null));
+        };
     }
 
     /** Deleting nothing still leaves a marker: the delete may have overtaken the write that it is meant to undo. */

@@ -13,6 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What one write does to the document that it finds. {@link Decider} says which. */
 sealed interface Decision {
+    /** The length of the source that it holds. */
+    default int sourceBytes() {
+        byte[] source = switch (this) {
+            case Write write -> write.source();
+            case Amend amend -> amend.source();
+            case Unsettled unsettled -> unsettled.source();
+            case Answer _ -> null;
+        };
+        return source == null ? 0 : source.length;
+    }
+
     /** Nothing is written. */
     record Answer(Outcome outcome) implements Decision {}
 

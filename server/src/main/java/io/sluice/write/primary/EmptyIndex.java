@@ -2,6 +2,7 @@ package io.sluice.write.primary;
 
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -10,11 +11,16 @@ import org.jspecify.annotations.Nullable;
 public final class EmptyIndex {
     private static final Decider DECIDER = new Decider(Schema.of(Json.object(), Json.object()), 1, false);
 
-    private EmptyIndex() {}
+    private final ScriptAccount scripts;
+
+    /** For the writes of one request. */
+    public EmptyIndex(MemoryClaim memory) {
+        this.scripts = new ScriptAccount(memory);
+    }
 
     /** Null if it would take the write. */
-    public static @Nullable Outcome refusalOf(Operation operation) {
-        return switch (DECIDER.decide(operation, null)) {
+    public @Nullable Outcome refusalOf(Operation operation) {
+        return switch (DECIDER.decide(operation, null, scripts)) {
             case Decision.Answer answer -> answer.outcome();
             case Decision.Unfit unfit -> new Outcome.Failed(unfit.cause());
             case Decision.Write _, Decision.Amend _, Decision.NeedsMapping _ -> null;

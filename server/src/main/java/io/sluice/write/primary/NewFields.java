@@ -115,6 +115,8 @@ final class NewFields implements Mappings.Dependents {
                 case Operation.Index index -> hasNew.test(index.source());
                 case Operation.Update update ->
                     hasNew.test(update.changes()) || (update.upsert() != null && hasNew.test(update.upsert()));
+                // Only running it would tell.
+                case Operation.Scripted _ -> true;
                 case Operation.Delete _, Operation.Get _ -> false;
             };
         } catch (SluiceException _) {

@@ -70,8 +70,8 @@ final class Reads {
             throws IOException {
         List<Outcome> outcomes = new ArrayList<>(receipt);
         for (int i = 0; i < outcomes.size(); i++) {
-            if (operations.get(i).action() instanceof Operation.Update update
-                    && update.returnSource()
+            if (operations.get(i).action() instanceof Operation.Change change
+                    && change.returnSource()
                     && outcomes.get(i) instanceof Outcome.Written written) {
                 Document current = documents.find(operations.get(i).id(), true);
                 if (current != null && current.revision().equals(written.revision())) {

@@ -8,7 +8,7 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +22,14 @@ final class WriteMemory {
     private static final int LIGHT_BYTES = 16 << 20;
 
     private final MemoryClaim memory;
+    private final ScriptAccount scripts;
     private final Meter.Shared shared;
     private final AtomicLong steps = new AtomicLong();
     private final AtomicLong unusualBytes = new AtomicLong();
 
     WriteMemory(MemoryClaim memory, long trustedCharacters) {
         this.memory = memory;
+        this.scripts = new ScriptAccount(memory);
         this.shared = new Meter.Shared(trustedCharacters);
     }
 
@@ -36,7 +38,7 @@ final class WriteMemory {
      *
      * @param old the source that it replaces, if that was read
      */
-    Decision decide(Operation operation, byte @Nullable [] old, Supplier<Decision> decider) {
+    Decision decide(Operation operation, byte @Nullable [] old, Function<ScriptAccount, Decision> decider) {
         if (steps.get() > Meter.DOCUMENT_STEPS) {
             return failed(SluiceException.rejected("analyzing this request's documents has taken the shard too long."
                     + " This item was not applied; send it again"));
@@ -45,12 +47,14 @@ final class WriteMemory {
         Meter meter = Meter.forNewDocument(shared, bill::cover);
         try {
             bill.cover(0);
-            Decision decision = meter.run(decider::get);
+            Decision decision = meter.run(() -> decider.apply(scripts));
             if (decision instanceof Decision.Answer(Outcome.Failed _)) return bill.cancel(decision);
             // One that has used up its steps is too costly to try by another mapping.
             if (decision instanceof Decision.Unfit unfit)
                 return bill.cancel(meter.steps() > Meter.DOCUMENT_STEPS ? failed(unfit.cause()) : unfit);
-            bill.cover(meter.bytes());
+            // A script may have made a source far longer than the one that it was given.
+            long made = operation.action() instanceof Operation.Scripted ? decision.sourceBytes() : 0;
+            bill.cover(meter.bytes() + made);
             meter.shareTerms();
             unusualBytes.addAndGet(Math.max(0, meter.bytes() - bill.usualBytes));
             return decision;
@@ -90,6 +94,11 @@ final class WriteMemory {
                     byte[] base = old == null ? update.upsert() : old;
                     sourceBytes = (long) update.changes().length + lengthOf(base);
                     usualBytes = parsedBytes(update.changes()) + parsedBytes(base);
+                }
+                case Operation.Scripted scripted -> {
+                    byte[] base = old == null ? scripted.upsert() : old;
+                    sourceBytes = lengthOf(base);
+                    usualBytes = parsedBytes(base);
                 }
                 case Operation.Delete _, Operation.Get _ -> {
                     sourceBytes = 0;

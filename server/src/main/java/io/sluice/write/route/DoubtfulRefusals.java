@@ -21,11 +21,13 @@ record DoubtfulRefusals(Schemas schemas) {
     }
 
     private boolean bringsFields(WriteRouter.Item item) {
+        // What a script made of the document is not known here.
+        if (item.operation().action() instanceof Operation.Scripted) return true;
         Stream<byte[]> sources = switch (item.operation().action()) {
             case Operation.Index index -> Stream.of(index.source());
             case Operation.Update update ->
                 Stream.concat(Stream.of(update.changes()), Stream.ofNullable(update.upsert()));
-            case Operation.Delete _, Operation.Get _ -> Stream.empty();
+            case Operation.Scripted _, Operation.Delete _, Operation.Get _ -> Stream.empty();
         };
         return sources.anyMatch(source -> {
             try {

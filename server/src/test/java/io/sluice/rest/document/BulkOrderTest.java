@@ -3,6 +3,7 @@ package io.sluice.rest.document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.write.FakeCatalog;
 import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** The alias [shop] has moved to [green] under a bulk whose items all have one id. */
 final class BulkOrderTest {
     private static WriteRequest item(String name) {
-        WriteRequest write = new WriteRequest(WriteRequest.Verb.INDEX);
+        WriteRequest write = new WriteRequest(WriteRequest.Verb.INDEX, MemoryClaim.uncounted());
         write.index = name;
         write.id = "x";
         if (!name.equals("shop"))

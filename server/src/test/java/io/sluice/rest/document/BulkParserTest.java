@@ -3,7 +3,9 @@ package io.sluice.rest.document;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Operation;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -20,7 +22,7 @@ class BulkParserTest {
 
     private static List<WriteRequest> parse(byte[] body) {
         return BulkParser.parse(body, verb -> {
-            WriteRequest write = new WriteRequest(verb);
+            WriteRequest write = new WriteRequest(verb, MemoryClaim.uncounted());
             write.index = "items";
             return write;
         });
@@ -38,7 +40,10 @@ class BulkParserTest {
                 parse("\uFEFF{'index':{'_id':1}}\r\n\r\n{ 'price': 1.10 }\r\n \r\n{'delete':{'_id':'2'}}");
         assertThat(writes).extracting(write -> write.id).containsExactly("1", "2");
         assertThat(writes).extracting(BulkParserTest::problem).containsOnly("");
-        assertThat(((Operation.Index) writes.getFirst().operation("1", null).action()).source())
+        assertThat(((Operation.Index) writes.getFirst()
+                                .operation("1", null, Catalog.empty(new Random(1)))
+                                .action())
+                        .source())
                 .asString()
                 .isEqualTo("{ \"price\": 1.10 }");
     }
@@ -57,7 +62,7 @@ class BulkParserTest {
             {'update':{}}                                      | {'doc':{}}             | id is missing
             {'update':{'_id':'a'}}                             | {'doc':{'a':           | malformed JSON
             {'update':{'_id':'a'}}                             | {'doc':{}} {}          | text follows
-            {'update':{'_id':'a'}}                             | {'script':'x'}         | [script] is not supported
+            {'update':{'_id':'a'}}                             | {'script':{'a':'x'}}   | does not support [a]
             {'update':{'_id':'a'}}                             | {'dac':{}}             | did you mean [doc]
             """)
     void oneBadItemFailsAlone(String action, String source, String expected) {

@@ -9,8 +9,10 @@ import io.sluice.index.reader.LiveSegment;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.WriteCondition;
+import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -70,6 +72,41 @@ class AmendingTest {
             rig.write(index("unflushed", LISTING));
             assertThat(amends(rig, update("flushed", changes))).isEqualTo(amended);
             assertThat(amends(rig, update("unflushed", changes))).isEqualTo(amended);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ctx._source.price -= 1                                        | true
+            ctx._source.ship.days++; ctx._source.sold = true              | true
+            if (ctx._source.sizes.contains(3)) ctx._source.at = ctx._now  | true
+            ctx._source.forEach((k, v) -> v.toString())                   | true
+            ctx._source.price = 1; ctx._source.brand += 's'               | false
+            ctx._source.sizes[0]++                                        | false
+            ctx._source.remove('price')                                   | false
+            """)
+    void aScriptsResultIsAmendedAndLoggedLikeAnyOther(String source, boolean amended) throws IOException {
+        try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
+            rig.write(index("a", LISTING));
+            rig.publish();
+            assertThat(amends(rig, Operations.script("a", source, "{}"))).isEqualTo(amended);
+            String saved = rig.get("a");
+            rig.failOver();
+            assertThat(rig.get("a")).isEqualTo(saved);
+        }
+    }
+
+    @Test
+    void aScriptThatIsSentAgainAfterAFailoverIsAppliedOnce() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, mapping(""), 1 << 30)) {
+            rig.write(index("a", "{'sale':10}"));
+            rig.publish();
+            Operation sale = Operations.script("a", "ctx._source.sale -= params.n", "{'n':2}");
+            ShardRequest.Writes batch = rig.batch(sale, sale, sale);
+            List<String> first = ShardRig.outcomes(rig.send(batch, false));
+            rig.failOver();
+            assertThat(ShardRig.outcomes(rig.send(batch, true))).isEqualTo(first);
+            assertThat(rig.get("a")).isEqualTo("v4 s3 t1 {'sale':4}");
         }
     }
 

@@ -14,6 +14,7 @@ import io.sluice.index.ShardView;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.write.Operation;
+import io.sluice.write.Operations;
 import io.sluice.write.WriteCondition;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -332,7 +333,12 @@ class BatchAgainstSinglesTest {
         String source = randomSource(random, number);
         WriteCondition recent =
                 new WriteCondition(WriteCondition.Kind.SEQ_NO, Math.max(0, highestSeqNo - random.nextInt(3)), 1);
-        return switch (random.nextInt(10)) {
+        return switch (random.nextInt(12)) {
+            case 10 -> Operations.script(id, "ctx._source.putAll(params)", source);
+            // Which field it adds depends on the writes before it.
+            case 11 ->
+                Operations.script(
+                        id, "ctx._source[params.a + ctx._source.size()] = Math.random()", "{'a':'n" + number + "_'}");
             case 0 -> delete(id, WriteCondition.NONE);
             case 1 -> index(id, source, WriteCondition.ABSENT);
             case 2 -> index(id, source, external(1 + random.nextInt(5)));

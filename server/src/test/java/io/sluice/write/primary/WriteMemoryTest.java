@@ -76,11 +76,11 @@ class WriteMemoryTest {
             WriteMemory memory = new WriteMemory(claim, 0);
             try (MemoryClaim others = ofASmallHeap.open()) {
                 others.add(50 << 20);
-                assertThat(memory.decide(large, null, () -> taken))
+                assertThat(memory.decide(large, null, _ -> taken))
                         .matches(refused -> refused instanceof Decision.Answer(Outcome.Failed failed)
                                 && failed.cause().status() == 429);
             }
-            assertThat(memory.decide(large, null, () -> taken)).isSameAs(taken);
+            assertThat(memory.decide(large, null, _ -> taken)).isSameAs(taken);
         }
     }
 

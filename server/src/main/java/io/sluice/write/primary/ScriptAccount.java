@@ -1,0 +1,70 @@
+package io.sluice.write.primary;
+
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonSize;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.script.Rewrite;
+import io.sluice.script.ScriptErrors;
+import io.sluice.script.runtime.Run;
+import io.sluice.write.Document;
+import io.sluice.write.Operation;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the scripts of one batch, and keeps them within the node's memory and a fair share of the shard's turn. Thread-safe. */
+final class ScriptAccount {
+    /** About a second, in which the shard takes no other write. */
+    private static final long MAX_STEPS = 10 * Run.MAX_STEPS;
+
+    /** How often a script's parameters are held while they are parsed, as a tree and as maps. */
+    private static final int COPIES_OF_PARAMS = 2;
+
+    private final MemoryClaim memory;
+    private final AtomicLong steps = new AtomicLong();
+
+    ScriptAccount(MemoryClaim memory) {
+        this.memory = memory;
+    }
+
+    /**
+     * Throws a 400 if the script fails, and a 429 if there is no room for it now.
+     *
+     * @param current null if the source is the upsert
+     */
+    Rewrite run(Operation.Scripted scripted, String id, @Nullable Document current, byte[] source) {
+        if (steps.get() > MAX_STEPS) {
+            throw SluiceException.rejected(
+                    "this request's scripts have taken the shard too long. This item was not applied; send it again");
+        }
+        Map<String, @Nullable Object> ctx = new HashMap<>();
+        ctx.put("op", current == null ? "create" : "index");
+        ctx.put("_index", scripted.index());
+        ctx.put("_id", id);
+        if (current != null) {
+            ctx.put("_version", current.revision().version());
+            ctx.put("_routing", current.routing());
+        }
+        long[] claimed = {0};
+        LongConsumer claim = more -> {
+            if (more == 0) return;
+            if (!memory.tryAdd(more)) throw memory.refusalOf(claimed[0] + more);
+            claimed[0] += more;
+        };
+        Run run = new Run(scripted.nowMillis(), claim);
+        try {
+            claim.accept(COPIES_OF_PARAMS
+                    * JsonSize.of(scripted.script().params().getBytes(StandardCharsets.UTF_8))
+                            .treeBytes());
+            return Rewrite.of(scripted.script(), ctx, source, run, scripted.seed());
+        } catch (SluiceException e) {
+            throw ScriptErrors.inUpdate(e);
+        } finally {
+            steps.addAndGet(run.steps());
+            memory.release(claimed[0]);
+        }
+    }
+}
