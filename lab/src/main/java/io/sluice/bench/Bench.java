@@ -114,7 +114,7 @@ final class Bench implements AutoCloseable {
     /** Loads the index unless it is reused, then ages it. */
     void prepare(Consumer<String> progress) throws IOException, InterruptedException, ExecutionException {
         if (!options.reuse) {
-            index.awaitGreen(admin);
+            BenchIndex.awaitGreen(admin, index.name());
             progress.accept(
                     "Loading %,d items into %d shards".formatted(index.shape().items(), market.shards()));
             long start = System.nanoTime();
@@ -129,7 +129,7 @@ final class Bench implements AutoCloseable {
 
     /** Searches are judged against the whole catalog, so every copy must have it before they start. */
     void awaitLoaded() throws IOException, InterruptedException, ExecutionException {
-        if (!options.reuse) index.awaitGreen(admin);
+        if (!options.reuse) BenchIndex.awaitGreen(admin, index.name());
         Audit.Findings findings = audit();
         if (findings.clean()) return;
         String first = findings.wrong().isEmpty()

@@ -7,7 +7,6 @@ import io.sluice.bench.traffic.Listing;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.UpdateStream;
 import io.sluice.bench.traffic.Write;
-import io.sluice.client.BulkAnswer;
 import io.sluice.client.Client;
 import io.sluice.client.Reply;
 import io.sluice.client.Request;
@@ -15,7 +14,6 @@ import io.sluice.json.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -36,7 +34,6 @@ record BenchIndex(String name, Shape shape) {
     private static final String META_KEY = "sluice_bench";
     private static final int LOAD_BULK_SIZE = 500;
     private static final int LOAD_THREADS = 24;
-    private static final int ITEM_ATTEMPTS = 300;
 
     /** An index that records no assortment has the standard one. */
     record Shape(long seed, int items, int shards, int replicas, long refreshMillis, Assortment assortment) {
@@ -57,7 +54,7 @@ record BenchIndex(String name, Shape shape) {
                         options.refresh.toMillis(),
                         options.assortment()));
         boolean alone = options.part().count() == 1;
-        index.requireNodes(client);
+        requireNodes(client, options.replicas);
         if (alone && find(client, index.name).isPresent())
             client.callPatiently(Request.of("DELETE", "/" + index.name, "")).json();
         Reply created =
@@ -69,13 +66,20 @@ record BenchIndex(String name, Shape shape) {
     }
 
     static Optional<BenchIndex> find(Client client, String name) throws IOException {
+        Optional<JsonNode> shape = ownMeta(client, name, META_KEY);
+        if (shape.isEmpty()) return Optional.empty();
+        return Optional.of(new BenchIndex(name, Json.MAPPER.treeToValue(shape.get(), Shape.class)));
+    }
+
+    /** Empty if there is no such index. One whose mapping lacks the key is somebody else's, and is refused. */
+    static Optional<JsonNode> ownMeta(Client client, String name, String key) throws IOException {
         Reply reply = client.call(Request.get("/" + name + "/_mapping"));
         if (reply.status() == 404) return Optional.empty();
-        JsonNode shape = reply.json().path(name).at("/mappings/_meta/" + META_KEY);
+        JsonNode shape = reply.json().path(name).at("/mappings/_meta/" + key);
         if (!shape.isObject()) {
             throw new IllegalArgumentException(name + " exists and bench did not make it; choose another --index");
         }
-        return Optional.of(new BenchIndex(name, Json.MAPPER.treeToValue(shape, Shape.class)));
+        return Optional.of(shape);
     }
 
     Marketplace marketplace() {
@@ -86,7 +90,7 @@ record BenchIndex(String name, Shape shape) {
         return Request.of("POST", "/" + name + "/_bulk", body);
     }
 
-    void awaitGreen(Client client) throws IOException, InterruptedException {
+    static void awaitGreen(Client client, String name) throws IOException, InterruptedException {
         Duration limit = Duration.ofMinutes(10);
         Instant deadline = Instant.now().plus(limit);
         Reply reply;
@@ -100,6 +104,8 @@ record BenchIndex(String name, Shape shape) {
     /** Sends the items as fast as they are taken. A whole item can safely be sent twice. */
     void load(Client client, Marketplace market, UpdateStream stream) throws InterruptedException, ExecutionException {
         Iterator<List<Write>> bulks = stream.load(LOAD_BULK_SIZE);
+        PatientBulks<Write> sender =
+                new PatientBulks<>(client, name, writes -> Write.bulkBody(market, writes), Duration.ofMillis(500));
         ReentrantLock turn = new ReentrantLock();
         Callable<Boolean> loader = () -> {
             while (true) {
@@ -111,7 +117,7 @@ record BenchIndex(String name, Shape shape) {
                 } finally {
                     turn.unlock();
                 }
-                loadBulk(client, market, writes);
+                sender.send(writes, false);
             }
         };
         try (ExecutorService threads = Executors.newFixedThreadPool(LOAD_THREADS)) {
@@ -119,34 +125,14 @@ record BenchIndex(String name, Shape shape) {
         }
     }
 
-    private void loadBulk(Client client, Marketplace market, List<Write> writes)
-            throws IOException, InterruptedException {
-        List<Write> left = writes;
-        for (int attempt = 1; ; attempt++) {
-            List<BulkAnswer.Item> items =
-                    BulkAnswer.itemsOf(client.callPatiently(bulk(Write.bulkBody(market, left))), left.size());
-            List<Write> again = new ArrayList<>();
-            for (int i = 0; i < items.size(); i++) {
-                BulkAnswer.Item item = items.get(i);
-                if (item.error() == null) continue;
-                if (!Reply.mayPass(item.status()) || attempt == ITEM_ATTEMPTS)
-                    throw new IOException("the load failed: " + item.error());
-                again.add(left.get(i));
-            }
-            if (again.isEmpty()) return;
-            left = again;
-            Thread.sleep(500);
-        }
-    }
-
-    private void requireNodes(Client client) throws IOException {
+    static void requireNodes(Client client, int replicas) throws IOException {
         int nodes = client.call(Request.get("/_cluster/health"))
                 .json()
                 .path("number_of_data_nodes")
                 .asInt();
-        if (nodes <= shape.replicas) {
+        if (nodes <= replicas) {
             throw new IllegalArgumentException("%d replicas need %d nodes, and the cluster has %d; lower --replicas"
-                    .formatted(shape.replicas, shape.replicas + 1, nodes));
+                    .formatted(replicas, replicas + 1, nodes));
         }
     }
 

@@ -82,7 +82,7 @@ public final class DemoCommand implements Callable<Integer> {
                 view.show(row, period.replicaLags());
                 disrupt(row.path("second").asInt() + 1, cluster, bench, view);
             });
-            bench.index.awaitGreen(bench.admin);
+            BenchIndex.awaitGreen(bench.admin, bench.index.name());
             System.out.println("Checking that every copy has every acknowledged write");
             return judge(period.finish(), traffic.shards() * (traffic.replicas + 1));
         }

@@ -54,6 +54,11 @@ public final class ServerSampler {
         return growth;
     }
 
+    /** What the processes of one role used, in some {@link #growth}. */
+    public static long cpuMillis(Map<String, Long> growth, String role) {
+        return growth.getOrDefault(CPU_MILLIS + role, 0L);
+    }
+
     private void readCpu(Map<String, Long> growth) {
         readProcess("generator", ProcessHandle.current(), growth);
         if (cluster != null) {

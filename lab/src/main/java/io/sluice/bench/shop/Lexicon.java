@@ -1,6 +1,8 @@
 package io.sluice.bench.shop;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,10 +16,12 @@ public final class Lexicon {
     private static final int FIRST_DIGITS = 10_000;
 
     private final List<String> words;
+    private final Map<String, Integer> numbers = new HashMap<>();
 
     /** None of the words may look like a code. */
     Lexicon(List<String> words) {
         this.words = List.copyOf(words);
+        for (String word : words) numbers.put(word, numbers.size());
     }
 
     static boolean looksLikeCode(String word) {
@@ -27,6 +31,17 @@ public final class Lexicon {
     /** Words from this number on are codes. */
     public int listed() {
         return words.size();
+    }
+
+    public int size() {
+        return words.size() + CODES;
+    }
+
+    /** Negative if it is no word. */
+    public int numberOf(String word) {
+        if (!looksLikeCode(word)) return numbers.getOrDefault(word, -1);
+        int letters = (word.charAt(0) - 'a') * LETTERS + word.charAt(1) - 'a';
+        return words.size() + letters * DIGITS + Integer.parseInt(word.substring(2)) - FIRST_DIGITS;
     }
 
     int anyCode(RandomGenerator random) {

@@ -38,7 +38,7 @@ public record ShopListing(
     }
 
     /** Orders listings as their SKUs are ordered. */
-    public long skuRank() {
+    public static long skuRank(int number) {
         return Integer.toUnsignedLong(number * SCRAMBLE);
     }
 }

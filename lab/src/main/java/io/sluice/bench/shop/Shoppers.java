@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An endless series of searches. A set share repeats one of the last minute, and the rest differ from all of those. A later page
@@ -19,6 +20,7 @@ import java.util.SplittableRandom;
  */
 public final class Shoppers {
     private static final int OPEN_PAGES = 256;
+    private static final int OLDER_PAGES = 20_000;
     private static final int DEEPEST_HIT = 1_000;
     /** A tiny catalog may have nothing new to ask. */
     private static final int DRAWS_FOR_A_NEW_SEARCH = 50;
@@ -36,6 +38,23 @@ public final class Shoppers {
     }
 
     private record FullPage(ShopSearch search, JsonNode lastSortValues) {}
+
+    /** A shopper turns a page some hundred searches after seeing it. Older ones serve where only later pages are sent. */
+    private static final class OpenPages {
+        final Deque<FullPage> fresh = new ArrayDeque<>();
+        final Deque<FullPage> older = new ArrayDeque<>();
+
+        void add(FullPage page) {
+            fresh.addLast(page);
+            if (fresh.size() > OPEN_PAGES) older.addLast(fresh.removeFirst());
+            if (older.size() > OLDER_PAGES) older.removeFirst();
+        }
+
+        @Nullable
+        FullPage take() {
+            return fresh.isEmpty() ? older.pollLast() : fresh.removeFirst();
+        }
+    }
 
     /** The searches of one kind in the last minute. */
     private static final class Recent {
@@ -61,8 +80,8 @@ public final class Shoppers {
     private final SearchForms forms;
     private final SearchForms unseenForms;
     private final Map<SearchKind, Recent> recent = new EnumMap<>(SearchKind.class);
-    private final Deque<FullPage> numbered = new ArrayDeque<>();
-    private final Deque<FullPage> scrolled = new ArrayDeque<>();
+    private final OpenPages numbered = new OpenPages();
+    private final OpenPages scrolled = new OpenPages();
 
     public Shoppers(ShopCatalog catalog, Habits habits, int searchesPerMinute, long seed) {
         this.habits = habits;
@@ -77,7 +96,11 @@ public final class Shoppers {
     }
 
     public ShopSearch next() {
-        SearchKind kind = kinds.get(random.nextInt(kinds.size()));
+        return next(kinds.get(random.nextInt(kinds.size())));
+    }
+
+    /** With no full page to follow, a later page is one of a category by {@code from}. */
+    public ShopSearch next(SearchKind kind) {
         boolean later = kind == SearchKind.PAGE_FROM || kind == SearchKind.PAGE_AFTER;
         SplittableRandom draws = later ? paging : random;
         Recent sent = recent.computeIfAbsent(kind, _ -> new Recent());
@@ -100,13 +123,11 @@ public final class Shoppers {
         if (hits.size() < page.size() || page.from() > DEEPEST_HIT) return;
         boolean scrolls = page.after() != null
                 || (page.from() == 0 && page.ranking() != ShopPage.Ranking.RELEVANCE && paging.nextBoolean());
-        Deque<FullPage> open = scrolls ? scrolled : numbered;
-        open.addLast(new FullPage(search, hits.get(hits.size() - 1).path("sort")));
-        if (open.size() > OPEN_PAGES) open.removeFirst();
+        (scrolls ? scrolled : numbered).add(new FullPage(search, hits.get(hits.size() - 1).path("sort")));
     }
 
     private ShopSearch laterPage(SearchKind kind) {
-        FullPage before = (kind == SearchKind.PAGE_AFTER ? scrolled : numbered).pollFirst();
+        FullPage before = (kind == SearchKind.PAGE_AFTER ? scrolled : numbered).take();
         ShopSearch search = before == null ? unseenForms.firstPage(SearchKind.BROWSE) : before.search();
         ShopPage page = search.page();
         if (before != null && kind == SearchKind.PAGE_AFTER)

@@ -2,7 +2,7 @@ package io.sluice.bench.verify;
 
 /** Says how an answer is wrong. */
 public final class WrongAnswer extends Exception {
-    WrongAnswer(String how) {
+    public WrongAnswer(String how) {
         super(how, null, false, false);
     }
 

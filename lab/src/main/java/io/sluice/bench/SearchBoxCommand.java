@@ -1,0 +1,223 @@
+package io.sluice.bench;
+
+import static io.sluice.option.Arguments.require;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.bench.ShopIndex.Making;
+import io.sluice.bench.measure.ServerSampler;
+import io.sluice.bench.shop.SearchKind;
+import io.sluice.bench.shop.ShopCatalog;
+import io.sluice.bench.shop.ShopOptions;
+import io.sluice.bench.shop.ShopSearch;
+import io.sluice.bench.shop.ShopWrite;
+import io.sluice.bench.shop.Shoppers;
+import io.sluice.bench.shop.model.SeenSearch;
+import io.sluice.bench.shop.model.ShopModel;
+import io.sluice.bench.traffic.Seeds;
+import io.sluice.client.Client;
+import io.sluice.client.NodeOptions;
+import io.sluice.http.Vertxes;
+import io.sluice.json.Json;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "search-box",
+        description = "Sends shoppers' searches of the whole catalog amid updates, and checks answers against a model.",
+        sortOptions = false)
+final class SearchBoxCommand implements Callable<Integer> {
+    @Mixin
+    private NodeOptions servers = new NodeOptions();
+
+    @Option(names = "--index", description = "The index. One that an earlier search-box run made is replaced.")
+    private String name = "sluice-search-box";
+
+    @Mixin
+    private ShopOptions shop = new ShopOptions();
+
+    @Option(names = "--replicas", description = "Replicas of each shard.")
+    private int replicas;
+
+    @Option(names = "--load-only", description = "Load and age the index, then stop.")
+    private boolean loadOnly;
+
+    @Option(names = "--reuse", description = "Use the index as an earlier run left it, with its items, shards and seed.")
+    private boolean reuse;
+
+    @Option(names = "--age", paramLabel = "UPDATES", description = "Send this many updates at full speed first.")
+    private int age;
+
+    @Option(names = "--searches", description = "Searches per second.")
+    private double searches = 100;
+
+    @Option(names = "--updates", description = "Updates per second.")
+    private double updates = 62;
+
+    @Option(names = "--cold", defaultValue = "60s", description = "The first measured stretch.")
+    private Duration cold = Duration.ZERO;
+
+    @Option(names = "--warm-up", defaultValue = "60s", description = "Traffic between the cold and the warm stretch.")
+    private Duration warmUp = Duration.ZERO;
+
+    @Option(names = "--duration", defaultValue = "60s", description = "The warm stretch.")
+    private Duration duration = Duration.ZERO;
+
+    @Option(
+            names = "--each-kind",
+            defaultValue = "0s",
+            description = "Then send each kind of search alone for this long, and then none, for their CPU.")
+    private Duration eachKind = Duration.ZERO;
+
+    @Option(names = "--checks", description = "About how many answers, from all stretches, the model checks.")
+    private int checks = 2_000;
+
+    @Option(
+            names = "--staleness",
+            defaultValue = "5s",
+            description = "An answer is wrong if it lacks a write that was acknowledged this long before.")
+    private Duration staleness = Duration.ZERO;
+
+    private final ShopReport report = new ShopReport();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
+        validate();
+        Vertx vertx = Vertxes.start(new VertxOptions().setUseDaemonThread(true));
+        Client admin = new Client(vertx, servers.nodes(), servers.access());
+        ServerSampler sampler =
+                new ServerSampler(new Client(vertx, List.of(), servers.access()), admin, servers.cluster());
+        ShopIndex index = new ShopIndex(admin, name);
+        Making making = reuse
+                ? index.find()
+                        .filter(found -> found.written() >= 0)
+                        .orElseThrow(() -> new IllegalArgumentException(
+                                "there is no loaded index " + name + " to reuse; load it with --load-only"))
+                : load(index, sampler);
+        ShopCatalog catalog = new ShopCatalog(shop.goods(making.seed()), making.seed(), making.items());
+        require(
+                catalog.goods().fingerprint().equals(making.goods()),
+                name + " was grown from other goods; give the --products that loaded it, or none if none did");
+        BenchIndex.awaitGreen(admin, name);
+        ShopUpdates writer = new ShopUpdates(index, making, catalog);
+        writer.age(age);
+        List<SeenSearch> kept = new ArrayList<>();
+        if (!loadOnly) {
+            Loop loop = Loop.open(vertx, Client.forQuickRequests(vertx, servers.nodes(), servers.access(), 16));
+            measure(venue(loop, catalog, sampler), writer, kept);
+        }
+        writer.finish();
+        report.add("index", describe(making, index.primaries()));
+        if (!kept.isEmpty()) {
+            System.err.printf("Checking %,d answers against the model%n", kept.size());
+            report.addRulings(new ShopModel(catalog, making.shards(), writer.history).judge(kept), catalog.goods());
+        }
+        return report.finish();
+    }
+
+    private void validate() {
+        shop.validate();
+        require(name.matches("[a-z0-9][a-z0-9_.-]{0,199}"), "--index takes lowercase letters, digits and . _ -");
+        require(replicas >= 0 && age >= 0 && checks >= 0, "--replicas, --age and --checks cannot be negative");
+        require(searches > 0 && searches <= 1e5, "--searches must be above 0, and at most 100,000");
+        require(updates >= 0 && updates * seconds() <= 1e7, "--updates must be from 0 to 10,000,000 in the whole run");
+        require(duration.toSeconds() >= 1, "--duration must be at least a second");
+    }
+
+    private Making load(ShopIndex index, ServerSampler sampler)
+            throws IOException, InterruptedException, ExecutionException {
+        ShopCatalog catalog = new ShopCatalog(shop.goods(shop.seed), shop.seed, shop.items);
+        Making making = new Making(catalog.goods().fingerprint(), shop.seed, shop.items, shop.shards, -1, -1, 0);
+        ObjectNode definition = shop.definition();
+        ObjectNode settings = definition.withObjectProperty("settings").put("number_of_replicas", replicas);
+        // Without a given interval, OpenSearch does not refresh what nobody searches.
+        if (!settings.has("refresh_interval") && !settings.has("index.refresh_interval"))
+            settings.put("refresh_interval", "1s");
+        BenchIndex.requireNodes(index.client(), replicas);
+        index.create(definition, making);
+        BenchIndex.awaitGreen(index.client(), name);
+        PatientBulks<ShopWrite> bulks = index.bulks(catalog);
+        var _ = sampler.growth();
+        long start = System.nanoTime();
+        ShopIndex.load(catalog, bulks);
+        double seconds = (System.nanoTime() - start) / 1e9;
+        index.refresh();
+        index.awaitMerges();
+        double cpuMicros = ServerSampler.cpuMillis(sampler.growth(), "node") * 1e3;
+        report.add(
+                "load",
+                Json.object()
+                        .put("seconds", ShopReport.round(seconds))
+                        .put("per_second", Math.round(shop.items / seconds))
+                        .put("cpu_us_per_listing", Math.round(cpuMicros / shop.items)));
+        making = making.withWrites(0, 0, bulks.doubled());
+        index.note(making);
+        return making;
+    }
+
+    private ShopPhase.Venue venue(Loop loop, ShopCatalog catalog, ServerSampler sampler) {
+        return new ShopPhase.Venue(
+                loop,
+                name,
+                catalog.goods(),
+                new Shoppers(catalog, shop.habits(), (int) Math.ceil(searches * 60), shop.trafficSeed),
+                sampler,
+                Seeds.random(shop.trafficSeed, 0),
+                Seeds.random(shop.trafficSeed, 1),
+                checks / (searches * seconds()));
+    }
+
+    private double seconds() {
+        Duration alone = eachKind.multipliedBy(shop.habits().kinds().size() + 1L);
+        return Stream.of(cold, warmUp, duration, alone).mapToLong(Duration::toMillis).sum() / 1e3;
+    }
+
+    private void measure(ShopPhase.Venue venue, ShopUpdates writer, List<SeenSearch> kept)
+            throws IOException, InterruptedException, ExecutionException {
+        int planned = (int) (updates * seconds());
+        writer.plan(planned);
+        FutureTask<Double> updating = new FutureTask<>(() -> writer.sendSteadily(planned, updates, staleness));
+        Thread.ofPlatform().daemon().name("updates").start(updating);
+        Shoppers shoppers = venue.shoppers();
+        if (cold.isPositive()) report.addPhase("cold", run(venue, cold, shoppers::next, kept));
+        if (warmUp.isPositive()) report.addPhase("warm_up", run(venue, warmUp, shoppers::next, kept));
+        report.addPhase("warm", run(venue, duration, shoppers::next, kept));
+        if (eachKind.isPositive()) {
+            for (SearchKind kind : shop.habits().kinds())
+                report.addKind(kind, run(venue, eachKind, () -> shoppers.next(kind), kept));
+            report.add("updates_alone", new ShopPhase(venue).run(eachKind, 0, shoppers::next).retain("cpu_cores"));
+        }
+        double took = updating.get();
+        report.add("updates", Json.object().put("sent", planned).put("per_second", Math.round(planned / took)));
+    }
+
+    private ObjectNode run(ShopPhase.Venue venue, Duration length, Supplier<ShopSearch> next, List<SeenSearch> kept)
+            throws InterruptedException {
+        ShopPhase phase = new ShopPhase(venue);
+        ObjectNode figures = phase.run(length, searches, next);
+        kept.addAll(phase.kept);
+        return figures;
+    }
+
+    private static ObjectNode describe(Making making, JsonNode primaries) {
+        return Json.object()
+                .put("goods", making.goods())
+                .put("seed", making.seed())
+                .put("items", making.items())
+                .put("shards", making.shards())
+                .put("segments", primaries.at("/segments/count").asLong())
+                .put("bytes", primaries.at("/store/size_in_bytes").asLong());
+    }
+}

@@ -1,0 +1,101 @@
+package io.sluice.bench;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.bench.shop.ShopCatalog;
+import io.sluice.bench.shop.ShopWrite;
+import io.sluice.client.Client;
+import io.sluice.client.Reply;
+import io.sluice.client.Request;
+import io.sluice.json.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The index of the search-box traffic. Its mapping records its making, so that a later run knows every listing in it. */
+record ShopIndex(Client client, String name) {
+    private static final String META_KEY = "sluice_search_box";
+    private static final int LOAD_BULK_SIZE = 1_000;
+    private static final int LOAD_THREADS = 12;
+    /** A Sluice shard starts the last merge of a load about 10 s after it. */
+    private static final Duration QUIET = Duration.ofSeconds(15);
+
+    /**
+     * @param written how many of the catalog's updates it has, or -1 until it is loaded
+     * @param planned how many it may have, if a run was cut short
+     * @param doubled how many writes it may have indexed twice
+     */
+    record Making(String goods, long seed, int items, int shards, int written, int planned, long doubled) {
+        Making withWrites(int nowWritten, int nowPlanned, long moreDoubled) {
+            return new Making(goods, seed, items, shards, nowWritten, nowPlanned, doubled + moreDoubled);
+        }
+    }
+
+    Optional<Making> find() throws IOException {
+        Optional<JsonNode> meta = BenchIndex.ownMeta(client, name, META_KEY);
+        return meta.isEmpty() ? Optional.empty() : Optional.of(Json.MAPPER.treeToValue(meta.get(), Making.class));
+    }
+
+    void create(ObjectNode definition, Making making) throws IOException, InterruptedException {
+        if (find().isPresent()) call("DELETE", "", "");
+        definition.withObjectProperty("mappings").setAll(meta(making));
+        Reply created = client.callPatiently(Request.of("PUT", "/" + name, definition.toString()));
+        if (!created.ok()) throw new IOException("cannot create " + name + ": " + created.summary());
+    }
+
+    void note(Making making) throws IOException, InterruptedException {
+        call("PUT", "/_mapping", meta(making).toString());
+    }
+
+    private static ObjectNode meta(Making making) {
+        ObjectNode mappings = Json.object();
+        mappings.putObject("_meta").set(META_KEY, Json.MAPPER.valueToTree(making));
+        return mappings;
+    }
+
+    PatientBulks<ShopWrite> bulks(ShopCatalog catalog) {
+        return new PatientBulks<>(client, name, writes -> ShopWrite.bulk(catalog, writes), Duration.ofMillis(100));
+    }
+
+    /** Sends the listings as fast as they are taken. */
+    static void load(ShopCatalog catalog, PatientBulks<ShopWrite> bulks)
+            throws InterruptedException, ExecutionException {
+        AtomicLong next = new AtomicLong();
+        Callable<Boolean> loader = () -> {
+            for (long from; (from = next.getAndAdd(LOAD_BULK_SIZE)) < catalog.size(); ) {
+                bulks.send(ShopWrite.load((int) from, (int) Math.min(catalog.size(), from + LOAD_BULK_SIZE)), false);
+                if (from > 0 && from % 1_000_000 == 0) System.err.printf("%,d loaded%n", from);
+            }
+            return true;
+        };
+        try (ExecutorService threads = Executors.newFixedThreadPool(LOAD_THREADS)) {
+            for (var finished : threads.invokeAll(Collections.nCopies(LOAD_THREADS, loader))) finished.get();
+        }
+    }
+
+    void refresh() throws IOException, InterruptedException {
+        call("POST", "/_refresh", "");
+    }
+
+    /** Returns once no merge has run for a while. */
+    void awaitMerges() throws IOException, InterruptedException {
+        for (Instant busy = Instant.now(); Instant.now().isBefore(busy.plus(QUIET)); Thread.sleep(1_000)) {
+            if (primaries().at("/merges/current").asLong() > 0) busy = Instant.now();
+        }
+    }
+
+    JsonNode primaries() throws IOException, InterruptedException {
+        return call("GET", "/_stats", "").at("/_all/primaries");
+    }
+
+    private JsonNode call(String method, String path, String body) throws IOException, InterruptedException {
+        return client.callPatiently(Request.of(method, "/" + name + path, body)).json();
+    }
+}
