@@ -6,12 +6,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The catalog, its index and its shoppers, as a picocli mixin. */
@@ -30,6 +32,19 @@ public final class ShopOptions {
             paramLabel = "NAME=VALUE",
             description = "One more setting for the new index. A value with commas is a list.")
     public Map<String, String> indexSettings = new TreeMap<>();
+
+    @Option(
+            names = "--products",
+            paramLabel = "FILE",
+            description = "Grow the catalog and its searches from the real products in this CSV or .tsv file.")
+    @Nullable
+    Path products;
+
+    @Option(
+            names = "--column",
+            paramLabel = "HEADING=NAME",
+            description = "What that file calls its title, category, brand or description, if not that.")
+    Map<ProductFile.Heading, String> columns = new TreeMap<>();
 
     @Option(names = "--traffic-seed", description = "Decides the searches.")
     public long trafficSeed = 1;
@@ -55,7 +70,8 @@ public final class ShopOptions {
     }
 
     public Goods goods(long catalogSeed) throws IOException {
-        return new InventedGoods(catalogSeed);
+        require(products != null || columns.isEmpty(), "--column needs --products");
+        return products == null ? new InventedGoods(catalogSeed) : new RealGoods(ProductFile.read(products, columns));
     }
 
     public Shoppers.Habits habits() {
