@@ -78,10 +78,34 @@ class BenchIT {
     }
 
     @Test
+    void searchBoxAnswersPassUnderUpdatesUntilListingsChangeBehindItsBack() {
+        String traffic = "--index=box --searches=60 --warm-up=0 --duration=1 --checks=1000";
+        JsonNode run = searchBox(traffic + " --items=5000 --shards=2 --replicas=1 --merge-wait=0 --age=300 --cold=1")
+                .succeeded()
+                .lastLine();
+        for (String figure : List.of(
+                "/load/cpu_us_per_listing",
+                "/cold/cpu_ms_per_search",
+                "/warm/ms/text/p50",
+                "/updates/sent",
+                "/checks/settled")) {
+            assertThat(run.at(figure).asDouble()).as(figure).isPositive();
+        }
+
+        CLUSTER.call("POST", "/box/_delete_by_query?refresh=true", "{\"query\": {\"term\": {\"colors\": \"black\"}}}")
+                .ok();
+        Script spoiled = searchBox(traffic + " --reuse --cold=0 --updates=0");
+
+        assertThat(spoiled.failure()).contains("WRONG: the ");
+        assertThat(spoiled.lastLine().path("passed").asBoolean(true)).isFalse();
+    }
+
+    @Test
     void anIndexThatItDidNotMakeIsLeftAlone() {
         CLUSTER.createIndex("precious", "{\"settings\": {\"number_of_replicas\": 0}}");
 
         assertThat(bench("--index=precious" + SHAPE).failure()).contains("precious exists and bench did not make it");
+        assertThat(searchBox("--index=precious").failure()).contains("precious exists and bench did not make it");
         assertThat(CLUSTER.get("/precious").status()).isEqualTo(200);
     }
 
@@ -96,8 +120,16 @@ class BenchIT {
     }
 
     private static Script bench(String options) {
-        return Script.run(
-                Stream.concat(Stream.of("bench", "--cluster=" + CLUSTER.directory()), Stream.of(options.split(" ")))
-                        .toArray(String[]::new));
+        return run(Stream.of("bench"), options);
+    }
+
+    private static Script searchBox(String options) {
+        return run(Stream.of("bench", "search-box"), options);
+    }
+
+    private static Script run(Stream<String> command, String options) {
+        Stream<String> arguments =
+                Stream.concat(Stream.of("--cluster=" + CLUSTER.directory()), Stream.of(options.split(" ")));
+        return Script.run(Stream.concat(command, arguments).toArray(String[]::new));
     }
 }

@@ -28,7 +28,13 @@ import picocli.CommandLine.Option;
         description =
                 "Sends a marketplace's traffic to Sluice or OpenSearch, checks the answers and prints the figures.",
         sortOptions = false,
-        subcommands = {SearchBoxCommand.class, MergeCommand.class, PhasesCommand.class, FullLoadCommand.class, StalledLoadCommand.class})
+        subcommands = {
+            SearchBoxCommand.class,
+            MergeCommand.class,
+            PhasesCommand.class,
+            FullLoadCommand.class,
+            StalledLoadCommand.class
+        })
 public final class BenchCommand implements Callable<Integer> {
     private static final int PROGRESS_SECONDS = 5;
 

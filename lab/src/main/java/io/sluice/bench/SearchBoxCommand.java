@@ -51,10 +51,19 @@ final class SearchBoxCommand implements Callable<Integer> {
     @Option(names = "--replicas", description = "Replicas of each shard.")
     private int replicas;
 
+    /** A Sluice shard starts the last merge of a load about 10 s after it. */
+    @Option(
+            names = "--merge-wait",
+            defaultValue = "15s",
+            description = "A load has ended once no merge has run for this long.")
+    private Duration mergeWait = Duration.ZERO;
+
     @Option(names = "--load-only", description = "Load and age the index, then stop.")
     private boolean loadOnly;
 
-    @Option(names = "--reuse", description = "Use the index as an earlier run left it, with its items, shards and seed.")
+    @Option(
+            names = "--reuse",
+            description = "Use the index as an earlier run left it, with its items, shards and seed.")
     private boolean reuse;
 
     @Option(names = "--age", paramLabel = "UPDATES", description = "Send this many updates at full speed first.")
@@ -154,7 +163,7 @@ final class SearchBoxCommand implements Callable<Integer> {
         ShopIndex.load(catalog, bulks);
         double seconds = (System.nanoTime() - start) / 1e9;
         index.refresh();
-        index.awaitMerges();
+        index.awaitMerges(mergeWait);
         double cpuMicros = ServerSampler.cpuMillis(sampler.growth(), "node") * 1e3;
         report.add(
                 "load",
@@ -181,7 +190,10 @@ final class SearchBoxCommand implements Callable<Integer> {
 
     private double seconds() {
         Duration alone = eachKind.multipliedBy(shop.habits().kinds().size() + 1L);
-        return Stream.of(cold, warmUp, duration, alone).mapToLong(Duration::toMillis).sum() / 1e3;
+        return Stream.of(cold, warmUp, duration, alone)
+                        .mapToLong(Duration::toMillis)
+                        .sum()
+                / 1e3;
     }
 
     private void measure(ShopPhase.Venue venue, ShopUpdates writer, List<SeenSearch> kept)
@@ -197,7 +209,9 @@ final class SearchBoxCommand implements Callable<Integer> {
         if (eachKind.isPositive()) {
             for (SearchKind kind : shop.habits().kinds())
                 report.addKind(kind, run(venue, eachKind, () -> shoppers.next(kind), kept));
-            report.add("updates_alone", new ShopPhase(venue).run(eachKind, 0, shoppers::next).retain("cpu_cores"));
+            report.add(
+                    "updates_alone",
+                    new ShopPhase(venue).run(eachKind, 0, shoppers::next).retain("cpu_cores"));
         }
         double took = updating.get();
         report.add("updates", Json.object().put("sent", planned).put("per_second", Math.round(planned / took)));

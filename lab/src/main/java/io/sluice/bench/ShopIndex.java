@@ -24,8 +24,6 @@ record ShopIndex(Client client, String name) {
     private static final String META_KEY = "sluice_search_box";
     private static final int LOAD_BULK_SIZE = 1_000;
     private static final int LOAD_THREADS = 12;
-    /** A Sluice shard starts the last merge of a load about 10 s after it. */
-    private static final Duration QUIET = Duration.ofSeconds(15);
 
     /**
      * @param written how many of the catalog's updates it has, or -1 until it is loaded
@@ -84,9 +82,9 @@ record ShopIndex(Client client, String name) {
         call("POST", "/_refresh", "");
     }
 
-    /** Returns once no merge has run for a while. */
-    void awaitMerges() throws IOException, InterruptedException {
-        for (Instant busy = Instant.now(); Instant.now().isBefore(busy.plus(QUIET)); Thread.sleep(1_000)) {
+    /** Returns once no merge has run for that long. */
+    void awaitMerges(Duration quiet) throws IOException, InterruptedException {
+        for (Instant busy = Instant.now(); Instant.now().isBefore(busy.plus(quiet)); Thread.sleep(1_000)) {
             if (primaries().at("/merges/current").asLong() > 0) busy = Instant.now();
         }
     }

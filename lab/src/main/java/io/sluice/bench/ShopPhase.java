@@ -78,8 +78,7 @@ final class ShopPhase {
             long now = System.nanoTime();
             try {
                 JsonNode answer = read(reply);
-                micros.computeIfAbsent(search.kind(), _ -> new Histogram(3))
-                        .recordValue((now - dueNanos) / 1_000);
+                micros.computeIfAbsent(search.kind(), _ -> new Histogram(3)).recordValue((now - dueNanos) / 1_000);
                 venue.shoppers.saw(search, answer.at("/hits/hits"));
                 if (keep) kept.add(new SeenSearch(search, answer, sentNanos, now));
             } catch (IOException e) {

@@ -31,9 +31,12 @@ final class ShopReport {
         json.set(name, figures);
         System.out.printf(Locale.ROOT, "%n%s: %s%n", name, summary(figures));
         figures.path("ms")
-                .forEachEntry((kind, ms) -> System.out.printf(Locale.ROOT, 
+                .forEachEntry((kind, ms) -> System.out.printf(
+                        Locale.ROOT,
                         "  %-14s p50 %8.1f ms   p99 %8.1f ms%n",
-                        kind, ms.path("p50").asDouble(), ms.path("p99").asDouble()));
+                        kind,
+                        ms.path("p50").asDouble(),
+                        ms.path("p99").asDouble()));
     }
 
     void addKind(SearchKind kind, ObjectNode figures) {
@@ -56,7 +59,8 @@ final class ShopReport {
         List<Ruling> wrong =
                 rulings.stream().filter(ruling -> ruling.mistake() != null).toList();
         json.put("passed", wrong.isEmpty()).put("wrong_answers", wrong.size());
-        System.out.printf(Locale.ROOT, "%n%-16s %22s %22s %22s%n", "mean; median", "matches", "leading listings", "postings");
+        System.out.printf(
+                Locale.ROOT, "%n%-16s %22s %22s %22s%n", "mean; median", "matches", "leading listings", "postings");
         for (SearchKind kind : SearchKind.values())
             addWork(
                     kind.label(),
@@ -69,15 +73,22 @@ final class ShopReport {
                 Json.object()
                         .put("answers", rulings.size())
                         .put("settled", rulings.stream().filter(Ruling::settled).count())
-                        .put("approximate", rulings.stream().filter(Ruling::approximate).count()));
+                        .put(
+                                "approximate",
+                                rulings.stream().filter(Ruling::approximate).count()));
         for (Ruling ruling : wrong.subList(0, Math.min(MISTAKES_SHOWN, wrong.size())))
-            System.out.printf(Locale.ROOT, "WRONG: %s, for %s%n", ruling.mistake(), ruling.search().body(goods));
+            System.out.printf(
+                    Locale.ROOT,
+                    "WRONG: %s, for %s%n",
+                    ruling.mistake(),
+                    ruling.search().body(goods));
     }
 
     private void addWork(String name, List<Ruling> rulings) {
         if (rulings.isEmpty()) return;
         ObjectNode work = json.withObjectProperty("work").putObject(name);
-        System.out.printf(Locale.ROOT, 
+        System.out.printf(
+                Locale.ROOT,
                 "  %-14s %22s %22s %22s%n",
                 name,
                 spread(work.putObject("matches"), rulings, Ruling::matches),

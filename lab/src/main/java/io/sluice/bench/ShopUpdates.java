@@ -21,7 +21,8 @@ final class ShopUpdates {
     private int written;
 
     /** It first finishes the updates of a run that was cut short. */
-    ShopUpdates(ShopIndex index, ShopIndex.Making making, ShopCatalog catalog) throws IOException, InterruptedException {
+    ShopUpdates(ShopIndex index, ShopIndex.Making making, ShopCatalog catalog)
+            throws IOException, InterruptedException {
         this.index = index;
         this.making = making;
         this.history = new WriteHistory(catalog);

@@ -7,6 +7,10 @@ import io.sluice.bench.shop.ShopOptions;
 import io.sluice.bench.shop.ShopSearch;
 import io.sluice.bench.shop.ShopWrite;
 import io.sluice.bench.shop.Shoppers;
+import io.sluice.bench.shop.model.Ruling;
+import io.sluice.bench.shop.model.SeenSearch;
+import io.sluice.bench.shop.model.ShopModel;
+import io.sluice.bench.shop.model.WriteHistory;
 import io.sluice.json.Json;
 import java.io.IOException;
 import java.io.Writer;
@@ -78,7 +82,15 @@ public final class SearchBoxRig implements Callable<Integer> {
     @Option(names = "--answers", paramLabel = "FILE", description = "Write each search's CPU µs, body and answer.")
     private @Nullable Path answersFile;
 
+    @Option(
+            names = "--check-every",
+            description = "Check one in so many answers against the model at the end; 0 for none.")
+    private int checkEvery = 10;
+
     private final SearchClock clock = new SearchClock();
+    private final List<SeenSearch> kept = new ArrayList<>();
+    /** Counts searches and bulks, and is the model's clock. */
+    private long step;
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new SearchBoxRig())
@@ -103,10 +115,11 @@ public final class SearchBoxRig implements Callable<Integer> {
             System.out.println("This process is no longer cold. Run it again for that.");
         }
         Merchants merchants = new Merchants(catalog);
+        WriteHistory history = new WriteHistory(catalog);
         StringJoiner summary = new StringJoiner(", ", "CPU ms a search: ", "");
         try (BareNode node = new BareNode(shop.definition(), folder, Files.createTempDirectory("sluice-rig"));
                 Writer answers = answersFile == null ? Writer.nullWriter() : Files.newBufferedWriter(answersFile)) {
-            for (int i = 0; i < 100 && age >= 100; i++) update(node, catalog, merchants.next(age / 100));
+            for (int i = 0; i < 100 && age >= 100; i++) update(node, catalog, merchants.next(age / 100), history);
             System.out.printf(
                     "%s: %d segments, process %d%n",
                     folder, node.segments(), ProcessHandle.current().pid());
@@ -118,7 +131,8 @@ public final class SearchBoxRig implements Callable<Integer> {
                 long start = SearchClock.processNanos();
                 long rig = 0;
                 for (int sent = 0; sent < (phase == Phase.COLD ? searches / 4 : searches); sent++) {
-                    if (sent % refreshEvery == 0 && updates > 0) update(node, catalog, merchants.next(updates));
+                    if (sent % refreshEvery == 0 && updates > 0)
+                        update(node, catalog, merchants.next(updates), history);
                     rig += search(node, catalog, shoppers, costs, answers);
                 }
                 if (phase == Phase.WARM_UP) continue;
@@ -127,8 +141,13 @@ public final class SearchBoxRig implements Callable<Integer> {
                 summary.add(String.format(Locale.ROOT, "%s %.3f", name, mix));
             }
         }
-        System.out.println(summary);
-        return 0;
+        List<Ruling> wrong = new ShopModel(catalog, shop.shards, history)
+                .judge(kept).stream().filter(ruling -> ruling.mistake() != null).toList();
+        for (Ruling ruling : wrong)
+            System.out.println(
+                    "WRONG: " + ruling.mistake() + ", for " + ruling.search().body(catalog.goods()));
+        System.out.printf("%n%d wrong of %d answers checked%n%s%n", wrong.size(), kept.size(), summary);
+        return wrong.isEmpty() ? 0 : 1;
     }
 
     /** Returns the CPU time that went into making the search and reading its answer. */
@@ -145,13 +164,18 @@ public final class SearchBoxRig implements Callable<Integer> {
         long nanos = own + clock.nanos() - othersBefore;
         JsonNode answer = Json.parse(response);
         shoppers.saw(search, answer.at("/hits/hits"));
+        step++;
+        if (checkEvery > 0 && step % checkEvery == 0) kept.add(new SeenSearch(search, answer, step, step));
         answers.write(nanos / 1_000 + "\t" + body + "\t" + costs.add(search, answer, nanos) + "\n");
         return SearchClock.ownNanos() - began - own;
     }
 
-    private static void update(BareNode node, ShopCatalog catalog, List<ShopWrite> writes) throws IOException {
+    private void update(BareNode node, ShopCatalog catalog, List<ShopWrite> writes, WriteHistory history)
+            throws IOException {
         node.bulk(ShopWrite.bulk(catalog, writes));
         node.settle();
+        step++;
+        history.add(writes, step, step);
     }
 
     /** The folder appears when it is complete. */

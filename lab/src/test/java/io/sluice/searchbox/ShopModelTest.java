@@ -67,7 +67,8 @@ class ShopModelTest {
         List<SeenSearch> seen = new ArrayList<>();
         while (seen.size() < 600) {
             ShopSearch search = shoppers.next();
-            JsonNode answer = Json.parse(node.search(search.body(CATALOG.goods()).getBytes(StandardCharsets.UTF_8)));
+            JsonNode answer =
+                    Json.parse(node.search(search.body(CATALOG.goods()).getBytes(StandardCharsets.UTF_8)));
             shoppers.saw(search, answer.at("/hits/hits"));
             seen.add(new SeenSearch(search, answer, 0, 0));
         }
@@ -116,27 +117,35 @@ class ShopModelTest {
     @SuppressWarnings("ImmutableEnumChecker")
     enum Spoiling {
         TOTAL_IS_ONE_MORE((_, _) -> true, answer -> add(answer.at("/hits/total"), "value", 1)),
-        TOTAL_IS_ONLY_A_BOUND((_, _) -> true, answer -> answer.withObject("/hits/total").put("relation", "gte")),
+        TOTAL_IS_ONLY_A_BOUND(
+                (_, _) -> true, answer -> answer.withObject("/hits/total").put("relation", "gte")),
         FIRST_HIT_IS_LOST((_, hits) -> !hits.isEmpty(), answer -> hitsOf(answer).remove(0)),
         LAST_HIT_IS_LOST(
                 (search, hits) -> hits.size() > 1 && search.page().ranking().key != null,
                 answer -> hitsOf(answer).remove(hitsOf(answer).size() - 1)),
-        HIT_COMES_TWICE((_, hits) -> hits.size() > 1, answer -> hitsOf(answer).set(1, hitsOf(answer).get(0))),
+        HIT_COMES_TWICE(
+                (_, hits) -> hits.size() > 1,
+                answer -> hitsOf(answer).set(1, hitsOf(answer).get(0))),
         HITS_ARE_SWAPPED(
                 (search, hits) -> hits.size() > 1 && search.page().ranking() != Ranking.RELEVANCE,
                 answer -> hitsOf(answer).insert(0, hitsOf(answer).remove(1))),
         SCORE_IS_A_THOUSANDTH_MORE(
                 (search, hits) -> !hits.isEmpty() && search.page().ranking() == Ranking.RELEVANCE,
-                answer -> add(hitsOf(answer).get(0), "_score", answer.at("/hits/max_score").asDouble() / 1_000)),
+                answer -> add(
+                        hitsOf(answer).get(0),
+                        "_score",
+                        answer.at("/hits/max_score").asDouble() / 1_000)),
         PRICE_IS_A_CENT_MORE((_, hits) -> !hits.isEmpty(), answer -> add(answer.findValue("_source"), "price", 0.01)),
         FACET_COUNTS_ONE_LESS(
                 (search, hits) -> !hits.isEmpty() && !search.facets().isEmpty(),
                 answer -> add(bucketsOf(answer, "condition").get(0), "doc_count", -1)),
         FACET_LACKS_ITS_FIRST_VALUE(
-                (search, hits) -> !hits.isEmpty() && !search.facets().isEmpty(),
-                answer -> {
+                (search, hits) -> !hits.isEmpty() && !search.facets().isEmpty(), answer -> {
                     JsonNode lost = bucketsOf(answer, "condition").remove(0);
-                    add(facetOf(answer, "condition"), "sum_other_doc_count", lost.path("doc_count").asDouble());
+                    add(
+                            facetOf(answer, "condition"),
+                            "sum_other_doc_count",
+                            lost.path("doc_count").asDouble());
                 }),
         BAND_COUNTS_ONE_MORE(
                 (search, _) -> !search.facets().isEmpty(),
@@ -162,10 +171,12 @@ class ShopModelTest {
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SCORE_IS_A_THOUSANDTH_MORE")
     void andSoItIsAfterUpdates(Spoiling spoiling) {
-        List<SeenSearch> sortedByFields = after.stream()
-                .filter(seen -> seen.search().page().ranking().key != null || seen.search().page().from() == 0 && seen.search().page().after() == null)
+        // Updates leave scores some leeway, and so the place where a later page by score begins.
+        List<SeenSearch> pinned = after.stream()
+                .filter(seen -> seen.search().page().ranking().key != null
+                        || seen.search().page().after() == null)
                 .toList();
-        assertThat(judgeAt(VISIBLE + 1, spoiled(sortedByFields, spoiling)))
+        assertThat(judgeAt(VISIBLE + 1, spoiled(pinned, spoiling)))
                 .hasSizeGreaterThan(20)
                 .allMatch(ruling -> ruling.mistake() != null);
     }

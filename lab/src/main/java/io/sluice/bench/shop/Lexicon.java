@@ -1,15 +1,19 @@
 package io.sluice.bench.shop;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Numbers the words of a catalog, each of which is one token of the standard analyzer. After the listed ones come millions of
  * model codes, such as {@code xk20417}, which keep a dictionary growing with its catalog as a real one does.
  */
 public final class Lexicon {
+    private static final Pattern CODE = Pattern.compile("[a-z]{2}[12]\\d{4}");
     private static final int LETTERS = 26;
     private static final int DIGITS = 20_000;
     private static final int CODES = LETTERS * LETTERS * DIGITS;
@@ -17,24 +21,26 @@ public final class Lexicon {
 
     private final List<String> words;
     private final Map<String, Integer> numbers = new HashMap<>();
+    private final Map<Character, List<Integer>> byInitial = new HashMap<>();
 
     /** None of the words may look like a code. */
     Lexicon(List<String> words) {
         this.words = List.copyOf(words);
-        for (String word : words) numbers.put(word, numbers.size());
+        for (String word : words) {
+            byInitial.computeIfAbsent(word.charAt(0), _ -> new ArrayList<>()).add(numbers.size());
+            numbers.put(word, numbers.size());
+        }
     }
 
     static boolean looksLikeCode(String word) {
-        return word.matches("[a-z]{2}[12]\\d{4}");
+        return CODE.matcher(word).matches();
     }
 
-    /** Words from this number on are codes. */
-    public int listed() {
-        return words.size();
-    }
-
-    public int size() {
-        return words.size() + CODES;
+    public IntStream startingWith(char initial, boolean withCodes) {
+        IntStream listed = byInitial.getOrDefault(initial, List.of()).stream().mapToInt(Integer::intValue);
+        if (!withCodes || initial < 'a' || initial > 'z') return listed;
+        int first = words.size() + (initial - 'a') * LETTERS * DIGITS;
+        return IntStream.concat(listed, IntStream.range(first, first + LETTERS * DIGITS));
     }
 
     /** Negative if it is no word. */

@@ -71,8 +71,9 @@ final class ProductFile {
     }
 
     private static Map<Heading, Integer> columns(Path file, List<String> header, Map<Heading, String> names) {
-        List<String> known =
-                header.stream().map(name -> name.strip().toLowerCase(Locale.ROOT)).toList();
+        List<String> known = header.stream()
+                .map(name -> name.strip().toLowerCase(Locale.ROOT))
+                .toList();
         Map<Heading, Integer> columns = new EnumMap<>(Heading.class);
         for (Heading heading : Heading.values()) {
             String name = names.getOrDefault(heading, heading.name()).toLowerCase(Locale.ROOT);

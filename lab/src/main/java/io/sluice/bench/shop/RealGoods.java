@@ -44,7 +44,8 @@ final class RealGoods implements Goods {
         SortedMap<String, List<Pitch>> byCategory = new TreeMap<>();
         for (int i = 0; i < products.size(); i++) {
             Product product = products.get(i);
-            String brand = branded || i % 3 == 0 ? product.brand() : product.title().getFirst();
+            String brand =
+                    branded || i % 3 == 0 ? product.brand() : product.title().getFirst();
             byCategory
                     .computeIfAbsent(
                             product.category().isEmpty() ? product.title().getLast() : product.category(),

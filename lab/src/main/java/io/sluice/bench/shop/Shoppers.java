@@ -123,7 +123,8 @@ public final class Shoppers {
         if (hits.size() < page.size() || page.from() > DEEPEST_HIT) return;
         boolean scrolls = page.after() != null
                 || (page.from() == 0 && page.ranking() != ShopPage.Ranking.RELEVANCE && paging.nextBoolean());
-        (scrolls ? scrolled : numbered).add(new FullPage(search, hits.get(hits.size() - 1).path("sort")));
+        (scrolls ? scrolled : numbered)
+                .add(new FullPage(search, hits.get(hits.size() - 1).path("sort")));
     }
 
     private ShopSearch laterPage(SearchKind kind) {

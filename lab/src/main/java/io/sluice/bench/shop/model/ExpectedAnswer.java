@@ -134,7 +134,8 @@ final class ExpectedAnswer {
             case "gte" -> limit.allows(given.path("value").asDouble());
             default -> false;
         };
-        if (!right) throw new WrongAnswer("the total's relation is " + relation + ", though " + total.leeway() + " match");
+        if (!right)
+            throw new WrongAnswer("the total's relation is " + relation + ", though " + total.leeway() + " match");
     }
 
     private boolean check(ExpectedFacet facet) throws WrongAnswer {

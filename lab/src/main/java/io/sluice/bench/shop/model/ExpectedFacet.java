@@ -10,6 +10,7 @@ import io.sluice.bench.shop.ShopNumber;
 import io.sluice.bench.verify.WrongAnswer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Counts one facet over a search's matches. */
@@ -46,7 +47,7 @@ final class ExpectedFacet {
 
     private int[] bucketsOf(ShopListing listing) {
         return switch (facet) {
-            case ShopFacet.Commonest(var keyword, _) -> keyword.of(listing);
+            case ShopFacet.Commonest commonest -> commonest.keyword().of(listing);
             case ShopFacet.Bands(var number, var edges) -> {
                 double value = number.of(listing);
                 int band = 0;
@@ -65,8 +66,12 @@ final class ExpectedFacet {
     boolean check(JsonNode answer, Goods goods) throws WrongAnswer {
         switch (facet) {
             case ShopFacet.Commonest commonest -> checkTerms(commonest, answer, goods);
-            case ShopFacet.Bands(_, var edges) -> {
-                expect("bands of " + facet.name(), Leeway.exactly(edges.size() + 1), answer.path("buckets").size());
+            case ShopFacet.Bands bands -> {
+                List<Integer> edges = bands.edges();
+                expect(
+                        "bands of " + facet.name(),
+                        Leeway.exactly(edges.size() + 1),
+                        answer.path("buckets").size());
                 for (int band = 0; band <= edges.size(); band++)
                     expect(
                             "band " + band + " of " + facet.name(),
@@ -105,7 +110,10 @@ final class ExpectedFacet {
             lastKey = key;
             lastCount = count;
         }
-        expect("buckets of " + facet.name(), new Leeway(0, commonest.size()), answer.path("buckets").size());
+        expect(
+                "buckets of " + facet.name(),
+                new Leeway(0, commonest.size()),
+                answer.path("buckets").size());
         boolean full = answer.path("buckets").size() == commonest.size();
         for (Map.Entry<String, Leeway> left : unseen.entrySet()) {
             double count = left.getValue().plus(admitted).least();

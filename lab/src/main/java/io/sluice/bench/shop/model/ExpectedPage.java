@@ -26,7 +26,8 @@ final class ExpectedPage {
      * @param value the first sort key, as the engine gave it
      * @param match what is at that place, if it is a hit
      */
-    private record Rung(double value, long skuRank, @Nullable Match match) {}
+    private record Rung(
+            double value, long skuRank, @Nullable Match match) {}
 
     private final ShopPage page;
     private final Set<Integer> shown = new HashSet<>();
@@ -41,9 +42,7 @@ final class ExpectedPage {
             throws WrongAnswer {
         this.page = page;
         JsonNode after = page.after();
-        this.cursor = after == null
-                ? null
-                : new Rung(after.path(0).asDouble(), ShopListing.skuRank(numberOf(after.path(1))), null);
+        this.cursor = after == null ? null : cursorAt(after, contenders);
         expect("number of hits", new Leeway(0, page.size()), hits.size());
         for (JsonNode hit : hits) {
             String name = "hit " + hit.path("_id").asText();
@@ -61,6 +60,17 @@ final class ExpectedPage {
         }
     }
 
+    /** A score is from the checkpoint of the page before, so it ties with others only if no write can have changed it. */
+    private static Rung cursorAt(JsonNode after, IntFunction<@Nullable Contender> contenders) throws WrongAnswer {
+        int number = numberOf(after.path(1));
+        Contender contender = contenders.apply(number);
+        boolean steady = contender != null
+                && contender.surely(
+                        match -> match.score().least() == match.score().most());
+        Match match = contender != null && steady ? contender.matches().getFirst() : null;
+        return new Rung(after.path(0).asDouble(), ShopListing.skuRank(number), match);
+    }
+
     private static int numberOf(JsonNode sku) throws WrongAnswer {
         try {
             return ShopListing.numberOf(sku.asText());
@@ -75,7 +85,8 @@ final class ExpectedPage {
 
     private Rung rungOf(String name, JsonNode hit, Contender contender) throws WrongAnswer {
         boolean sorted = page.ranking() != Ranking.RELEVANCE;
-        if (sorted && !hit.at("/sort/1").equals(hit.path("_id"))) throw new WrongAnswer(name + " is sorted by another SKU");
+        if (sorted && !hit.at("/sort/1").equals(hit.path("_id")))
+            throw new WrongAnswer(name + " is sorted by another SKU");
         JsonNode value = sorted ? hit.at("/sort/0") : hit.path("_score");
         Match match = contender.matches().stream()
                 .filter(version -> valueOf(version).allows(value.asDouble()))
@@ -116,7 +127,8 @@ final class ExpectedPage {
     void add(Contender contender) {
         if (shown.contains(contender.matches().getFirst().listing().number())) return;
         Rung top = first;
-        if (top == null) beforeThePage.add(contender.sure());
+        // After a short page there is nothing.
+        if (top == null || shown.size() < page.size()) beforeThePage.add(contender.sure());
         else if (contender.possibly(match -> compare(match, top) <= 0))
             beforeThePage.add(contender.surely(match -> compare(match, top) < 0));
         if (contender.surely(this::belongs)) missing = contender.matches().getFirst();

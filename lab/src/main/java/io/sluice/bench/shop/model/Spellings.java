@@ -22,9 +22,9 @@ final class Spellings {
         int edits = typed.length() < 3 ? 0 : typed.length() < 6 ? 1 : 2;
         boolean likeCode = typed.chars().filter(Character::isDigit).count() >= 3;
         List<Spelling> found = new ArrayList<>();
-        for (int word = 0; word < (likeCode ? lexicon.size() : lexicon.listed()); word++) {
+        for (int word : lexicon.startingWith(typed.charAt(0), likeCode).toArray()) {
             String known = lexicon.spell(word);
-            if (known.charAt(0) != typed.charAt(0) || Math.abs(known.length() - typed.length()) > edits) continue;
+            if (Math.abs(known.length() - typed.length()) > edits) continue;
             int distance = distance(typed.substring(1), known.substring(1));
             if (distance <= edits)
                 found.add(new Spelling(word, 1 - (float) distance / Math.min(known.length(), typed.length())));

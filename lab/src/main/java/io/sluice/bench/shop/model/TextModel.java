@@ -31,8 +31,9 @@ final class TextModel {
     TextModel(TypedText text, Lexicon lexicon) {
         this.text = text;
         this.spellings = text.words().stream()
-                .map(word ->
-                        text.matching() == Matching.FUZZY ? Spellings.near(word, lexicon) : Spellings.exact(word, lexicon))
+                .map(word -> text.matching() == Matching.FUZZY
+                        ? Spellings.near(word, lexicon)
+                        : Spellings.exact(word, lexicon))
                 .toList();
         this.sharesSpellings = words().distinct().count() < words().count();
     }
@@ -44,10 +45,7 @@ final class TextModel {
     /** Every match has one of these words. */
     IntStream leadingWords(WordCounts counts) {
         if (text.matching() == Matching.ANY_WORD) return words();
-        return spellings.stream()
-                .min(Comparator.comparingDouble(word -> postings(word, counts)))
-                .orElseThrow()
-                .stream()
+        return spellings.stream().min(Comparator.comparingDouble(word -> postings(word, counts))).orElseThrow().stream()
                 .mapToInt(Spelling::word);
     }
 
@@ -60,9 +58,11 @@ final class TextModel {
         double postings = 0;
         for (int shard = 0; shard < counts.shards(); shard++) {
             for (Spelling spelling : word) {
-                postings += counts.textsWith(shard, Prose.TITLE, spelling.word()).least();
+                postings +=
+                        counts.textsWith(shard, Prose.TITLE, spelling.word()).least();
                 if (readsSummary())
-                    postings += counts.textsWith(shard, Prose.SUMMARY, spelling.word()).least();
+                    postings += counts.textsWith(shard, Prose.SUMMARY, spelling.word())
+                            .least();
             }
         }
         return (long) postings;
