@@ -20,7 +20,23 @@ Metrics are by index and not by shard. At 134 copies a node had 230 series of it
 
 The first rule was "has joined". After a restart of the whole cluster, that sends traffic to nodes that can only answer 503.
 The opposite rule, "all my copies serve", is worse: a store outage or one new index would empty the pool, and with it the
-searches that accept stale answers. The rule now waits once, after the start, and for at most 30 s.
+searches that accept stale answers. The third rule waited once, after the start, and for at most 30 s.
+
+That limit [let a roll remove every copy of a shard](bugs/ready-with-nothing-loaded.md). One probe answers two questions: a balancer's "can it take requests?" and a roll's "may I stop the next?".
+They conflict only when waiting would empty the pool, and a node can see whether it would.
+
+| Option | Why not, or why |
+|---|---|
+| A longer limit, or a second probe for rolls | No limit fits 50 GB and a slow store. A StatefulSet has one readiness probe, and the default must be safe |
+| The next node's stop waits | Its supervisor kills it when the grace period ends |
+| Wait while its own copies make progress | A store that stalls for 30 s lets the roll go on. So does a copy that the controller has moved to a third node, after an absence or 60 s without progress |
+| Wait while another node has the last copy | Safe. But after a restart of the whole cluster, a shard that survives on one disk would leave only that node ready |
+| That, but only while at least half of the other nodes are ready | Chosen. In a roll they all are |
+
+The layout does not say whether a primary serves, and stands still without a controller. So after the 30 s a node asks the shard's holders each second, and a fixed sample of eight nodes whether they are ready.
+A silent node counts as ready and as holding the last copy, which errs towards waiting. An ordinary start is over before that and makes no call.
+
+The price is that a node which starts during an outage waits for shards that are down to one copy, though it could route requests. It answers other nodes meanwhile.
 
 ## Closing the port
 

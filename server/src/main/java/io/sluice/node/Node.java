@@ -244,7 +244,8 @@ final class Node {
         NodeMetrics metrics = new NodeMetrics(meters, status::current, cluster, catalog);
         fibers.start(() -> chores.tendMetrics(metrics));
         MemoryMetrics.register(meters, ledger);
-        Readiness readiness = new Readiness(fibers, cluster, catalog, copies);
+        Readiness readiness = new Readiness(fibers, cluster, catalog, status);
+        readiness.watch(fibers, new ReadinessCalls(fibers, transport, readiness::account));
         server = RestServer.start(
                 vertx,
                 new RestServer.Options(options.bind, options.port, security, memory),
