@@ -249,14 +249,14 @@ class DocumentsIT {
 
     @Test
     void aReadOnlyIndexCanBeCreatedFromWhatAnotherShows() {
-        create("frozen", "{'settings':{'blocks.read_only':true},'aliases':{'cold':{}}}");
-        String shown = call("GET", "/frozen", "").ok().path("frozen").toString();
-        call("PUT", "/frozen-copy", shown).ok();
+        create("locked", "{'settings':{'blocks.read_only':true},'aliases':{'cold':{}}}");
+        String shown = call("GET", "/locked", "").ok().path("locked").toString();
+        call("PUT", "/locked-copy", shown).ok();
         assertThat(call("GET", "/_alias/cold", "").ok().fieldNames())
                 .toIterable()
-                .containsOnly("frozen", "frozen-copy");
-        assertError(call("PUT", "/frozen/_alias/colder", ""), 403, "cluster_block");
-        call("PUT", "/frozen,frozen-copy/_settings", "{'blocks.read_only':false}")
+                .containsOnly("locked", "locked-copy");
+        assertError(call("PUT", "/locked/_alias/colder", ""), 403, "cluster_block");
+        call("PUT", "/locked,locked-copy/_settings", "{'blocks.read_only':false}")
                 .ok();
     }
 
