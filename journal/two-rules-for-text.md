@@ -1,0 +1,63 @@
+# Two rules for text queries
+
+How far may a query go beyond OpenSearch, to find what Lucene's token graphs lose?
+
+## The problem
+
+Release 0.3.0 mended the graphs that `stop`, `length` and their kin cut, and searched a text a second time as it was indexed. About twenty [fixes](README.md#synonyms-and-analysis) built that,
+each with a test for its own chain of filters. Then "SSD 2TB" with `operator: and` found the 4TB drive, and a `_delete_by_query` of "USB-C" cables took the USB-A ones. 0.2.0 and OpenSearch were right.
+
+The tests had asked whether a text finds what its *readings* find, and had counted a reading that had lost a word. So they demanded the bug. Nothing said what a hit must have.
+
+## The rules
+
+1. A query never matches a document that lacks a required word in every one of its forms.
+2. It never misses one that OpenSearch finds. Where the two conflict, it answers as Lucene does.
+
+`WordRulesTest` holds 20 kinds of query to them. A seed draws two analyzers from 15 filters, stop words of four languages, synonym rules, a text, and 41 products that have the text or nearly do.
+The reference for rule 2 is Lucene's `QueryBuilder` with OpenSearch's spans. The judge of rule 1 builds no query and no graph of synonyms: it analyzes each word alone.
+`WordRulesOnOpenSearch` runs the same against a real OpenSearch.
+
+@NUMBERS@
+
+## The options
+
+| Option | Why, or why not |
+|---|---|
+| Only drop the path `[_, tb]` | Fixes the report. The comparison showed the same fault in synonyms (`tee` found every shirt, `ascorbic acid` vitamin D), and misses wherever the mended graph *replaced* Lucene's |
+| Delete it all, and be Lucene | Meets both rules by construction. It is the reference's column above: a phrase misses its own text in three of ten of these shops, and `word_delimiter_graph` before `synonym_graph` is left broken |
+| Refuse the chains that tangle | `stop` after synonyms, and one analyzer for both sides, are what shops use |
+| **Always run Lucene's query, and beside it only readings that are whole** | Chosen. Rule 2 then holds by construction, and rule 1 is a property of two small pieces |
+
+What stays beside Lucene's query:
+
+- **The mended graph**, with whole paths only. The text may lose its own stop words, as it does without synonyms. A part may not be lost while its whole word is there, nor a synonym's first or last word.
+- **The text as it is indexed**: all its tokens, each in its place, if they include all that the search analyzer asks for.
+
+What went:
+
+| Deleted | Why |
+|---|---|
+| A gap for a stop word that has a synonym | `it jobs` found `farm jobs`, which lacks `it` in every form. It also needed a second count for `minimum_should_match` |
+| Synonyms without their first or last word | No code can tell `the north face` from `t shirt` or `vitamin c` |
+| Mending after `synonym`, or after a filter that renumbers the graph | The paths there are not the text's, and mix the words of several synonyms |
+| Analyzing again without the synonyms; torn wordings; the indexed text across fields, and within a query string's minimum | The first let a dropped word go unasked. The others were not shown to break a rule, but each was a special case with bugs of its own, for chains that the manual advises against |
+
+The main code is about 100 lines shorter. We had hoped for more, but the two readings that stay earn their place, and need `FurtherReading`.
+
+## What it costs
+
+- More texts miss themselves than in 0.3.0 (the table). OpenSearch misses each of those too. Nearly all have a stop word with a synonym, or `shingle`, `unique` or `flatten_graph` after synonyms that only the search analyzer has.
+- Lucene's own wrong hits are back, since rule 2 asks for them. With French stop words, `USB-C cable` finds USB-A cables in OpenSearch too: the dropped `c` makes the whole word's path the dead one. Only `word_delimiter_graph` before `synonym_graph` is spared, as OpenSearch refuses it.
+- Where the two readings differ, both run. The time was not measured. A text that no filter cuts gets the same query as before.
+
+## Wrong guesses
+
+- *OpenSearch's exact phrase is Lucene's.* It builds ordered spans, which drop the gap after a synonym and put other gaps a word early.
+- *Our chain of spans can stand in for those, with the gaps moved.* It finds a superset, because ordered spans never go back. Over a spoiled graph that is not harmless: `Hi-Fi` found `WiFi`, in one shop of 719, by a path that the spans skip by luck. Such graphs now get the very same spans.
+- *Mending is safe if each kept path is whole.* `SynonymPaths` also passed over the dropped part of a word, so `USB-C cable` matched the entry `usb cable`.
+- The judge was wrong twice. A rule is compiled without the stop words that end an entry, and a word whose only forms are broken is not required.
+
+## Left open
+
+@OPEN@
