@@ -70,6 +70,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 
 - [The HTTP layer](http-server.md): routes, bodies, passwords, health and OpenSearch's REST suite.
 - [Mappings and queries: one encoding, and OpenSearch as the judge](mappings-and-queries.md): what random requests to both engines found.
+- [Two rules for text queries](two-rules-for-text.md): all that OpenSearch finds, and nothing else that lacks a word.
 - [One memory budget for each node](memory-budget.md): counting every request until its answer is read.
 - [Patterns that cannot stall a shard](patterns-that-cannot-stall.md): metering regular expressions.
 - [Caveats that stood in for right answers](right-answers.md): replacing each with an answer or a refusal.
@@ -348,7 +349,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [The endings in a text's further readings ended a node](bugs/hidden-endings-end-node.md)
 - [A text missed itself if it was indexed through a graph](bugs/indexed-synonyms-phrase.md)
 - [One unusable entry dropped a whole lenient synonym rule](bugs/lenient-synonyms-dropped-rule.md)
-- [A long phrase gets a 400 if it is highlighted (open)](bugs/long-own-phrase-highlight.md)
+- [A long phrase got a 400 if it was highlighted](bugs/long-own-phrase-highlight.md)
 - [A `mapping` character filter with long rules was not metered](bugs/mapping-rules-unmetered.md)
 - [A text searched as it was indexed lowered `minimum_should_match`](bugs/own-phrase-lowers-minimum.md)
 - [A phrase that was found as it was indexed had no highlight](bugs/own-words-hit-not-highlighted.md)
@@ -363,6 +364,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`edge_ngram` cut a synonym that had a short word](bugs/short-gram-cuts-synonym.md)
 - [A phrase with `slop` and several synonyms was refused](bugs/sloppy-synonyms-refused.md)
 - [`lamp for*` found nothing](bugs/starred-stop-word-emptied-query.md)
+- [A split word matched without its short part](bugs/split-word-loses-short-part.md)
 - [A stop word before a synonym changed hits and ranking](bugs/stop-word-changes-synonym-query.md)
 - [A text missed itself if one of its stop words had a synonym](bugs/stop-word-synonym.md)
 - [Each word with two equal forms doubled the lookup of a synonym](bugs/synonym-lookup-doubles.md)
@@ -396,6 +398,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A fuzzy search was not stopped by its `timeout`](bugs/fuzzy-outlives-timeout.md)
 - [A search with aggregations outlasted its timeout while its gatherer waited for a mapping](bugs/gatherer-waits-past-timeout.md)
 - [Highlighting a phrase ran on after the timeout](bugs/highlight-outlives-timeout.md)
+- [A hit had no highlight if a character filter had added its word](bugs/highlight-vanishes-under-padding.md)
 - [One text with many words under a prefix failed a highlighted search](bugs/highlighted-prefix-too-many-clauses.md)
 - [A search with `now` could get the answer of an earlier one](bugs/joined-search-old-clock.md)
 - [One bad value failed a whole `_msearch`](bugs/msearch-fails-whole.md)

@@ -18,7 +18,18 @@ The tests had asked whether a text finds what its *readings* find, and had count
 The reference for rule 2 is Lucene's `QueryBuilder` with OpenSearch's spans. The judge of rule 1 builds no query and no graph of synonyms: it analyzes each word alone.
 `WordRulesOnOpenSearch` runs the same against a real OpenSearch.
 
-@NUMBERS@
+On 3,000 seeds that were not used for the fixing, with 59,692 queries. The shops are far more tangled than real ones.
+
+| | The reference | 0.3.0 | Now |
+|---|---|---|---|
+| Queries with a further hit that lacks a word | | 2,885 | 6 |
+| Queries that miss a hit of the reference | | 505 | 3 |
+| Texts that miss themselves with `and` | 408 | 68 | 196 |
+| Texts that miss themselves as a phrase | 954 | 80 | 219 |
+
+The six are unfinished words in Lucene's own query, which the reference takes for finished. The three are the second case under "Left open".
+
+Against OpenSearch 3.5, on 2,000 other seeds, it answered 24,566 queries; it refuses the other analyzers. Of ours, 44 missed a hit, one added a hit that lacks a word, and five were refused. All are left open below.
 
 ## The options
 
@@ -47,7 +58,7 @@ The main code is about 100 lines shorter. We had hoped for more, but the two rea
 
 ## What it costs
 
-- More texts miss themselves than in 0.3.0 (the table). OpenSearch misses each of those too. Nearly all have a stop word with a synonym, or `shingle`, `unique` or `flatten_graph` after synonyms that only the search analyzer has.
+- More texts miss themselves than in 0.3.0 (the table). OpenSearch misses each of those too. Nearly all have a stop word with a synonym, or a `synonym` filter, or `shingle`, `unique` or `flatten_graph` after synonyms that only the search analyzer has.
 - Lucene's own wrong hits are back, since rule 2 asks for them. With French stop words, `USB-C cable` finds USB-A cables in OpenSearch too: the dropped `c` makes the whole word's path the dead one. Only `word_delimiter_graph` before `synonym_graph` is spared, as OpenSearch refuses it.
 - Where the two readings differ, both run. The time was not measured. A text that no filter cuts gets the same query as before.
 
@@ -60,4 +71,9 @@ The main code is about 100 lines shorter. We had hoped for more, but the two rea
 
 ## Left open
 
-@OPEN@
+- **Two lenient lists of synonyms that share a word** (43 of the misses, and the added hit). OpenSearch leaves out the second list's entry, and [we keep it](bugs/chained-synonyms-lost-entry.md), so the tokens differ before any query is built. Following it would change what existing indices store, and lose synonyms that work.
+- **`keyword_repeat` with `slop` and over 1,024 clauses** (one miss). Lucene lets a repeated word use both copies of one occurrence. `ChainMatcher` does not.
+- **N-grams over synonyms of several words, in the search analyzer** (the refusals). We count clauses before Lucene merges equal ones, and so reach the limit sooner.
+- `analyze_wildcard` and fuzziness are not in the comparison.
+
+The five cases of the former known issue about tangled synonyms all miss in OpenSearch 3.5 too. An index stores no position length, so no query can mend them. [The manual](../docs/queries.md#synonyms-and-split-words) states that once.

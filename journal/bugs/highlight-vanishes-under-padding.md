@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Test.** `HighlightTest.aWordThatACharacterFilterAddsIsMarkedWhereItCameFrom`.
+**Test.** `HighlightTest.aWordThatACharacterFilterAddsIsMarkedWhereItCameFrom`, which fails without the fix.

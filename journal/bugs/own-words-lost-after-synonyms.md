@@ -15,7 +15,7 @@ The wider use also brought out [wrong hits under a minimum](own-phrase-lowers-mi
 **Checked** on real nodes with 57,960 random queries under 23 pairs of analyzers, against the build before it. 6,486 gained hits, and none of those had a replaced word.
 All but 11 gained only what the query finds without synonyms. Those had a `minimum_should_match` of 2, for a text that is indexed as two or more words and searched as one. Their new hits have the whole text.
 
-**Still open,** as part of `known-issues/tangled-synonyms-miss.py`. Under those filters a phrase can miss *another* form of its words. A text can miss itself if a rule replaces any of its words,
+**Since [taken back](../two-rules-for-text.md),** and never complete. Under those filters a phrase can miss *another* form of its words. A text can miss itself if a rule replaces any of its words,
 even with a list that has that word again, or if `flatten_graph` follows `stop`.
 
 **Cost.** Such a query analyzes its text three or six times more. Not measured. A hit that other words found too may score higher.

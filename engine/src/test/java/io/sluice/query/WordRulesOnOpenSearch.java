@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
 record WordRulesOnOpenSearch(HttpClient http, String address) {
     /** Takes OpenSearch's address, the first seed and the number of seeds. */
     public static void main(String[] args) throws IOException, InterruptedException {
-        try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             var comparison = new WordRulesOnOpenSearch(http, args[0]);
             int first = Integer.parseInt(args[1]);
             int compared = 0;
@@ -33,20 +34,37 @@ record WordRulesOnOpenSearch(HttpClient http, String address) {
         RandomShop shop = rules.shop;
         String index = "/word-rules-" + seed;
         JsonNode settings = shop.settings(shop.indexing, shop.searching).put("number_of_replicas", 0);
-        if (call("PUT", index, object("settings", settings, "mappings", RandomShop.MAPPING).toString()).has("error"))
-            return 0;
+        if (call(
+                        "PUT",
+                        index,
+                        object("settings", settings, "mappings", RandomShop.MAPPING)
+                                .toString())
+                .has("error")) return 0;
         var bulk = new StringBuilder();
         for (int n = 0; n < shop.products.size(); n++)
-            bulk.append(object("index", object("_id", "d" + n))).append('\n').append(shop.products.get(n)).append('\n');
-        boolean stored = !call("POST", index + "/_bulk?refresh=true", bulk.toString()).path("errors").asBoolean();
+            bulk.append(object("index", object("_id", "d" + n)))
+                    .append('\n')
+                    .append(shop.products.get(n))
+                    .append('\n');
+        boolean stored = !call("POST", index + "/_bulk?refresh=true", bulk.toString())
+                .path("errors")
+                .asBoolean();
         int compared = 0;
         for (WordRules.Kind kind : stored ? rules.kinds() : List.<WordRules.Kind>of()) {
-            JsonNode answer = call("POST", index + "/_search", object("size", 100, "query", kind.query()).toString());
+            JsonNode answer = call(
+                    "POST",
+                    index + "/_search",
+                    object("size", 100, "query", kind.query()).toString());
             if (answer.has("error")) continue;
             compared++;
-            Set<String> hits = answer.at("/hits/hits").valueStream().map(hit -> hit.get("_id").asText()).collect(Collectors.toSet());
+            Set<String> hits = answer.at("/hits/hits")
+                    .valueStream()
+                    .map(hit -> hit.get("_id").asText())
+                    .collect(Collectors.toSet());
             try {
-                rules.breaches(kind, hits).stream().limit(1).forEach(breach -> System.out.println(seed + ": " + breach));
+                rules.breaches(kind, hits).stream()
+                        .limit(1)
+                        .forEach(breach -> System.out.println(seed + ": " + breach));
             } catch (SluiceException e) {
                 System.out.println(seed + ": " + kind.query() + " is refused in " + shop + ": " + e.getMessage());
             }
@@ -60,6 +78,7 @@ record WordRulesOnOpenSearch(HttpClient http, String address) {
                 .header("Content-Type", "application/json")
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .build();
-        return Json.parse(http.send(request, HttpResponse.BodyHandlers.ofByteArray()).body());
+        return Json.parse(
+                http.send(request, HttpResponse.BodyHandlers.ofByteArray()).body());
     }
 }

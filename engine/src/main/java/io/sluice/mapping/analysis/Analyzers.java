@@ -72,16 +72,6 @@ public final class Analyzers {
         return analyzer instanceof Chain.Built custom ? custom.unmetered() : analyzer;
     }
 
-    /** A new analyzer with the other steps of one that {@link Trait#ADDS_SYNONYMS}. The caller closes it. */
-    public static Analyzer withoutSynonyms(Analyzer analyzer) {
-        return ((Chain.Built) analyzer).chain().withoutSynonyms().toAnalyzer();
-    }
-
-    /** As {@link #withoutSynonyms}, but it lacks the steps after the last synonym filter. */
-    public static Analyzer upToLastSynonyms(Analyzer analyzer) {
-        return ((Chain.Built) analyzer).chain().upToLastSynonyms().toAnalyzer();
-    }
-
     public @Nullable Analyzer analyzer(String name) {
         Analyzer defined = analyzers.get(name);
         if (defined != null) return defined;

@@ -107,11 +107,6 @@ record Chain(
                 traits);
     }
 
-    Chain upToLastSynonyms() {
-        int end = filters.stream().map(Filter::kind).toList().lastIndexOf(Kind.SYNONYMS) + 1;
-        return new Chain(charFilters, tokenizer, filters.subList(0, end), traits);
-    }
-
     Analyzer toAnalyzer() {
         return new Built(true);
     }
