@@ -134,6 +134,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A late reply replaced the reason why a write was given up](bugs/late-reply-hides-reason.md)
 - [A later item of a bulk let an earlier bad one in](bugs/later-item-admits-bad-one.md)
 - [A later item of a bulk made an earlier good one fail](bugs/later-item-refuses-good-one.md)
+- [A later item of a bulk had an ignored value indexed](bugs/later-item-indexes-ignored-value.md)
 - [`load` stored a bulk file as documents, and part numbers as dates, and exited with 0](bugs/load-misreads-files.md)
 - [A write with an overlong routing key created its index](bugs/long-routing-creates-index.md)
 - [Hundreds of bad items, each mended by the next, failed their bulk](bugs/mended-bad-items-stall-bulk.md)
@@ -287,6 +288,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A frozen side that had been dropped took the roll back](bugs/frozen-side-retakes-roll.md)
 - [Nodes without the coordinator kept the restarted rest from electing a controller](bugs/half-the-nodes-block-restart.md)
 - [Health stayed green with no controller, and a cut-off node stayed ready](bugs/health-and-readiness-without-a-controller.md)
+- [A roll that waited for `/_ready` took a shard down](bugs/ready-with-nothing-loaded.md)
 - [A change did not wait out a node that became absent during it](bugs/late-absence-skips-lease.md)
 - [A dead cluster's late write made the restoring node exit](bugs/late-roll-expels-node.md)
 - [A node that moved to another cluster joined the two](bugs/moved-node-joins-two-clusters.md)
@@ -423,14 +425,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A point in time that had ended stopped cleanup for its whole keep-alive](bugs/ended-view-stops-cleanup.md)
 - [Paging by score skipped hits when a filter required a searched word](bugs/filter-changed-rounding.md)
 - [The high-level Java client's `_msearch` in a point in time was refused](bugs/msearch-point-in-time-refused.md)
-- [A new field changed where the page of a point in time started (partly open)](bugs/new-field-moves-page.md)
+- [A new field changed where the page of a point in time started](bugs/new-field-moves-page.md)
 - [Each page of an older scroll compiled its mapping again for every shard](bugs/old-view-recompiles.md)
 - [The aggregations of a point in time followed the newest mapping](bugs/point-in-time-aggregations-new-mapping.md)
 - [A slow search used up its point in time's keep-alive](bugs/point-in-time-expires-under-search.md)
 - [Sixty points in time used up the memory mappings of a node](bugs/points-in-time-exhaust-mappings.md)
 - [A long scroll had too many ids to clear it with](bugs/scroll-ids-without-end.md)
 - [A scroll ended early or repeated hits when its mapping changed](bugs/scroll-new-mapping.md)
-- [A scroll repeated or skipped hits at one `unsigned_long` (partly open)](bugs/scroll-rounds-unsigned.md)
+- [A scroll repeated or skipped hits at one `unsigned_long`](bugs/scroll-rounds-unsigned.md)
 - [A scroll whose second page was lost got a 404 when it asked again](bugs/scroll-second-page.md)
 - [A scroll skipped a page when a request was sent again](bugs/scroll-skips-page.md)
 - [A slow search ran twice, and a slow page used up its scroll's keep-alive](bugs/slow-search-outlasts-its-hold.md)
