@@ -106,6 +106,7 @@ public final class DocumentParser {
             });
             if (json.nextToken() != null)
                 throw SluiceException.mapping("failed to parse: there is text after the document");
+            schema.rules().order().addKeyTo(pass.fields);
             return pass;
         } catch (IOException e) {
 

@@ -70,6 +70,7 @@ public final class Schema {
         IndexRules rules = IndexRules.of(settings);
         Schema schema = new Schema(rules, merged(rules, Json.object(), mappings, false));
         schema.refuseCopyFaultsBeyond(List.of());
+        rules.order().requireFieldsOf(schema.fields::get);
         return schema;
     }
 

@@ -37,7 +37,7 @@ class AdminIT {
             /..%2Fetc; {}; must not contain
             /a%0Ab; {}; control characters
             /items; {"setings": {}}; unknown field [setings]
-            /items; {"settings": {"index": {"sort.field": "a"}}}; [index.sort.field]
+            /items; {"settings": {"index": {"sort.field": "a"}}}; unknown index sort field:[a]
             /items; {"settings": {"number_of_shards": 0}}; must be >= 1
             /items; {"settings": {"number_of_shards": 4000}}; maximum shards open
             /items; {"settings": {"number_of_shards": 3, "number_of_routing_shards": 4}}; must be a multiple
@@ -67,6 +67,26 @@ class AdminIT {
                     .forEach(CompletableFuture::join);
         }
         assertThat(CLUSTER.get("/_cat/indices?h=index,docs.count").body()).isEqualTo("café 30\n");
+    }
+
+    @Test
+    void aSortedIndexKeepsItsOrderThroughMergesAndNoSearchTrustsIt() {
+        CLUSTER.createIndex("items", """
+            {"settings": {"index.sort.field": ["price", "kind"], "index.sort.order": ["desc", "asc"]},
+             "mappings": {"properties": {"price": {"type": "long"}, "kind": {"type": "keyword"}}}}""");
+        for (String item : List.of("b2", "a1", "c3", "a2"))
+            CLUSTER.call("PUT", "/items/_doc/" + item + "?refresh&routing=" + item, "{\"kind\": \"%c\", \"price\": %c}".formatted(item.charAt(0), item.charAt(1))).ok();
+        CLUSTER.call("POST", "/items/_update/a1?refresh&routing=a1", "{\"doc\": {\"price\": 9}}").ok();
+        CLUSTER.call("POST", "/items/_forcemerge?max_num_segments=1", "").ok();
+        CLUSTER.call("POST", "/items/_refresh", "").ok();
+
+        assertThat(CLUSTER.get("/items/_search?sort=_doc").ok().findValuesAsText("_id"))
+                .as("a change in place moves no document")
+                .containsExactly("c3", "a2", "b2", "a1");
+        assertThat(CLUSTER.get("/items/_search?sort=price:desc,kind&size=1&track_total_hits=false").ok().findValuesAsText("_id"))
+                .containsExactly("a1");
+        assertThat(CLUSTER.call("PUT", "/items/_settings", "{\"sort.field\": \"kind\"}").body())
+                .contains("non dynamic setting [index.sort.field]");
     }
 
     @Test

@@ -26,6 +26,7 @@ public record IndexRules(
         boolean ignoreMalformed,
         int maxTerms,
         List<String> defaultFields,
+        IndexOrder order,
         boolean corrected) {
     /** The setting that says so. An index gets it when it is created, and users neither see nor set it. */
     public static final String CORRECTED = "corrected";
@@ -50,6 +51,7 @@ public record IndexRules(
                 mapping.flag("ignore_malformed", false),
                 index.integer("max_terms_count", 65_536, 1, Integer.MAX_VALUE),
                 defaultFields.isEmpty() ? List.of("*") : defaultFields,
+                IndexOrder.of(group(settings, "/sort")),
                 corrected);
     }
 

@@ -44,8 +44,12 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
             new Setting("blocks.write", "false", true, Setting::checkFlag),
             new Setting(READ_ONLY, "false", true, Setting::checkFlag),
             new Setting("blocks.read_only_allow_delete", "false", true, Setting::checkFlag),
-            // The mapping's compiler checks these two.
+            // The mapping's compiler checks these.
             new Setting("query.default_field", "*", true, (_, _) -> {}),
+            new Setting("sort.field", null, false, (_, _) -> {}),
+            new Setting("sort.order", null, false, (_, _) -> {}),
+            new Setting("sort.mode", null, false, (_, _) -> {}),
+            new Setting("sort.missing", null, false, (_, _) -> {}),
             new Setting("analysis.*", null, false, (_, _) -> {}));
 
     /** The first that matches a name counts. */
