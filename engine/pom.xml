@@ -74,5 +74,17 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <!-- Lucene's own tests of a codec, and what runs them, since they are written for JUnit 4. -->
+    <dependency>
+      <groupId>org.apache.lucene</groupId>
+      <artifactId>lucene-test-framework</artifactId>
+      <version>${lucene.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.vintage</groupId>
+      <artifactId>junit-vintage-engine</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -26,7 +26,8 @@ final class IndexOrderTest {
             {'properties': {'word': {'type': 'keyword'}, 'whole': {'type': 'long'}, 'real': {'type': 'double', 'index': false},
               'story': {'type': 'text'}, 'plain': {'type': 'keyword', 'doc_values': false}, 'box': {'properties': {}}}}""";
 
-    private static final List<String> WORDS = List.of("", "\0", "\0\0", "\0\1", "\1", "a", "a\0", "a\0b", "ab", "b", "é");
+    private static final List<String> WORDS =
+            List.of("", "\0", "\0\0", "\0\1", "\1", "a", "a\0", "a\0b", "ab", "b", "é");
 
     private final Random random = new Random(1);
 
@@ -58,10 +59,15 @@ final class IndexOrderTest {
         sort.withArrayProperty("order").add(descending ? "DESC" : "asc");
         sort.withArrayProperty("mode").add(greatest ? "max" : "min");
         sort.withArrayProperty("missing").add(first ? "_first" : "_last");
-        Comparator<JsonNode> values = field.equals("word") ? Comparator.comparing(JsonNode::asText) : Comparator.comparingDouble(JsonNode::asDouble);
+        Comparator<JsonNode> values = field.equals("word")
+                ? Comparator.comparing(JsonNode::asText)
+                : Comparator.comparingDouble(JsonNode::asDouble);
         Comparator<JsonNode> directed = descending ? values.reversed() : values;
         return Comparator.comparing(
-                document -> document.path(field).valueStream().min(greatest ? values.reversed() : values).orElse(null),
+                document -> document.path(field)
+                        .valueStream()
+                        .min(greatest ? values.reversed() : values)
+                        .orElse(null),
                 first ? Comparator.nullsFirst(directed) : Comparator.nullsLast(directed));
     }
 
@@ -91,10 +97,12 @@ final class IndexOrderTest {
     void theDefaultsAreOpenSearchs() {
         Schema plain = Schema.ofNew(json("{'sort': {'field': 'whole, real', 'order': 'asc, desc'}}"), json(MAPPINGS));
         Schema spelled = Schema.ofNew(
-                json("{'sort': {'field': ['whole', 'real'], 'order': ['asc', 'desc'], 'mode': ['min', 'max'], 'missing': ['_last', '_last']}}"),
+                json(
+                        "{'sort': {'field': ['whole', 'real'], 'order': ['asc', 'desc'], 'mode': ['min', 'max'], 'missing': ['_last', '_last']}}"),
                 json(MAPPINGS));
         assertThat(plain.rules().order()).isEqualTo(spelled.rules().order());
-        assertThat(keysOf(Schema.ofNew(Json.object(), json(MAPPINGS)), document())).isEmpty();
+        assertThat(keysOf(Schema.ofNew(Json.object(), json(MAPPINGS)), document()))
+                .isEmpty();
     }
 
     /** Lucene would refuse the document for a key that is longer than a term. */
@@ -103,7 +111,8 @@ final class IndexOrderTest {
         Schema schema = Schema.ofNew(json("{'sort': {'field': ['word', 'word']}}"), json(MAPPINGS));
         char[] longest = new char[32_766];
         Arrays.fill(longest, 'a');
-        assertThat(keyOf(schema, Json.object().put("word", new String(longest))).length).isEqualTo(512);
+        assertThat(keyOf(schema, Json.object().put("word", new String(longest))).length)
+                .isEqualTo(512);
     }
 
     @ParameterizedTest
@@ -119,6 +128,7 @@ final class IndexOrderTest {
             {'field': 'word', 'missing': '5'}           | Illegal missing value:[5]
             """)
     void refuses(String sort, String reason) {
-        SchemaTest.assertRefused(() -> Schema.ofNew(json("{'sort': " + sort + "}"), json(MAPPINGS)), "illegal_argument", reason);
+        SchemaTest.assertRefused(
+                () -> Schema.ofNew(json("{'sort': " + sort + "}"), json(MAPPINGS)), "illegal_argument", reason);
     }
 }

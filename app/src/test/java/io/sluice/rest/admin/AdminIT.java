@@ -75,17 +75,25 @@ class AdminIT {
             {"settings": {"index.sort.field": ["price", "kind"], "index.sort.order": ["desc", "asc"]},
              "mappings": {"properties": {"price": {"type": "long"}, "kind": {"type": "keyword"}}}}""");
         for (String item : List.of("b2", "a1", "c3", "a2"))
-            CLUSTER.call("PUT", "/items/_doc/" + item + "?refresh&routing=" + item, "{\"kind\": \"%c\", \"price\": %c}".formatted(item.charAt(0), item.charAt(1))).ok();
-        CLUSTER.call("POST", "/items/_update/a1?refresh&routing=a1", "{\"doc\": {\"price\": 9}}").ok();
+            CLUSTER.call(
+                            "PUT",
+                            "/items/_doc/" + item + "?refresh&routing=" + item,
+                            "{\"kind\": \"%c\", \"price\": %c}".formatted(item.charAt(0), item.charAt(1)))
+                    .ok();
+        CLUSTER.call("POST", "/items/_update/a1?refresh&routing=a1", "{\"doc\": {\"price\": 9}}")
+                .ok();
         CLUSTER.call("POST", "/items/_forcemerge?max_num_segments=1", "").ok();
         CLUSTER.call("POST", "/items/_refresh", "").ok();
 
         assertThat(CLUSTER.get("/items/_search?sort=_doc").ok().findValuesAsText("_id"))
                 .as("a change in place moves no document")
                 .containsExactly("c3", "a2", "b2", "a1");
-        assertThat(CLUSTER.get("/items/_search?sort=price:desc,kind&size=1&track_total_hits=false").ok().findValuesAsText("_id"))
+        assertThat(CLUSTER.get("/items/_search?sort=price:desc,kind&size=1&track_total_hits=false")
+                        .ok()
+                        .findValuesAsText("_id"))
                 .containsExactly("a1");
-        assertThat(CLUSTER.call("PUT", "/items/_settings", "{\"sort.field\": \"kind\"}").body())
+        assertThat(CLUSTER.call("PUT", "/items/_settings", "{\"sort.field\": \"kind\"}")
+                        .body())
                 .contains("non dynamic setting [index.sort.field]");
     }
 

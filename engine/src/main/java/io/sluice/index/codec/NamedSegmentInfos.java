@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.SegmentInfoFormat;
@@ -76,7 +77,7 @@ public final class NamedSegmentInfos extends SegmentInfoFormat {
     @Override
     public void write(Directory directory, SegmentInfo info, IOContext context) throws IOException {
         info.putAttribute(ATTRIBUTE, info.getCodec().getName());
-        if (!info.getUseCompoundFile() || info.files().size() > 1) PLAIN.write(directory, info, context);
+        if (!info.files().equals(Set.of(OneFileFormat.fileOf(info.name)))) PLAIN.write(directory, info, context);
     }
 
     /** The description that a segment will have once its parts are in one file. */

@@ -3,6 +3,7 @@ package io.sluice.index.codec;
 import io.sluice.index.codec.checked.NotedBlocks;
 import io.sluice.index.codec.checked.SealedBlocks;
 import io.sluice.index.codec.checked.Unchecked;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
@@ -11,6 +12,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.CompoundDirectory;
 import org.apache.lucene.index.IndexFileNames;
@@ -30,6 +32,7 @@ final class OneFile extends CompoundDirectory {
     private final boolean sealed;
     private final IndexInput file;
     private final Map<String, Contents.Part> parts;
+    private final AtomicBoolean closed = new AtomicBoolean();
     /** They are read while the segment is being opened, and would be a quarter of its heap for as long as it lives. */
     private WeakReference<byte[]> descriptions;
 
@@ -44,12 +47,16 @@ final class OneFile extends CompoundDirectory {
 
     /** Null for a segment that is in one of Lucene's own forms. */
     static @Nullable OneFile openIfAny(Directory directory, String segment, IOContext context) throws IOException {
-        IndexInput file;
         try {
-            file = directory.openInput(OneFileFormat.fileOf(segment), context);
-        } catch (NoSuchFileException _) {
+            return open(directory, segment, context);
+        } catch (NoSuchFileException | FileNotFoundException _) {
             return null;
         }
+    }
+
+    /** Null if the file is in Lucene's own compound format. */
+    static @Nullable OneFile open(Directory directory, String segment, IOContext context) throws IOException {
+        IndexInput file = directory.openInput(OneFileFormat.fileOf(segment), context);
         try {
             // A header starts with a magic number and the length of the format's name.
             file.seek(Integer.BYTES);
@@ -111,7 +118,12 @@ final class OneFile extends CompoundDirectory {
 
     @Override
     public String[] listAll() {
-        return parts.keySet().stream().map(part -> segment + part).sorted().toArray(String[]::new);
+        // As in Lucene's own compound files, the segment's description does not count as a part.
+        return parts.keySet().stream()
+                .map(part -> segment + part)
+                .filter(name -> !name.equals(NamedSegmentInfos.fileOf(segment)))
+                .sorted()
+                .toArray(String[]::new);
     }
 
     @Override
@@ -126,6 +138,6 @@ final class OneFile extends CompoundDirectory {
 
     @Override
     public void close() throws IOException {
-        file.close();
+        if (!closed.getAndSet(true)) file.close();
     }
 }

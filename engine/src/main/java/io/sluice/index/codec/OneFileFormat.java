@@ -42,8 +42,8 @@ final class OneFileFormat extends CompoundFormat {
 
     @Override
     public CompoundDirectory getCompoundReader(Directory directory, SegmentInfo segment) throws IOException {
-        OneFile one = OneFile.openIfAny(directory, segment.name, IOContext.DEFAULT);
-        if (one == null) throw new CorruptIndexException("it is missing or in another format", fileOf(segment.name));
+        OneFile one = OneFile.open(directory, segment.name, IOContext.DEFAULT);
+        if (one == null) throw new CorruptIndexException("it is in another format", fileOf(segment.name));
         return one;
     }
 
@@ -56,11 +56,11 @@ final class OneFileFormat extends CompoundFormat {
                 try (ChecksumIndexInput in = directory.openChecksumInput(part)) {
                     DataOutput place = contents.placeFor(part, in.length(), out);
                     if (Contents.isDescription(part) || checksItself(part)) {
-                        copy(in, place);
+                        copy(in, place, segment);
                     } else {
                         SealedBlocks.Writer sealing =
                                 new SealedBlocks.Writer(place, saltOf(segment.getId(), out.getFilePointer()));
-                        copy(in, sealing);
+                        copy(in, sealing, segment);
                         sealing.finish();
                     }
                 }
@@ -75,8 +75,9 @@ final class OneFileFormat extends CompoundFormat {
     }
 
     /** A part that has gone bad on the disk must not get a checksum that vouches for it. */
-    private static void copy(ChecksumIndexInput in, DataOutput out) throws IOException {
-        out.copyBytes(in, in.length() - CodecUtil.footerLength());
+    private static void copy(ChecksumIndexInput in, DataOutput out, SegmentInfo segment) throws IOException {
+        CodecUtil.verifyAndCopyIndexHeader(in, out, segment.getId());
+        out.copyBytes(in, in.length() - CodecUtil.footerLength() - in.getFilePointer());
         long checksum = CodecUtil.checkFooter(in);
         CodecUtil.writeBEInt(out, CodecUtil.FOOTER_MAGIC);
         CodecUtil.writeBEInt(out, 0);

@@ -39,8 +39,13 @@ public record IndexOrder(List<Level> levels) {
         List<Level> levels = new ArrayList<>();
         for (int i = 0; i < fields.size(); i++) {
             boolean descending = isSecond(orders.get(i), "asc", "desc", "sort order");
-            boolean byGreatest = modes.get(i).isEmpty() ? descending : isSecond(modes.get(i), "min", "max", "index sort mode");
-            levels.add(new Level(fields.get(i), descending, byGreatest, isSecond(missing.get(i), "_last", "_first", "missing value")));
+            boolean byGreatest =
+                    modes.get(i).isEmpty() ? descending : isSecond(modes.get(i), "min", "max", "index sort mode");
+            levels.add(new Level(
+                    fields.get(i),
+                    descending,
+                    byGreatest,
+                    isSecond(missing.get(i), "_last", "_first", "missing value")));
         }
         return new IndexOrder(List.copyOf(levels));
     }
@@ -85,7 +90,9 @@ public record IndexOrder(List<Level> levels) {
         for (IndexableField field : fields) {
             DocValuesType type = field.fieldType().docValuesType();
             if (type == DocValuesType.NONE || !field.name().equals(level.field)) continue;
-            BytesRef value = type == DocValuesType.SORTED_SET ? field.binaryValue() : bytesOf(field.numericValue().longValue());
+            BytesRef value = type == DocValuesType.SORTED_SET
+                    ? field.binaryValue()
+                    : bytesOf(field.numericValue().longValue());
             if (chosen == null || (value.compareTo(chosen) > 0) == level.byGreatest) chosen = value;
         }
         return chosen;

@@ -2,6 +2,7 @@ package io.sluice.index.codec.checked;
 
 import java.io.IOException;
 import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.MemorySegmentAccessInput;
 import org.apache.lucene.store.RandomAccessInput;
 
 /** A file as blocks that each have a checksum. All inputs of the file share it, so it has no position. */
@@ -18,6 +19,17 @@ abstract sealed class Blocks permits SealedBlocks, NotedBlocks {
         this.bytes = file.randomAccessSlice(0, file.length());
         this.blockBytes = blockBytes;
         this.length = length;
+    }
+
+    /** A mapping has no position, but any other input reads at random by seeking. */
+    final void copy(long place, byte[] into, int offset, int count) throws IOException {
+        if (bytes instanceof MemorySegmentAccessInput) {
+            bytes.readBytes(place, into, offset, count);
+            return;
+        }
+        synchronized (this) {
+            bytes.readBytes(place, into, offset, count);
+        }
     }
 
     /** Copies a block, which has that many bytes, and says whether the copy is right. It may overwrite four bytes more. */

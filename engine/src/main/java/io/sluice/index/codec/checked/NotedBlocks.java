@@ -89,7 +89,7 @@ public final class NotedBlocks extends Blocks {
     @Override
     boolean read(long number, byte[] into, int offset, int count) throws IOException {
         int expected = checksums.get(number);
-        bytes.readBytes(number * blockBytes, into, offset, count);
+        copy(number * blockBytes, into, offset, count);
         return Crc32c.of(into, offset, count) == expected;
     }
 

@@ -40,7 +40,7 @@ public final class SealedBlocks extends Blocks {
 
     @Override
     boolean read(long number, byte[] into, int offset, int count) throws IOException {
-        bytes.readBytes(number * SEALED_BYTES, into, offset, count + Integer.BYTES);
+        copy(number * SEALED_BYTES, into, offset, count + Integer.BYTES);
         return seal(into, offset, count, salt, number) == (int) BitUtil.VH_LE_INT.get(into, offset + count);
     }
 

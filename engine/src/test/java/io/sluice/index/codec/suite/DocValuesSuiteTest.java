@@ -1,0 +1,13 @@
+package io.sluice.index.codec.suite;
+
+import com.carrotsearch.randomizedtesting.annotations.Seed;
+import org.apache.lucene.codecs.Codec;
+import org.apache.lucene.tests.index.BaseDocValuesFormatTestCase;
+
+@Seed("1")
+public final class DocValuesSuiteTest extends BaseDocValuesFormatTestCase {
+    @Override
+    protected Codec getCodec() {
+        return new SuiteCodec();
+    }
+}
