@@ -77,7 +77,7 @@ final class IndexOrderTest {
         ArrayNode wholes = document.putArray("whole");
         ArrayNode reals = document.putArray("real");
         random.ints(random.nextInt(3), 0, WORDS.size()).forEach(n -> words.add(WORDS.get(n)));
-        random.longs(random.nextInt(3), -2, 3).forEach(n -> wholes.add(n << 8 * random.nextInt(2)));
+        random.longs(random.nextInt(3), -2, 3).forEach(n -> wholes.add(n << (8 * random.nextInt(2))));
         random.ints(random.nextInt(3), -2, 3).forEach(n -> reals.add(n / 2.0));
         return document;
     }

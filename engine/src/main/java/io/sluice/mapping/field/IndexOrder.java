@@ -28,7 +28,7 @@ public record IndexOrder(List<Level> levels) {
     private static final byte PRESENT = 1;
     private static final byte MISSING_LAST = 2;
 
-    /** @param byGreatest whether the greatest of several values counts, or the least */
+    /** One field of the order. Of several values its greatest counts, or else its least. */
     public record Level(String field, boolean descending, boolean byGreatest, boolean missingFirst) {}
 
     static IndexOrder of(JsonOptions sort) {
