@@ -53,7 +53,12 @@ public final class Account {
 
     /** Throws a 429 if there is no room. */
     public void take(long bytes) {
-        if (tryTake(bytes)) return;
+        take(bytes, 16);
+    }
+
+    /** For a large use, which may fill only so many sixteenths of the account's room, and leaves the rest to small ones. */
+    public void take(long bytes, int sixteenths) {
+        if (tryTake(bytes, sixteenths, 0)) return;
         throw SluiceException.rejected("out of memory for " + name + ", which needs " + (bytes >> 10)
                 + " KB more and has room for " + (roomBytes() >> 20) + " MB in all: " + ledger.describe()
                 + ". Send this again shortly");

@@ -64,7 +64,7 @@ final class FieldsInUse {
                     + fields + " fields, and its heap has room for " + maxFields + ". Send this one again shortly");
         // One index can always be searched, since its writes and its documents need the same schema.
         if (fields == 0 && widths.size() == 1) account.force(more * BYTES_PER_FIELD);
-        else if (more > 0) account.take(more * BYTES_PER_FIELD);
+        else if (more > 0) account.take(more * BYTES_PER_FIELD, widths.size() <= FEW_INDICES ? 16 : 14);
         fields += more;
         widths.forEach((uuid, width) -> byUuid.computeIfAbsent(uuid, _ -> new Use(width)).requests++);
         return () -> remove(widths);

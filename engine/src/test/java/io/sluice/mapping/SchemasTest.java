@@ -61,6 +61,11 @@ final class SchemasTest {
         assertThatThrownBy(() -> crowded.reserve(uuids, uuid -> uuid)).hasMessageContaining("out of memory");
         crowded.reserve(uuids.subList(0, 1), uuid -> uuid).run();
 
+        ledger.account("index.segments").set(ledger.heapBytes() / 4 * 3 - 800 * 28);
+        assertThatThrownBy(() -> crowded.reserve(uuids, uuid -> uuid), "27 fields leave no room for a narrow search")
+                .hasMessageContaining("out of memory");
+        crowded.reserve(uuids.subList(0, 8), uuid -> uuid).run();
+
         ledger.account("index.segments").set(0);
         crowded.reserve(uuids, uuid -> uuid).run();
         assertThat(ledger.total().usedBytes()).isZero();
