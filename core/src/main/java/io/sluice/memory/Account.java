@@ -9,6 +9,9 @@ import java.util.concurrent.atomic.LongAdder;
  * Taking waits only for caches to make room, and briefly. Thread-safe.
  */
 public final class Account {
+    /** Claims up to this size do not look again for a race with another account, which can cost only so much for each thread. */
+    private static final long SLIGHT_BYTES = 64 << 10;
+
     private final MemoryLedger ledger;
     private final String name;
     private final long limitBytes;
@@ -39,16 +42,16 @@ public final class Account {
 
     /** What it may hold in all, beside what the other accounts hold now. */
     public long roomBytes() {
-        return roomBelow(ledger.ordinaryLine());
+        return roomBelow(ledger.ordinaryLine(), ledger.heldBeside(this));
     }
 
     /** As {@link #roomBytes}, with the room that is kept for opening and taking over shards. */
     public long vitalRoomBytes() {
-        return roomBelow(ledger.vitalLine());
+        return roomBelow(ledger.vitalLine(), ledger.heldBeside(this));
     }
 
-    private long roomBelow(long line) {
-        return Math.min(limitBytes, Math.max(ledger.assuredBytes(), line - ledger.heldBeside(this)));
+    private long roomBelow(long line, long beside) {
+        return Math.min(limitBytes, Math.max(ledger.assuredBytes(), line - beside));
     }
 
     /** Throws a 429 if there is no room. */
@@ -73,16 +76,18 @@ public final class Account {
      * @param forfeit what is given back if there is no room, in the same step
      */
     boolean tryTake(long bytes, int sixteenths, long forfeit) {
+        long beside = ledger.heldBeside(this);
+        long ceiling = part(roomBelow(ledger.ordinaryLine(), beside), sixteenths);
         while (true) {
             long used = usedBytes.get();
-            boolean fits = bytes <= part(roomBytes(), sixteenths) - used;
+            boolean fits = bytes <= ceiling - used;
             if (!usedBytes.compareAndSet(used, fits ? used + bytes : used - forfeit)) continue;
             // Another account may have counted on the same room. Of two that race, at least one now sees the other.
-            if (fits && used + bytes > roomBytes()) {
+            if (fits && bytes > SLIGHT_BYTES && used + bytes > roomBytes()) {
                 usedBytes.addAndGet(-bytes - forfeit);
                 fits = false;
             }
-            if (fits) ledger.cacheRoom().onTaken();
+            if (fits) ledger.cacheRoom().onTaken(ledger.roomForCaches(beside + used + bytes));
             else refusals.increment();
             return fits;
         }
@@ -108,7 +113,7 @@ public final class Account {
     }
 
     private void onChange(long more) {
-        if (more > 0) ledger.cacheRoom().onTaken();
+        if (more > 0) ledger.cacheRoom().onTaken(ledger.roomForCaches());
         else if (more < 0) ledger.cacheRoom().onReleased();
     }
 

@@ -54,11 +54,10 @@ final class CacheRoom {
     }
 
     /** The caller is about to allocate, so it waits if the caches are far too large. */
-    void onTaken() {
+    void onTaken(long roomBytes) {
         if (caches.isEmpty()) return;
-        long now = room.getAsLong();
-        if (cachedBytes - now >= dangerBytes) await(divideSoon());
-        else if (isStale(now)) divideSoon();
+        if (cachedBytes - roomBytes >= dangerBytes) await(divideSoon());
+        else if (isStale(roomBytes)) divideSoon();
     }
 
     void onReleased() {

@@ -189,7 +189,11 @@ public final class MemoryLedger {
     }
 
     long roomForCaches() {
-        return Math.max(0, line(CACHES_SIXTEENTHS) - heldBytes());
+        return roomForCaches(heldBytes());
+    }
+
+    long roomForCaches(long heldBytes) {
+        return Math.max(0, line(CACHES_SIXTEENTHS) - heldBytes);
     }
 
     private long line(int sixteenths) {
