@@ -72,6 +72,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Mappings and queries: one encoding, and OpenSearch as the judge](mappings-and-queries.md): what random requests to both engines found.
 - [Two rules for text queries](two-rules-for-text.md): all that OpenSearch finds, and nothing else that lacks a word.
 - [One memory budget for each node](memory-budget.md): counting every request until its answer is read.
+- [One ledger for the heap](memory-ledger.md): limits that added up to twice the heap, and caches that give way.
 - [Patterns that cannot stall a shard](patterns-that-cannot-stall.md): metering regular expressions.
 - [Caveats that stood in for right answers](right-answers.md): replacing each with an answer or a refusal.
 - [Loading in parallel with the result of loading in order](loading-in-order.md): `sluice load`, and migrating under a live feed.
@@ -443,6 +444,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Aliases within their limit, and small writes, ended a node](bugs/alias-copies-end-node.md)
 - [The filters of aliases filled the heap](bugs/alias-filters-end-nodes.md)
 - [Checked merges of a wide index ended a node](bugs/checked-merge-ends-node.md)
+- [Uses that were each within their limit ended a node together](bugs/limits-add-up-past-heap.md)
 - [Segments that were closed stayed in the heap, and ended a small node](bugs/closed-segments-end-node.md)
 - [A crowd of large requests could all be refused](bugs/crowd-all-refused.md)
 - [One document on an n-gram field ended its primary](bugs/document-ends-every-node.md)
