@@ -4,7 +4,10 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,6 +42,7 @@ public final class MemoryLedger {
     private final CacheRoom cacheRoom;
     private volatile Account[] accounts = {};
     private final MemoryBudget requests;
+    private final List<Supplier<Balance>> outside = new CopyOnWriteArrayList<>();
 
     public MemoryLedger(long heapBytes) {
         this(heapBytes, CacheRoom.OWN_THREAD);
@@ -105,6 +109,11 @@ public final class MemoryLedger {
         return cache;
     }
 
+    /** Memory outside the heap, which has a limit of its own. It is reported with the rest, and counts toward no line. */
+    public void report(Supplier<Balance> outsideTheHeap) {
+        outside.add(outsideTheHeap);
+    }
+
     /** The root, with the caches in its figure. */
     public Balance total() {
         long refusals = Arrays.stream(accounts).mapToLong(Account::refusals).sum();
@@ -114,26 +123,24 @@ public final class MemoryLedger {
 
     /** Every account and cache, by name. */
     public List<Balance> balances() {
-        return Stream.concat(
-                        Arrays.stream(accounts).map(Account::name),
-                        cacheRoom.caches().map(HeapCache::name))
-                .distinct()
-                .sorted()
-                .map(this::balance)
-                .toList();
+        return List.copyOf(everyBalance()
+                .collect(Collectors.toMap(Balance::name, one -> one, MemoryLedger::sum, TreeMap::new))
+                .values());
     }
 
     /** Of all that have that name, since several caches may serve one purpose. */
     public Balance balance(String name) {
-        return Stream.concat(
-                        Arrays.stream(accounts)
-                                .filter(account -> account.name().equals(name))
-                                .map(Account::balance),
-                        cacheRoom
-                                .caches()
-                                .filter(cache -> cache.name().equals(name))
-                                .map(HeapCache::balance))
+        return everyBalance()
+                .filter(one -> one.name().equals(name))
                 .reduce(new Balance(name, 0, 0, 0), MemoryLedger::sum);
+    }
+
+    private Stream<Balance> everyBalance() {
+        return Stream.of(
+                        Arrays.stream(accounts).map(Account::balance),
+                        cacheRoom.caches().map(HeapCache::balance),
+                        outside.stream().map(Supplier::get))
+                .flatMap(some -> some);
     }
 
     private static Balance sum(Balance one, Balance other) {

@@ -1,11 +1,14 @@
 package io.sluice.index;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.sluice.capacity.LowPriority;
+import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.reader.SegmentMemory;
 import io.sluice.index.writer.MergeLanes;
 import io.sluice.memory.MemoryLedger;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -13,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -33,6 +37,7 @@ public final class IndexResources implements AutoCloseable {
     private final ExecutorService pager = Executors.newSingleThreadExecutor(daemons("page-in"));
     private final DiskRoom room = new DiskRoom();
     private final SegmentMemory segmentMemory;
+    private final ResidentMemory resident;
     private final Set<FileAudit> audits = ConcurrentHashMap.newKeySet();
 
     public IndexResources() {
@@ -45,18 +50,34 @@ public final class IndexResources implements AutoCloseable {
 
     /** Merges and releases run on these threads, as a simulation needs. */
     public IndexResources(ThreadFactory threads) {
-        this(Limits.standard(), merge -> threads.newThread(merge).start(), threads, MemoryLedger.forWholeHeap());
+        this(
+                Limits.standard(),
+                merge -> threads.newThread(merge).start(),
+                threads,
+                MemoryLedger.forWholeHeap(),
+                ResidentMemory.NONE);
     }
 
     IndexResources(Limits limits) {
         this(limits, MemoryLedger.forWholeHeap());
     }
 
-    private IndexResources(Limits limits, MemoryLedger memory) {
-        this(limits, LowPriority.threads("merge-"), daemons("index-release"), memory);
+    IndexResources(Limits limits, ResidentMemory resident) {
+        this(limits, LowPriority.threads("merge-"), daemons("index-release"), MemoryLedger.forWholeHeap(), resident);
     }
 
-    private IndexResources(Limits limits, Executor mergeThreads, ThreadFactory releaseThreads, MemoryLedger memory) {
+    private IndexResources(Limits limits, MemoryLedger memory) {
+        this(limits, LowPriority.threads("merge-"), daemons("index-release"), memory, residentBeside(memory));
+    }
+
+    private IndexResources(
+            Limits limits,
+            Executor mergeThreads,
+            ThreadFactory releaseThreads,
+            MemoryLedger memory,
+            ResidentMemory resident) {
+        this.resident = resident;
+        memory.report(resident::balance);
         this.segmentMemory = new SegmentMemory(memory);
         this.releaser = new ThreadPoolExecutor(
                 2,
@@ -71,6 +92,7 @@ public final class IndexResources implements AutoCloseable {
         long pause = limits.auditInterval().toMillis();
         watcher.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::watch), pause, pause, TimeUnit.MILLISECONDS);
         watcher.scheduleWithFixedDelay(room::retryAll, pause, pause, TimeUnit.MILLISECONDS);
+        watcher.scheduleWithFixedDelay(resident::makeRoom, pause, pause, TimeUnit.MILLISECONDS);
         Duration grace = limits.auditInterval().multipliedBy(AUDITS_LEFT_TO_A_RESTART);
         scrubber.scheduleWithFixedDelay(
                 () -> audits.forEach(audit -> audit.scrub(grace)), pause, pause, TimeUnit.MILLISECONDS);
@@ -79,12 +101,26 @@ public final class IndexResources implements AutoCloseable {
                 () -> audits.forEach(audit -> audit.patrol(trusted)), pause, pause, TimeUnit.MILLISECONDS);
     }
 
+    /** Its thread ends when it is idle. */
+    private static ResidentMemory residentBeside(MemoryLedger memory) {
+        long machineBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+        long megabytes =
+                Long.getLong("sluice.resident.mb", ResidentMemory.limitBeside(memory.heapBytes(), machineBytes) >> 20);
+        return new ResidentMemory(
+                megabytes << 20,
+                new ThreadPoolExecutor(0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("resident")));
+    }
+
     private static ThreadFactory daemons(String name) {
         return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
     }
 
     Limits limits() {
         return limits;
+    }
+
+    ResidentMemory resident() {
+        return resident;
     }
 
     MergeLanes mergeLanes() {

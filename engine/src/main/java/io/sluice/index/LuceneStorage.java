@@ -55,7 +55,7 @@ public final class LuceneStorage implements ShardStorage {
     private LuceneStorage(Path path, IndexResources resources, Consumer<IOException> onDamage) throws IOException {
         this.resources = resources;
         this.onDamage = onDamage;
-        this.folder = new ShardFolder(path, resources.releaser());
+        this.folder = new ShardFolder(path, resources.releaser(), resources.resident());
         this.intake = new FileIntake(folder, resources.limits().unreadFromBytes());
         this.audit = new FileAudit(folder, this::withdraw);
         this.cores = new SegmentCores(folder, resources.segmentMemory());

@@ -1,12 +1,18 @@
 package io.sluice.index;
 
+import io.sluice.index.codec.checked.ResidentMemory;
 import java.time.Duration;
 
 /** For tests in which only a read may find damage. */
 public final class Unaudited {
     private Unaudited() {}
 
+    /** Every read goes to the file. */
     public static IndexResources resources() {
-        return new IndexResources(new IndexResources.Limits(1 << 20, 1 << 30, Duration.ofDays(1)));
+        return resources(ResidentMemory.NONE);
+    }
+
+    public static IndexResources resources(ResidentMemory resident) {
+        return new IndexResources(new IndexResources.Limits(1 << 20, 1 << 30, Duration.ofDays(1)), resident);
     }
 }

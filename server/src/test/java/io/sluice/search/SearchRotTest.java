@@ -1,10 +1,13 @@
 package io.sluice.search;
 
+import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.index.IndexResources;
 import io.sluice.index.Unaudited;
+import io.sluice.index.codec.checked.ResidentMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +83,28 @@ final class SearchRotTest {
         assertThat(refused).isPositive();
     }
 
+    /** Parts are copied and dropped all the while, so some copies are made of a rotten file and some outlast its rot. */
+    @Test
+    void noRotBecomesResident() throws IOException {
+        Random random = new Random(1);
+        ResidentMemory resident = new ResidentMemory(40 << 10, Runnable::run, _ -> random.nextInt(4) == 0);
+        try (SearchRig rig = loaded(root, 9_000, Unaudited.resources(resident))) {
+            List<JsonNode> right = searchAll(rig);
+            ByteBuffer bytes = map(root);
+            int refused = 0;
+            for (int at = 0; at < bytes.limit(); at += 1_499) {
+                flip(bytes, at);
+                resident.makeRoom();
+                refused += refusals(searchAll(rig), right);
+                flip(bytes, at);
+            }
+            assertThat(refused).isPositive();
+            assertThat(searchAll(rig)).isEqualTo(right);
+            assertThat(resident.balance().usedBytes()).isPositive();
+        }
+        eventually(() -> assertThat(resident.balance().usedBytes()).isZero());
+    }
+
     private static int refusals(List<JsonNode> answers, List<JsonNode> right) {
         int refused = 0;
         for (int i = 0; i < answers.size(); i++) {
@@ -90,7 +116,11 @@ final class SearchRotTest {
     }
 
     private static SearchRig loaded(Path folder, int documents) throws IOException {
-        SearchRig rig = new SearchRig(folder, 1, 2, Unaudited.resources());
+        return loaded(folder, documents, Unaudited.resources());
+    }
+
+    private static SearchRig loaded(Path folder, int documents, IndexResources resources) throws IOException {
+        SearchRig rig = new SearchRig(folder, 1, 2, resources);
         rig.load(IntStream.range(0, documents)
                 .mapToObj(n -> n > 300 && n % 20 > 0
                         ? "{}"

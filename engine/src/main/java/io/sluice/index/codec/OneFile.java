@@ -1,6 +1,7 @@
 package io.sluice.index.codec;
 
 import io.sluice.index.codec.checked.NotedBlocks;
+import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.index.codec.checked.SealedBlocks;
 import io.sluice.index.codec.checked.Unchecked;
 import java.io.FileNotFoundException;
@@ -31,12 +32,15 @@ final class OneFile extends CompoundDirectory {
     private final byte[] id;
     private final boolean sealed;
     private final IndexInput file;
+    private final ResidentMemory resident;
     private final Map<String, Contents.Part> parts;
     private final AtomicBoolean closed = new AtomicBoolean();
     /** They are read while the segment is being opened, and would be a quarter of its heap for as long as it lives. */
     private WeakReference<byte[]> descriptions;
 
-    private OneFile(String segment, byte[] id, boolean sealed, IndexInput file, Contents contents) {
+    private OneFile(
+            String segment, byte[] id, boolean sealed, IndexInput file, Contents contents, ResidentMemory resident) {
+        this.resident = resident;
         this.id = id;
         this.sealed = sealed;
         this.segment = segment;
@@ -70,7 +74,13 @@ final class OneFile extends CompoundDirectory {
             byte[] id = new byte[StringHelper.ID_LENGTH];
             file.readBytes(id, 0, id.length);
             CodecUtil.retrieveChecksum(file);
-            return new OneFile(segment, id, version > OneFileFormat.UNSEALED_VERSION, file, Contents.readFrom(file));
+            return new OneFile(
+                    segment,
+                    id,
+                    version > OneFileFormat.UNSEALED_VERSION,
+                    file,
+                    Contents.readFrom(file),
+                    ResidentMemory.of(directory));
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(file);
             throw e;
@@ -106,9 +116,10 @@ final class OneFile extends CompoundDirectory {
         long stored = sealed && !checksItself ? SealedBlocks.sealedLength(part.length()) : part.length();
         IndexInput in = file.slice(name, part.start(), stored, context);
         if (checksItself || context.hints().contains(Unchecked.HINT)) return in;
-        return sealed
-                ? SealedBlocks.open(in, part.length(), OneFileFormat.saltOf(id, part.start()))
-                : NotedBlocks.openPart(in, id, name);
+        return resident.serve(
+                sealed
+                        ? SealedBlocks.open(in, part.length(), OneFileFormat.saltOf(id, part.start()))
+                        : NotedBlocks.openPart(in, id, name));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.sluice.index.folder;
 
 import io.sluice.index.codec.checked.NotedBlocks;
+import io.sluice.index.codec.checked.ResidentMemory;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Set;
@@ -12,7 +13,7 @@ import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.IOUtils;
 
 /** Lucene's read-only view of a shard's whole files. */
-public class FolderDirectory extends BaseDirectory {
+public class FolderDirectory extends BaseDirectory implements ResidentMemory.Source {
     private static final int CHECKED_BYTES = 64 << 10;
 
     public final ShardFolder folder;
@@ -20,6 +21,11 @@ public class FolderDirectory extends BaseDirectory {
     public FolderDirectory(ShardFolder folder) {
         super(NoLockFactory.INSTANCE);
         this.folder = folder;
+    }
+
+    @Override
+    public ResidentMemory residentMemory() {
+        return folder.resident;
     }
 
     @Override

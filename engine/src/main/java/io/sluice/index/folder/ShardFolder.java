@@ -1,5 +1,6 @@
 package io.sluice.index.folder;
 
+import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -42,6 +43,8 @@ public final class ShardFolder {
     private static final int FILES_PER_GROUP = 8;
 
     private final AtomicLong groupedFiles = new AtomicLong();
+    final ResidentMemory resident;
+
     private final Path path;
     private final Executor releaser;
     private final MMapDirectory mapped;
@@ -55,7 +58,8 @@ public final class ShardFolder {
     private final Set<String> kept = new HashSet<>();
     private volatile boolean closed;
 
-    public ShardFolder(Path path, Executor releaser) throws IOException {
+    public ShardFolder(Path path, Executor releaser, ResidentMemory resident) throws IOException {
+        this.resident = resident;
         this.path = path;
         this.releaser = releaser;
         this.mapped = new MMapDirectory(path, NoLockFactory.INSTANCE);

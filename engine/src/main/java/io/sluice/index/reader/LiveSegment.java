@@ -7,6 +7,7 @@ import java.lang.ref.WeakReference;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A segment as one checkpoint sees it: a shared core at that checkpoint's {@link Position}. It is reference counted. */
@@ -14,15 +15,17 @@ public final class LiveSegment extends AmendedReader {
     private final SegmentReader core;
     private final ReaderState.Segment state;
     private final Position position;
+    private final @Nullable Recipes recipes;
     /** Made for the searches that ask, and weak, so that an open scroll pins only the pages in which it differs. */
     private volatile WeakReference<Bits> liveDocs = new WeakReference<>(null);
 
     /** Takes over one reference to the core. */
-    private LiveSegment(SegmentReader core, ReaderState.Segment state, Position position) {
+    private LiveSegment(SegmentReader core, ReaderState.Segment state, Position position, @Nullable Recipes recipes) {
         super(core, position.amendments());
         this.core = core;
         this.state = state;
         this.position = position;
+        this.recipes = recipes;
     }
 
     /** Every leaf of a checkpoint's reader is one. Any other segment's reader is taken as it is, at some cost. */
@@ -31,10 +34,15 @@ public final class LiveSegment extends AmendedReader {
         SegmentReader core = (SegmentReader) leaf;
         Deletes deletes = Deletes.none(core.maxDoc());
         if (core.hasDeletions()) deletes = deletes.with(DocIdGaps.newlyDeleted(null, core.getLiveDocs()));
+        return outsideACheckpoint(core, deletes);
+    }
+
+    static LiveSegment outsideACheckpoint(SegmentReader core, Deletes deletes) {
         return new LiveSegment(
                 core,
                 ReaderState.Segment.asWritten(core.getSegmentName()),
-                new Position(deletes, Amendments.none(core)));
+                new Position(deletes, Amendments.none(core)),
+                null);
     }
 
     /** Returns a new reference, to {@code previous} itself if nothing has happened to the segment since. */
@@ -52,7 +60,8 @@ public final class LiveSegment extends AmendedReader {
                     ? previous.position
                     : new Position(Deletes.none(core.maxDoc()), Amendments.none(core));
             ReaderState.Segment was = previous != null ? previous.state : ReaderState.Segment.asWritten(state.name());
-            return new LiveSegment(core, state, new Positions(cores.directory()).advance(from, was, state));
+            return new LiveSegment(
+                    core, state, new Positions(cores.directory()).advance(from, was, state), cores.recipes());
         } catch (IOException | RuntimeException e) {
             core.decRef();
             throw e;
@@ -74,7 +83,18 @@ public final class LiveSegment extends AmendedReader {
 
     /** The same segment at another position. It is valid while this one is open, and must not be closed. */
     public LiveSegment at(Position other) {
-        return new LiveSegment(core, state, other);
+        return new LiveSegment(core, state, other, recipes);
+    }
+
+    /**
+     * Says that a search uses something that is built for each segment. For the next ten minutes, this shard builds it for each merged
+     * segment that it warms ahead of its checkpoint. That segment then has no deletes or amendments.
+     *
+     * @param key equal for equal work
+     * @param build keeps its result under the {@link #coreKey}. It is itself kept, so it must hold no segment or request
+     */
+    public void keepReady(Object key, IOConsumer<LiveSegment> build) {
+        if (recipes != null) recipes.note(key, build);
     }
 
     /** The segment as it was written, with its original values. Its live docs may be a writer's, and mean nothing. */

@@ -31,6 +31,7 @@ public final class SegmentCores {
     private final SegmentMemory.Share memory;
     private final Map<String, SegmentReader> known = new ConcurrentHashMap<>();
     private final Map<String, SegmentReader> warmed = new HashMap<>();
+    private final Recipes recipes = new Recipes();
     private boolean closed;
 
     public SegmentCores(ShardFolder folder, SegmentMemory memory) {
@@ -47,6 +48,10 @@ public final class SegmentCores {
 
     public SegmentMemory.Share memory() {
         return memory;
+    }
+
+    Recipes recipes() {
+        return recipes;
     }
 
     Directory directory() {
@@ -121,7 +126,11 @@ public final class SegmentCores {
     public void warm(String segment) throws IOException {
         pageIn(segment);
         SegmentReader reader = acquire(segment, true);
-        if (!holdWarm(segment, reader)) reader.decRef();
+        try {
+            recipes.applyTo(LiveSegment.outsideACheckpoint(reader, Deletes.none(reader.maxDoc())));
+        } finally {
+            if (!holdWarm(segment, reader)) reader.decRef();
+        }
     }
 
     private synchronized boolean holdWarm(String segment, SegmentReader reader) {

@@ -1,5 +1,6 @@
 package io.sluice.index.writer;
 
+import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.index.folder.FolderDirectory;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.folder.ShardFolder;
@@ -66,7 +67,7 @@ final class WriterDirectory extends FolderDirectory {
     /** Runs a merge on this thread. */
     void merge(Merging listener, IORunnable work) throws IOException {
         ScopedValue.where(MERGING, listener).call(() -> {
-            work.run();
+            ResidentMemory.inPassing(work);
             return true;
         });
     }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sluice.binary.Crc32c;
 import io.sluice.index.codec.SluiceCodec;
+import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.index.reader.SegmentCores;
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
@@ -70,7 +71,7 @@ final class PageCacheTest {
                             new StoredField("_source", source), new TextField("title", "word" + i, Field.Store.NO)));
                 }
             }
-            ShardFolder shard = new ShardFolder(folder, Runnable::run);
+            ShardFolder shard = new ShardFolder(folder, Runnable::run, ResidentMemory.NONE);
             long pagedIn = SearchedParts.pageIn(shard, SegmentCores.readInfo(directory, "_0"));
             assertThat(pagedIn).isBetween(4_000L, directory.fileLength("_0.cfs") / 20);
         }

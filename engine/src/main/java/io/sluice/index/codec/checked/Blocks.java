@@ -35,6 +35,15 @@ abstract sealed class Blocks permits SealedBlocks, NotedBlocks {
     /** Copies a block, which has that many bytes, and says whether the copy is right. It may overwrite four bytes more. */
     abstract boolean read(long number, byte[] into, int offset, int count) throws IOException;
 
+    final int lengthOf(long number) {
+        return (int) Math.min(blockBytes, length - number * blockBytes);
+    }
+
+    final void prefetch(long position, long count) throws IOException {
+        long first = placeOf(position);
+        bytes.prefetch(first, placeOf(position + count - 1) + 1 - first);
+    }
+
     /** Where a byte is in the file. */
     abstract long placeOf(long position);
 }

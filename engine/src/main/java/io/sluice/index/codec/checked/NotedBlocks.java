@@ -41,7 +41,7 @@ public final class NotedBlocks extends Blocks {
     }
 
     /** It takes over the input, which is that part of the segment with that id, and ends in Lucene's footer. */
-    public static IndexInput openPart(IndexInput in, byte[] segmentId, String part) throws IOException {
+    public static CheckedInput openPart(IndexInput in, byte[] segmentId, String part) throws IOException {
         String key = HexFormat.of().formatHex(segmentId) + part;
         int blockBytes = part.endsWith(".fdt") ? STORED_FIELDS_BLOCK_BYTES : SealedBlocks.BLOCK_BYTES;
         try {

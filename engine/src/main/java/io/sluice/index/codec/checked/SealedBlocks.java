@@ -25,7 +25,7 @@ public final class SealedBlocks extends Blocks {
     }
 
     /** It takes over the input, to which a {@link Writer} was given that many bytes. */
-    public static IndexInput open(IndexInput file, long length, int salt) throws IOException {
+    public static CheckedInput open(IndexInput file, long length, int salt) throws IOException {
         return new CheckedInput(new SealedBlocks(file, length, salt));
     }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class CheckedInputTest {
-    private static final int SALT = 7;
+    static final int SALT = 7;
 
     private final Random random = new Random(1);
 
@@ -36,8 +36,29 @@ final class CheckedInputTest {
         compare(NotedBlocks.openFile(input(plain), Crc32c.of(plain), 256), plain);
     }
 
+    /** Cells come and go meanwhile, and the limit keeps some out. */
+    @Test
+    void everySliceReadsAsThePlainBytesDoFromResidentMemory() throws IOException {
+        byte[] plain = randomBytes(2 * ResidentPart.CELL_BYTES + 1_000);
+        ResidentMemory memory = new ResidentMemory(
+                ResidentPart.CELL_BYTES + 1_000, Runnable::run, count -> random.nextInt(count / 100) == 0);
+        try (CheckedInput whole = memory.serve(SealedBlocks.open(input(seal(plain)), plain.length, SALT))) {
+            for (int round = 0; round < 30; round++) {
+                int start = (1 + random.nextInt(2)) * ResidentPart.CELL_BYTES - 1_000;
+                compare(whole.slice("", start, 2_000), Arrays.copyOfRange(plain, start, start + 2_000), 10);
+                assertThat(memory.balance().usedBytes()).isBetween(1L, ResidentPart.CELL_BYTES + 1_000L);
+                memory.makeRoom();
+            }
+        }
+        assertThat(memory.balance().usedBytes()).isZero();
+    }
+
     private void compare(IndexInput whole, byte[] plain) throws IOException {
-        for (int round = 0; round < 200; round++) {
+        compare(whole, plain, 200);
+    }
+
+    private void compare(IndexInput whole, byte[] plain, int rounds) throws IOException {
+        for (int round = 0; round < rounds; round++) {
             int start = random.nextInt(plain.length + 1);
             int length = random.nextInt(plain.length - start + 1);
             ByteBuffer right = ByteBuffer.wrap(plain).slice(start, length).order(ByteOrder.LITTLE_ENDIAN);
@@ -57,7 +78,7 @@ final class CheckedInputTest {
     }
 
     private void compareOneRead(IndexInput in, ByteBuffer right) throws IOException {
-        switch (right.remaining() < Long.BYTES ? 0 : random.nextInt(6)) {
+        switch (right.remaining() < Long.BYTES ? 0 : random.nextInt(8)) {
             case 0 -> assertThat(in.readByte()).isEqualTo(right.get());
             case 1 -> assertThat(in.readShort()).isEqualTo(right.getShort());
             case 2 -> assertThat(in.readInt()).isEqualTo(right.getInt());
@@ -66,6 +87,17 @@ final class CheckedInputTest {
                 int[] ints = new int[random.nextInt(Math.min(300, right.remaining() / Integer.BYTES))];
                 in.readInts(ints, 0, ints.length);
                 for (int value : ints) assertThat(value).isEqualTo(right.getInt());
+            }
+            case 5 -> {
+                long[] longs = new long[random.nextInt(Math.min(150, right.remaining() / Long.BYTES))];
+                in.readLongs(longs, 0, longs.length);
+                for (long value : longs) assertThat(value).isEqualTo(right.getLong());
+            }
+            case 6 -> {
+                float[] floats = new float[random.nextInt(Math.min(300, right.remaining() / Float.BYTES))];
+                in.readFloats(floats, 0, floats.length);
+                for (float value : floats)
+                    assertThat(Float.floatToRawIntBits(value)).isEqualTo(right.getInt());
             }
             default -> {
                 byte[] bytes = new byte[random.nextInt(Math.min(1_200, right.remaining()))];
@@ -110,7 +142,7 @@ final class CheckedInputTest {
         return bytes;
     }
 
-    private static byte[] seal(byte[] plain) throws IOException {
+    static byte[] seal(byte[] plain) throws IOException {
         ByteBuffersDataOutput out = new ByteBuffersDataOutput();
         SealedBlocks.Writer writer = new SealedBlocks.Writer(out, SALT);
         writer.copyBytes(new ByteArrayDataInput(plain), plain.length);
@@ -118,7 +150,7 @@ final class CheckedInputTest {
         return out.toArrayCopy();
     }
 
-    private static IndexInput input(byte[] bytes) {
+    static IndexInput input(byte[] bytes) {
         return new ByteBuffersIndexInput(
                 new ByteBuffersDataInput(List.of(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN))), "test");
     }

@@ -1,10 +1,14 @@
 package io.sluice.index.codec.suite;
 
 import io.sluice.index.codec.SluiceCodec;
+import io.sluice.index.codec.checked.ResidentMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.codecs.CompoundDirectory;
+import org.apache.lucene.codecs.CompoundFormat;
 import org.apache.lucene.codecs.FilterCodec;
 import org.apache.lucene.codecs.StoredFieldsFormat;
 import org.apache.lucene.codecs.StoredFieldsReader;
@@ -14,6 +18,7 @@ import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.StoredFieldVisitor;
 import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FilterDirectory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.util.BytesRef;
 
@@ -21,6 +26,36 @@ import org.apache.lucene.util.BytesRef;
 public final class SuiteCodec extends FilterCodec {
     public SuiteCodec() {
         super("SluiceInSuites", new SluiceCodec());
+    }
+
+    /** Parts become resident while they are read, so that both ways of reading are tried, and the turn from one to the other. */
+    @Override
+    public CompoundFormat compoundFormat() {
+        CompoundFormat ours = delegate.compoundFormat();
+        return new CompoundFormat() {
+            @Override
+            public CompoundDirectory getCompoundReader(Directory directory, SegmentInfo segment) throws IOException {
+                return ours.getCompoundReader(new WithResidentMemory(directory), segment);
+            }
+
+            @Override
+            public void write(Directory directory, SegmentInfo segment, IOContext context) throws IOException {
+                ours.write(directory, segment, context);
+            }
+        };
+    }
+
+    private static final class WithResidentMemory extends FilterDirectory implements ResidentMemory.Source {
+        private final AtomicInteger reads = new AtomicInteger();
+
+        WithResidentMemory(Directory plain) {
+            super(plain);
+        }
+
+        @Override
+        public ResidentMemory residentMemory() {
+            return new ResidentMemory(64 << 20, Runnable::run, _ -> reads.incrementAndGet() % 20 == 0);
+        }
     }
 
     @Override
