@@ -6,6 +6,7 @@ import static io.sluice.compare.Dice.object;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.compare.Dice;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Edition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -84,7 +85,7 @@ final class RandomShop {
     }
 
     Schema schema(List<String> indexed, List<String> searched) {
-        return Schema.of(settings(indexed, searched).put("corrected", true), MAPPING);
+        return Schema.of(settings(indexed, searched).put(Edition.SETTING, Edition.NEWEST.stored()), MAPPING);
     }
 
     static List<String> without(List<String> chain, String... steps) {

@@ -32,13 +32,13 @@ public final class Analyzers {
     private static final Map<String, JsonNode> PRESET_FILTERS =
             Map.of("edge_ngram", Json.object().put("type", "edge_ngram").put("max_gram", 1));
 
-    private static final Analyzer LOWERCASE = new Analyzers(Json.object(), 1, 3, true)
+    private static final Analyzer LOWERCASE = new Analyzers(Json.object(), 1, 3, Edition.NEWEST)
             .normalizer(options(Json.object().put("filter", "lowercase"), "normalizer"));
 
     private final JsonNode settings;
     private final int maxNgramDiff;
     private final int maxShingleDiff;
-    private final boolean corrected;
+    private final Edition edition;
     private final Map<String, Analyzer> analyzers = new HashMap<>();
     private final Map<String, Analyzer> normalizers = new HashMap<>();
     /** Each step of the settings is built once, however many analyzers name it. Only the constructor adds to it. */
@@ -51,11 +51,11 @@ public final class Analyzers {
             String section, JsonNode reference, @Nullable Chain before) {}
 
     /** Builds everything in an index's {@code analysis} settings, so that a mistake is found when it is made. */
-    public Analyzers(JsonNode settings, int maxNgramDiff, int maxShingleDiff, boolean corrected) {
+    public Analyzers(JsonNode settings, int maxNgramDiff, int maxShingleDiff, Edition edition) {
         this.settings = settings;
         this.maxNgramDiff = maxNgramDiff;
         this.maxShingleDiff = maxShingleDiff;
-        this.corrected = corrected;
+        this.edition = edition;
         JsonOptions sections = options(settings, "[analysis]");
         define(sections, "char_filter", (name, _) -> charFilter(Json.MAPPER.valueToTree(name)));
         define(sections, "tokenizer", (name, _) -> tokenizer(Json.MAPPER.valueToTree(name)));
@@ -152,7 +152,7 @@ public final class Analyzers {
     private CharFilters.Step charFilter(JsonNode reference) {
         return step(
                 new Use("char_filter", reference, null),
-                options -> CharFilters.create(options, isCorrected(reference)));
+                options -> CharFilters.create(options, editionOf(reference).includes(Edition.SINCE_0_3)));
     }
 
     private Supplier<Tokenizer> tokenizer(JsonNode reference) {
@@ -160,16 +160,16 @@ public final class Analyzers {
     }
 
     private Chain.Filter filter(JsonNode reference, Chain before) {
-        boolean isCorrected = isCorrected(reference);
+        Edition reading = editionOf(reference);
         boolean dependent = TokenFilters.readsThroughChain(definition("filter", reference));
         return step(
-                new Use("filter", reference, dependent ? before.forSynonymRules(isCorrected) : null),
-                options -> TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff, isCorrected));
+                new Use("filter", reference, dependent ? before.forSynonymRules(reading.includes(Edition.SINCE_0_3)) : null),
+                options -> TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff, reading));
     }
 
     /** Only a request can define a step inline, so no document was indexed by it. */
-    private boolean isCorrected(JsonNode reference) {
-        return corrected || !reference.isTextual();
+    private Edition editionOf(JsonNode reference) {
+        return reference.isTextual() ? edition : Edition.NEWEST;
     }
 
     private JsonNode definition(String section, JsonNode reference) {

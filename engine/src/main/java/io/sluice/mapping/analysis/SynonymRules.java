@@ -27,7 +27,7 @@ final class SynonymRules extends SolrSynonymParser {
     private static final ReentrantLock READING_MANY = new ReentrantLock();
 
     private final boolean lenient;
-    /** Null unless an earlier {@code synonym_graph} is among the steps. */
+    /** Null unless entries may be read without an earlier {@code synonym_graph}. */
     private final @Nullable Analyzer withoutSynonyms;
     /** Null for a definition that is stored already, and must compile. */
     private final @Nullable Meter meter = Meter.isRunning() ? Meter.current() : null;
@@ -40,11 +40,13 @@ final class SynonymRules extends SolrSynonymParser {
         this.lenient = lenient;
     }
 
-    /** @param corrected false to read them as releases before 0.3.0 did: through every step as it is, and each rule whole or not at all */
-    static SynonymMap read(JsonOptions options, Chain before, boolean corrected) {
+    /** Releases before 0.3.0 read them through every step as it is, and took each rule whole or not at all. */
+    static SynonymMap read(JsonOptions options, Chain before, Edition edition) {
+        boolean corrected = edition.includes(Edition.SINCE_0_3);
         boolean lenient = options.flag("lenient", false);
         Chain steps = before.forSynonymRules(corrected);
-        Chain others = steps.withoutSynonyms();
+        // An entry that OpenSearch leaves out would take words from the entries that it applies, and lose their hits.
+        Chain others = lenient && edition.includes(Edition.SINCE_0_4) ? steps : steps.withoutSynonyms();
         try (Analyzer analyzer = analyzerOf(steps);
                 Analyzer withoutSynonyms = others.equals(steps) ? null : analyzerOf(others)) {
             var rules = new SynonymRules(options.flag("expand", true), lenient && corrected, analyzer, withoutSynonyms);

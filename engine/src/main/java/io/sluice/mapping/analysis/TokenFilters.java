@@ -48,7 +48,7 @@ final class TokenFilters {
     private TokenFilters() {}
 
     /** @param before the steps ahead of this one, which synonym rules go through too */
-    static Filter create(JsonOptions options, Chain before, int maxNgramDiff, int maxShingleDiff, boolean corrected) {
+    static Filter create(JsonOptions options, Chain before, int maxNgramDiff, int maxShingleDiff, Edition edition) {
         String type = options.requireText("type");
         return switch (type) {
             case "lowercase" -> normalizing(LowerCaseFilter::new);
@@ -109,13 +109,13 @@ final class TokenFilters {
                         : other(UniqueFilter::new).with(Trait.KEEPS_TOKENS).with(Trait.SHIFTS_NODES);
             case "stemmer_override" -> stemmerOverride(options).with(Trait.MULTIPLIES);
             case "pattern_replace" ->
-                normalizing(PatternReplace.read(options, options.flag("all", true), corrected)::inTokens)
+                normalizing(PatternReplace.read(options, options.flag("all", true), edition.includes(Edition.SINCE_0_3))::inTokens)
                         .with(Trait.METERED);
             case "word_delimiter_graph" ->
                 wordDelimiter(options).with(Trait.SPLITS).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
-            case "synonym" -> synonyms(options, before, false, corrected).with(Trait.MULTIPLIES);
+            case "synonym" -> synonyms(options, before, false, edition).with(Trait.MULTIPLIES);
             case "synonym_graph" ->
-                synonyms(options, before, true, corrected)
+                synonyms(options, before, true, edition)
                         .with(Trait.MULTIPLIES)
                         .with(Trait.BRANCHES);
             default -> throw options.error("has the unsupported type [" + type + "]");
@@ -207,12 +207,12 @@ final class TokenFilters {
 
     // OpenSearch's [synonym] is Lucene's deprecated filter, whose positions differ from a flattened graph's.
     @SuppressWarnings("deprecation")
-    private static Filter synonyms(JsonOptions options, Chain before, boolean graph, boolean corrected) {
+    private static Filter synonyms(JsonOptions options, Chain before, boolean graph, Edition edition) {
         if (options.get("synonyms_path") != null)
             throw options.error("does not support [synonyms_path]; list them in [synonyms]");
         options.require("synonyms");
         options.onlyDefault("format", "solr");
-        SynonymMap map = SynonymRules.read(options, before, corrected);
+        SynonymMap map = SynonymRules.read(options, before, edition);
         if (map.fst == null) return other(UnaryOperator.identity());
         UnaryOperator<TokenStream> wrap = in -> graph ? new SynonymsFilter(in, map) : new SynonymFilter(in, map, false);
         return new Filter(Kind.SYNONYMS, wrap, UnaryOperator.identity()).with(Trait.ADDS_SYNONYMS);

@@ -6,6 +6,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.Edition;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
@@ -14,8 +15,7 @@ import org.apache.lucene.util.StringHelper;
 /**
  * The index settings that bear on mappings and queries.
  *
- * @param corrected whether synonym rules, date patterns and {@code \G} are read as they have been since 0.3.0. An older index keeps the
- *     reading by which its documents were indexed, or searches would stop finding them.
+ * @param corrected whether date patterns are read as they have been since {@link Edition#SINCE_0_3}
  */
 public record IndexRules(
         Analyzers analyzers,
@@ -28,21 +28,18 @@ public record IndexRules(
         List<String> defaultFields,
         IndexOrder order,
         boolean corrected) {
-    /** The setting that says so. An index gets it when it is created, and users neither see nor set it. */
-    public static final String CORRECTED = "corrected";
-
     public static IndexRules of(ObjectNode settings) {
         JsonOptions index = group(settings, "");
         JsonOptions mapping = group(settings, "/mapping");
         List<String> defaultFields = group(settings, "/query").words("default_field");
         JsonNode analysis = Objects.requireNonNullElse(index.get("analysis"), Json.object());
-        boolean corrected = index.flag(CORRECTED, false);
+        Edition edition = Edition.of(settings);
         return new IndexRules(
                 new Analyzers(
                         analysis,
                         index.integer("max_ngram_diff", 1, 0, Integer.MAX_VALUE),
                         index.integer("max_shingle_diff", 3, 0, Integer.MAX_VALUE),
-                        corrected),
+                        edition),
                 StringHelper.murmurhash3_x64_128(new BytesRef(analysis.toString()))[0],
                 group(settings, "/mapping/total_fields").integer("limit", 1000, 0, Integer.MAX_VALUE),
                 // A mapping nests twice for each level, and the catalog that holds it must stay readable.
@@ -52,7 +49,7 @@ public record IndexRules(
                 index.integer("max_terms_count", 65_536, 1, Integer.MAX_VALUE),
                 defaultFields.isEmpty() ? List.of("*") : defaultFields,
                 IndexOrder.of(group(settings, "/sort")),
-                corrected);
+                edition.includes(Edition.SINCE_0_3));
     }
 
     private static JsonOptions group(ObjectNode settings, String pointer) {

@@ -10,6 +10,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.TimeValues;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Edition;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.IndexRules;
 import io.sluice.source.Wildcards;
@@ -43,7 +44,7 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
     static IndexSettings of(IndexMetadata index) {
         SortedMap<String, JsonNode> values = new TreeMap<>();
         flatten("", index.settings(), values);
-        values.remove(IndexRules.CORRECTED);
+        values.remove(Edition.SETTING);
         values.put(Setting.SHARDS, new TextNode(String.valueOf(index.shards())));
         values.put(Setting.REPLICAS, new TextNode(String.valueOf(index.replicas())));
         return new IndexSettings(values);
@@ -85,7 +86,7 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
 
     /** An index with these settings and no aliases. */
     IndexMetadata newIndex(String name, String uuid, long createdMillis, ObjectNode mappings) {
-        ObjectNode own = Json.object().put(IndexRules.CORRECTED, "true");
+        ObjectNode own = Json.object().put(Edition.SETTING, Edition.NEWEST.stored());
         SortedMap<String, JsonNode> kept = new TreeMap<>(values);
         kept.keySet().removeIf(CopiedSettings::describesTheOriginal);
         return new IndexSettings(kept)
@@ -123,7 +124,7 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         long refreshMillis = TimeValues.parse(Setting.REFRESH, valueOrDefault(Setting.REFRESH))
                 .toMillis();
         ObjectNode rest = tree().remove(List.of(Setting.SHARDS, Setting.REPLICAS));
-        if (index.settings().has(IndexRules.CORRECTED)) rest.put(IndexRules.CORRECTED, "true");
+        if (index.settings().has(Edition.SETTING)) rest.set(Edition.SETTING, index.settings().get(Edition.SETTING));
         boolean newAnalysis = !rest.path("analysis").equals(index.settings().path("analysis"));
         Schema schema = newAnalysis
                 ? Meter.forDefinition(Runtime.getRuntime().maxMemory())

@@ -8,6 +8,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
 import io.sluice.mapping.AnalyzeRequest;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Edition;
 import io.sluice.mapping.field.MappedField;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -75,6 +76,20 @@ class IndexSettingsTest {
                         .findValuesAsText("token"))
                 .containsExactlyInAnyOrder("box", "screen");
         assertThat(tokens(ofAnEarlierRelease(analysis, "{}"))).containsExactly("sofa", "tv", "mum");
+    }
+
+    @Test
+    void onlyANewIndexLeavesOutALenientEntryThatAnEarlierListBranches() {
+        String analysis = """
+                {'analysis': {'analyzer': {'default': {'tokenizer': 'standard', 'filter': ['first', 'second']}},
+                  'filter': {'first': {'type': 'synonym_graph', 'synonyms': ['cafe, coffee shop']},
+                    'second': {'type': 'synonym_graph', 'lenient': true, 'synonyms': ['mum, cafe owner, mother']}}}}""";
+        IndexMetadata created = IndexSettings.parse(json(analysis)).newIndex("items", "uuid", 0, Json.object());
+        assertThat(tokens(created)).containsExactlyInAnyOrder("sofa", "telly", "mum", "mother");
+
+        created.settings().put(Edition.SETTING, "true");
+        IndexMetadata older = IndexSettings.parse(json("{'number_of_replicas': 2}")).update(created, false);
+        assertThat(tokens(older)).containsExactlyInAnyOrder("sofa", "telly", "mum", "mother", "cafe", "owner");
     }
 
     @Test
