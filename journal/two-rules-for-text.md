@@ -29,7 +29,8 @@ On 3,000 seeds that were not used for the fixing, with 59,692 queries. The shops
 
 The six are unfinished words in Lucene's own query, which the reference takes for finished. The three are the second case under "Left open".
 
-Against OpenSearch 3.5, on 2,000 other seeds, it answered 24,566 queries; it refuses the other analyzers. Of ours, 44 missed a hit, one added a hit that lacks a word, and five were refused. All are left open below.
+Against OpenSearch 3.5, on 2,000 other seeds, it answered 24,566 queries; it refuses the other analyzers. Of ours, 44 missed a hit, one added a hit that lacks a word, and five were refused. The added hit and 43 of the misses had two lenient lists of synonyms that share a word. OpenSearch leaves out the second list's entry, and [we kept it](bugs/chained-synonyms-lost-entry.md),
+so it took words from the entries that OpenSearch applies. A new index now leaves it out too, which costs a synonym that worked, and the same seeds give one miss and five refusals. An older index keeps its `Edition`, since its documents were indexed by it.
 
 ## The options
 
@@ -71,7 +72,6 @@ The main code is about 100 lines shorter. We had hoped for more, but the two rea
 
 ## Left open
 
-- **Two lenient lists of synonyms that share a word** (43 of the misses, and the added hit). OpenSearch leaves out the second list's entry, and [we keep it](bugs/chained-synonyms-lost-entry.md), so the tokens differ before any query is built. Following it would change what existing indices store, and lose synonyms that work.
 - **`keyword_repeat` with `slop` and over 1,024 clauses** (one miss). Lucene lets a repeated word use both copies of one occurrence. `ChainMatcher` does not.
 - **N-grams over synonyms of several words, in the search analyzer** (the refusals). We count clauses before Lucene merges equal ones, and so reach the limit sooner.
 - `analyze_wildcard` and fuzziness are not in the comparison.

@@ -163,7 +163,10 @@ public final class Analyzers {
         Edition reading = editionOf(reference);
         boolean dependent = TokenFilters.readsThroughChain(definition("filter", reference));
         return step(
-                new Use("filter", reference, dependent ? before.forSynonymRules(reading.includes(Edition.SINCE_0_3)) : null),
+                new Use(
+                        "filter",
+                        reference,
+                        dependent ? before.forSynonymRules(reading.includes(Edition.SINCE_0_3)) : null),
                 options -> TokenFilters.create(options, before, maxNgramDiff, maxShingleDiff, reading));
     }
 

@@ -109,15 +109,16 @@ final class TokenFilters {
                         : other(UniqueFilter::new).with(Trait.KEEPS_TOKENS).with(Trait.SHIFTS_NODES);
             case "stemmer_override" -> stemmerOverride(options).with(Trait.MULTIPLIES);
             case "pattern_replace" ->
-                normalizing(PatternReplace.read(options, options.flag("all", true), edition.includes(Edition.SINCE_0_3))::inTokens)
+                normalizing(
+                                PatternReplace.read(
+                                                options, options.flag("all", true), edition.includes(Edition.SINCE_0_3))
+                                        ::inTokens)
                         .with(Trait.METERED);
             case "word_delimiter_graph" ->
                 wordDelimiter(options).with(Trait.SPLITS).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
             case "synonym" -> synonyms(options, before, false, edition).with(Trait.MULTIPLIES);
             case "synonym_graph" ->
-                synonyms(options, before, true, edition)
-                        .with(Trait.MULTIPLIES)
-                        .with(Trait.BRANCHES);
+                synonyms(options, before, true, edition).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
             default -> throw options.error("has the unsupported type [" + type + "]");
         };
     }

@@ -12,7 +12,6 @@ import io.sluice.json.TimeValues;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Edition;
 import io.sluice.mapping.analysis.Meter;
-import io.sluice.mapping.field.IndexRules;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.Map;
@@ -124,7 +123,8 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         long refreshMillis = TimeValues.parse(Setting.REFRESH, valueOrDefault(Setting.REFRESH))
                 .toMillis();
         ObjectNode rest = tree().remove(List.of(Setting.SHARDS, Setting.REPLICAS));
-        if (index.settings().has(Edition.SETTING)) rest.set(Edition.SETTING, index.settings().get(Edition.SETTING));
+        if (index.settings().has(Edition.SETTING))
+            rest.set(Edition.SETTING, index.settings().get(Edition.SETTING));
         boolean newAnalysis = !rest.path("analysis").equals(index.settings().path("analysis"));
         Schema schema = newAnalysis
                 ? Meter.forDefinition(Runtime.getRuntime().maxMemory())

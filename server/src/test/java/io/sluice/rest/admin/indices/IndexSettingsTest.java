@@ -88,7 +88,8 @@ class IndexSettingsTest {
         assertThat(tokens(created)).containsExactlyInAnyOrder("sofa", "telly", "mum", "mother");
 
         created.settings().put(Edition.SETTING, "true");
-        IndexMetadata older = IndexSettings.parse(json("{'number_of_replicas': 2}")).update(created, false);
+        IndexMetadata older =
+                IndexSettings.parse(json("{'number_of_replicas': 2}")).update(created, false);
         assertThat(tokens(older)).containsExactlyInAnyOrder("sofa", "telly", "mum", "mother", "cafe", "owner");
     }
 
