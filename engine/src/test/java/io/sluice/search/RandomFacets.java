@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 /** Random items for {@link SearchRig#MAPPINGS}, and queries and aggregations over them, in single-quoted JSON. */
 record RandomFacets(Random random) {
     private static final List<String> NUMBERS = List.of("price", "weight", "sizes", "cost");
+    private static final List<String> LABELS = List.of("", "a/", "furniture/", "furnitur\u00e9", "\u00e9");
 
     private <T> T pick(List<T> choices) {
         return choices.get(random.nextInt(choices.size()));
@@ -37,8 +38,12 @@ record RandomFacets(Random random) {
         if (random.nextInt(8) > 0) item.put("brand", "brand" + skewed(3_000));
         if (random.nextInt(8) > 0) item.put("price", number());
         if (random.nextInt(8) > 0) item.put("weight", number());
-        for (int left = random.nextInt(4); left > 0; left--)
+        // A few have more than a row has slots for, or could have.
+        for (int left = random.nextInt(random.nextInt(40) == 0 ? 40 : 4); left > 0; left--)
             item.withArray("tags").add("tag" + skewed(30));
+        // Enough bits for a second row, in terms that only their ends tell apart.
+        for (int left = random.nextInt(7); left > 0; left--)
+            item.withArray("labels").add(pick(LABELS) + random.nextInt(700));
         // Only some segments have an item with several.
         for (int left = random.nextInt(1_000) == 0 ? 2 : random.nextInt(2); left > 0; left--)
             item.withArray("sizes").add(5 * random.nextInt(-3, 20));
@@ -110,7 +115,7 @@ record RandomFacets(Random random) {
             case 0, 1, 2, 3 ->
                 "'terms':{'field':'%s','size':%d%s}%s"
                         .formatted(
-                                pick(List.of("brand", "tags")),
+                                pick(List.of("brand", "tags", "labels")),
                                 skewed(40),
                                 pick(List.of(
                                         "",

@@ -38,6 +38,7 @@ public final class RigShard implements Closeable {
     private final Set<String> unpublished = new HashSet<>();
     private long seqNo = -1;
     private long checkpoint;
+    private boolean merged;
 
     public RigShard(Path folder, IndexResources resources, Schema schema) throws IOException {
         this.schema = schema;
@@ -77,13 +78,17 @@ public final class RigShard implements Closeable {
         writer.delete(id);
     }
 
-    void merge() throws IOException {
+    /** The next checkpoint's segments are warmed before it is served, as on a copy. */
+    public void merge() throws IOException {
         writer.forceMerge(1);
+        merged = true;
     }
 
     public void publish() throws IOException {
         ShardWriter.Capture capture = writer.capture();
         unpublished.clear();
+        if (merged) storage.warm(capture.files());
+        merged = false;
         storage.serve(
                 new CheckpointId(1, ++checkpoint),
                 new Snapshot(capture.files(), capture.readerState(), new byte[0], seqNo, 1));

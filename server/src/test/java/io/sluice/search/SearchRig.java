@@ -31,7 +31,7 @@ final class SearchRig implements Closeable {
               "title": {"type": "text"}, "brand": {"type": "keyword", "store": true}, "tags": {"type": "keyword"},
               "price": {"type": "double"}, "weight": {"type": "float"}, "sizes": {"type": "long"},
               "listed": {"type": "date"}, "sold": {"type": "boolean"},
-              "body": {"type": "text"}, "cost": {"type": "scaled_float", "scaling_factor": 100}}}""";
+              "labels": {"type": "keyword"}, "body": {"type": "text"}, "cost": {"type": "scaled_float", "scaling_factor": 100}}}""";
 
     final FakeCatalog catalog;
     final Schema schema;

@@ -2,6 +2,7 @@ package io.sluice.search.aggregation;
 
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.PackedTerms;
+import io.sluice.search.column.TermIds;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
@@ -40,7 +41,10 @@ final class IdCounts {
     void count(PackedTerms column, MatchBatch batch) {
         documents += batch.size();
         if (usesArray(column.highestId(), batch.size())) column.count(batch, all);
-        else column.forEachId(batch, id -> few.addTo(id, 1));
+        else {
+            int lacking = column.forEachId(batch, id -> few.addTo(id, 1));
+            if (lacking > 0) few.addTo(TermIds.NONE, lacking);
+        }
         charge(all.length);
     }
 

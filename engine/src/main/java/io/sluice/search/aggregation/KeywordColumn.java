@@ -34,9 +34,9 @@ record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Segm
 
     @Override
     public Ordinals open(LeafReaderContext segment) throws IOException {
-        if (field == null) return new Ordinals(DocValues.emptySortedSet(), new String[0], missing);
+        if (field == null) return new Ordinals(DocValues.emptySortedSet(), null, missing);
         SortedSetDocValues values = DocValues.getSortedSet(segment.reader(), field.name());
-        return new Ordinals(values, dictionaries.of(segment.reader(), field.name(), values), missing);
+        return new Ordinals(values, dictionaries.of(segment.reader(), field.name(), values.getValueCount()), missing);
     }
 
     @Override
@@ -45,20 +45,20 @@ record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Segm
         for (int ordinal = 0; ordinal < ordinals.size(); ordinal++) action.accept(ordinals.term(ordinal));
     }
 
-    /** Null if the caller must read its {@code wanted} documents from the file. */
-    SegmentColumns.@Nullable Terms packed(LeafReaderContext segment, Scope scope, int wanted) throws IOException {
-        return field == null ? null : scope.columns().terms(scope.indexName(), segment.reader(), field.name(), wanted);
+    /** Null if the index does not map it. */
+    SegmentColumns.@Nullable Keywords packed(Scope scope) {
+        return field == null ? null : scope.columns().keywords(scope.indexName(), field.name());
     }
 
     /** One segment's terms by their numbers in it. The {@code missing} term comes after the real ones. */
     static final class Ordinals implements Cursor {
         private final SortedSetDocValues values;
-        private final String[] dictionary;
+        private final SegmentTerms.@Nullable Met dictionary;
         private final @Nullable String missing;
         private final int realTerms;
         private boolean present;
 
-        private Ordinals(SortedSetDocValues values, String[] dictionary, @Nullable String missing) {
+        private Ordinals(SortedSetDocValues values, SegmentTerms.@Nullable Met dictionary, @Nullable String missing) {
             this.values = values;
             this.dictionary = dictionary;
             this.missing = missing;
@@ -81,9 +81,9 @@ record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Segm
         }
 
         String term(int ordinal) throws IOException {
-            if (ordinal < dictionary.length) return dictionary[ordinal];
-            return ordinal == realTerms
-                    ? Objects.requireNonNull(missing)
+            if (ordinal == realTerms) return Objects.requireNonNull(missing);
+            return dictionary != null
+                    ? dictionary.term(ordinal, values)
                     : values.lookupOrd(ordinal).utf8ToString();
         }
 

@@ -6,62 +6,61 @@ import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedSetDocValues;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The decoded terms of each segment's facet fields. Deletes do not change them, so they outlast every refresh, where
- * shard-wide ordinals would be rebuilt each second. Any thread may call it.
+ * The terms that aggregations have met in each segment's files, so that a common one is decoded once. None is decoded before a match
+ * has it. Any thread may call it.
  */
 public final class SegmentTerms {
     private static final int MAX_BYTES_PER_FIELD = 1 << 20;
     private static final int BYTES_PER_STRING = 48;
+    private static final int BYTES_PER_WEIGHING = 4 << 10;
 
     private record Key(IndexReader.CacheKey segment, String field) {}
 
-    private final HeapCache<Key, String[]> cache;
+    private final HeapCache<Key, Met> cache;
 
     public SegmentTerms(MemoryLedger memory) {
         this.cache = memory.cache(
                 "facet_terms",
                 memory.heapBytes() / 128,
                 Caffeine.newBuilder().expireAfterAccess(Duration.ofMinutes(1)),
-                (_, terms) -> 200
-                        + Arrays.stream(terms).mapToLong(SegmentTerms::bytes).sum());
+                (_, met) -> BYTES_PER_WEIGHING + met.bytes.get());
     }
 
-    /** The terms by ordinal, or none if there are too many to keep. */
-    String[] of(LeafReader segment, String field, SortedSetDocValues values) throws IOException {
-        if (values.getValueCount() > MAX_BYTES_PER_FIELD / BYTES_PER_STRING) return new String[0];
-        Key key = new Key(LiveSegment.of(segment).coreKey().getKey(), field);
-        String[] terms = cache.getIfPresent(key);
-        if (terms == null) {
-            terms = decode(values);
-            cache.put(key, terms);
+    /** Null if there are too many to keep. */
+    @Nullable
+    Met of(LeafReader segment, String field, long terms) {
+        if (terms > MAX_BYTES_PER_FIELD / BYTES_PER_STRING) return null;
+        return cache.get(new Key(LiveSegment.of(segment).coreKey().getKey(), field), key -> new Met(key, (int) terms));
+    }
+
+    /** Those of one field. Threads that race only decode a term twice. */
+    final class Met {
+        private final Key key;
+        private final @Nullable String[] byOrdinal;
+        private final AtomicInteger bytes;
+
+        private Met(Key key, int terms) {
+            this.key = key;
+            this.byOrdinal = new String[terms];
+            this.bytes = new AtomicInteger(Integer.BYTES * terms);
         }
-        return terms;
-    }
 
-    private static String[] decode(SortedSetDocValues values) throws IOException {
-        List<String> terms = new ArrayList<>();
-        TermsEnum source = values.termsEnum();
-        int bytes = 0;
-        for (BytesRef term = source.next(); term != null; term = source.next()) {
-            // With one string for a term in all segments, finding its bucket compares no characters.
-            terms.add(term.utf8ToString().intern());
-            bytes += bytes(terms.getLast());
-            if (bytes > MAX_BYTES_PER_FIELD) return new String[0];
+        String term(int ordinal, SortedSetDocValues values) throws IOException {
+            String term = byOrdinal[ordinal];
+            if (term != null) return term;
+            term = values.lookupOrd(ordinal).utf8ToString();
+            if (bytes.get() > MAX_BYTES_PER_FIELD) return term;
+            byOrdinal[ordinal] = term;
+            int more = BYTES_PER_STRING + 2 * term.length();
+            if (bytes.addAndGet(more) % BYTES_PER_WEIGHING < more) cache.put(key, this);
+            return term;
         }
-        return terms.toArray(String[]::new);
-    }
-
-    private static int bytes(String term) {
-        return BYTES_PER_STRING + 2 * term.length();
     }
 }

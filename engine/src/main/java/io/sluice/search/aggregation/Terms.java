@@ -91,7 +91,8 @@ final class Terms implements Aggregation {
         Aggregations.Bound later = children.isEmpty() || scope.workspace().tryHoldBeside(children.bindingBytes())
                 ? bound
                 : children.boundAnewEachTime(scope);
-        return segment -> byId(keywords, wanted, bound, later, segment, scope);
+        SegmentColumns.Keywords inMemory = keywords.packed(scope);
+        return segment -> byId(keywords, inMemory, wanted, bound, later, segment, scope);
     }
 
     private ByOrdinal byOrdinal(
@@ -114,6 +115,7 @@ final class Terms implements Aggregation {
     /** It opens the segment's file only if the field is not in memory. */
     private Reader byId(
             KeywordColumn keywords,
+            SegmentColumns.@Nullable Keywords inMemory,
             Predicate<Object> wanted,
             Aggregations.Bound bound,
             Aggregations.Bound later,
@@ -138,7 +140,7 @@ final class Terms implements Aggregation {
             @Override
             public boolean tookAll(MatchBatch batch, Tally tally) throws IOException {
                 if (!children.isEmpty() && batch.size() < leastPostponed) return false;
-                if (packed == null) packed = keywords.packed(segment, scope, batch.size());
+                if (packed == null && inMemory != null) packed = inMemory.in(segment.reader(), batch.size());
                 if (packed != null) count(packed, batch, (Counts) tally);
                 else fromFile().collectAll(batch, tally);
                 return true;

@@ -1,5 +1,6 @@
 package io.sluice.search.column;
 
+import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ public final class MatchBatch {
     private static final int FULL = 2_048;
 
     private static final int UNROLLED = 8;
+    private static final int KEPT_ROWS = 3;
 
     private static final ThreadLocal<MatchBatch> OF_THREAD = ThreadLocal.withInitial(MatchBatch::new);
 
@@ -25,6 +27,12 @@ public final class MatchBatch {
     private long[] codes = {};
     private double[] numbers = {};
     private @Nullable MatchBatch part;
+
+    // The rows that have been read for these documents. Each serves several fields.
+    private final @Nullable Object[] rowsRead = new Object[KEPT_ROWS];
+    private final long[][] rows = new long[KEPT_ROWS][0];
+    private int rowReadings;
+    private int sizeOfRows;
 
     // Whose values are in the numbers, and how many. Several aggregations often read one field.
     private @Nullable String numbersOf;
@@ -58,6 +66,7 @@ public final class MatchBatch {
         size = kept;
         window = null;
         listed = true;
+        forgetRows();
     }
 
     /** Makes it the documents of a window that begins at a whole word. Nothing may be added, and the bits must not change. */
@@ -66,6 +75,7 @@ public final class MatchBatch {
         firstOfWindow = first;
         listed = false;
         size = bits.cardinality();
+        forgetRows();
     }
 
     @Nullable
@@ -132,6 +142,24 @@ public final class MatchBatch {
         while (last < end && count < FULL) count += Long.bitCount(words[last++]);
         add(words, from / Long.SIZE, last, 0, count);
         return last < end ? last * Long.SIZE : segment.length();
+    }
+
+    private void forgetRows() {
+        if (rowReadings > 0) Arrays.fill(rowsRead, null);
+        rowReadings = 0;
+    }
+
+    /** Each document's row. The array may be longer, and is good until other rows are asked for. */
+    long[] rowsOf(Packed all) {
+        if (sizeOfRows != size) forgetRows();
+        sizeOfRows = size;
+        for (int i = 0; i < KEPT_ROWS; i++) {
+            if (all.identity.equals(rowsRead[i])) return rows[i];
+        }
+        int place = rowReadings++ % KEPT_ROWS;
+        if (rows[place].length < size) rows[place] = new long[2 * size];
+        rowsRead[place] = all.identity;
+        return all.gather(this, rows[place]);
     }
 
     /** Call it before reading numbers for other documents than the last. */

@@ -25,6 +25,9 @@ final class Packed {
     /** The highest code that fits. */
     final long mask;
 
+    /** A thread's batch names it by this, so as not to keep it alive. */
+    final Object identity = new Object();
+
     private Packed(byte[][] pages, int bits) {
         this.pages = pages;
         this.bits = bits;
@@ -136,7 +139,10 @@ final class Packed {
 
     /** Returns {@link MatchBatch#codes}. */
     long[] gather(MatchBatch batch) {
-        long[] codes = batch.codes();
+        return gather(batch, batch.codes());
+    }
+
+    long[] gather(MatchBatch batch, long[] codes) {
         int size = batch.size();
         int[] narrow = unpacked(batch);
         if (narrow == null) gather(batch.docs(), size, codes);
@@ -144,7 +150,18 @@ final class Packed {
         return codes;
     }
 
-    private void gather(int[] positions, int size, long[] codes) {
+    /** Whether no run of lines would be worth reading. One loop over all pages then has the most reads under way at once. */
+    private boolean areScattered(int[] positions, int size) {
+        return size == 0
+                || (long) (positions[size - 1] - positions[0]) * bits / (Byte.SIZE * LINE_BYTES)
+                        > (long) size * MAX_LINES_PER_READ;
+    }
+
+    void gather(int[] positions, int size, long[] codes) {
+        if (areScattered(positions, size)) {
+            for (int i = 0; i < size; i++) codes[i] = get(positions[i]);
+            return;
+        }
         for (int from = 0, to; from < size; from = to) {
             to = endOfPage(positions, from, size);
             gather(fetched(positions, from, to), positions, from, to, codes);

@@ -1,93 +1,109 @@
 package io.sluice.search.column;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.function.IntConsumer;
-import org.apache.lucene.index.DocValues;
-import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.index.SortedSetDocValues;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.jspecify.annotations.Nullable;
 
-/** A field of keywords in one segment, as their {@link TermIds}. Keywords are never amended. Immutable. */
+/**
+ * A field of keywords in one segment's {@link FacetRows}, as their {@link TermIds}. Slots that a document leaves empty hold
+ * {@link TermIds#NONE}, and only the first of them counts as a missing value. Keywords are never amended. Immutable.
+ */
 public final class PackedTerms {
-    private static final int TERMS_PER_SIZE_CHECK = 1_024;
+    /**
+     * The ids that the slots had no room for.
+     *
+     * @param starts where each document's begin, and the last one's end
+     */
+    record Spill(Packed starts, Packed ids) {}
 
-    /** A document without a term has one {@link TermIds#NONE}. */
-    private final Packed ids;
-
-    /** Where each document's ids start, and the last one's end. Null if each has one. */
-    private final @Nullable Packed starts;
-
+    private final Packed rows;
+    private final int shift;
+    private final int bits;
+    private final int slots;
+    private final @Nullable Spill spill;
     private final int highestId;
+    private final Object dictionary;
 
-    private PackedTerms(Packed ids, @Nullable Packed starts, int highestId) {
-        this.ids = ids;
-        this.starts = starts;
+    PackedTerms(Packed rows, int shift, int bits, int slots, @Nullable Spill spill, int highestId, Object dictionary) {
+        this.rows = rows;
+        this.shift = shift;
+        this.bits = bits;
+        this.slots = slots;
+        this.spill = spill;
         this.highestId = highestId;
+        this.dictionary = dictionary;
     }
 
-    /** Null if the column or the dictionary would pass the limit. */
-    static @Nullable PackedTerms of(LeafReader segment, String field, TermIds dictionary, long maxBytes)
-            throws IOException {
-        SortedSetDocValues values = DocValues.getSortedSet(segment, field);
-        int[] byOrdinal = number(values, dictionary, maxBytes);
-        if (byOrdinal == null) return null;
-        int highest = Arrays.stream(byOrdinal).max().orElse(TermIds.NONE);
-        int maxDoc = segment.maxDoc();
-        long size = DocValues.unwrapSingleton(values) != null
-                ? maxDoc
-                : size(DocValues.getSortedSet(segment, field), maxDoc);
-        long bytes = Packed.bytesFor(size, highest) + (size == maxDoc ? 0 : Packed.bytesFor(maxDoc, size));
-        if (size >= Integer.MAX_VALUE || bytes > maxBytes) return null;
-        Packed ids = Packed.zeros((int) size, highest);
-        Packed starts = size == maxDoc ? null : Packed.zeros(maxDoc + 1, size);
-        for (int doc = 0, next = 0; doc < maxDoc; doc++) {
-            if (!values.advanceExact(doc)) next++;
-            else
-                for (int left = values.docValueCount(); left > 0; left--)
-                    ids.set(next++, byOrdinal[(int) values.nextOrd()]);
-            if (starts != null) starts.set(doc + 1, next);
-        }
-        return new PackedTerms(ids, starts, highest);
+    /** The same in a copy of its rows. */
+    PackedTerms in(Packed wider) {
+        return new PackedTerms(wider, shift, bits, slots, spill, highestId, dictionary);
     }
 
-    private static int @Nullable [] number(SortedSetDocValues values, TermIds dictionary, long maxBytes)
-            throws IOException {
-        int[] byOrdinal = new int[Math.toIntExact(values.getValueCount())];
-        TermsEnum terms = values.termsEnum();
-        for (int ordinal = 0; ordinal < byOrdinal.length; ordinal++) {
-            if (ordinal % TERMS_PER_SIZE_CHECK == 0 && dictionary.bytes() > maxBytes) return null;
-            byOrdinal[ordinal] = dictionary.add(terms.next());
-        }
-        return byOrdinal;
+    boolean isOf(TermIds ids) {
+        return dictionary.equals(ids.identity);
     }
 
-    private static long size(SortedSetDocValues values, int maxDoc) throws IOException {
-        long size = maxDoc;
-        while (values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) size += values.docValueCount() - 1;
-        return size;
+    Packed rows() {
+        return rows;
     }
 
-    long bytes() {
-        return ids.bytes() + (starts == null ? 0 : starts.bytes());
+    int endBit() {
+        return shift + slots * bits + (spill == null ? 0 : 1);
+    }
+
+    /** Apart from the rows. */
+    long ownBytes() {
+        return spill == null ? 0 : spill.starts().bytes() + spill.ids().bytes();
     }
 
     public int highestId() {
         return highestId;
     }
 
-    /** Adds one to the count of each id of each document. */
-    public void count(MatchBatch batch, int[] counts) {
-        ids.count(placesOf(batch), counts);
+    private int mask() {
+        return -1 >>> -bits;
     }
 
-    /** For fewer documents than would repay an array of counts. */
-    public void forEachId(MatchBatch batch, IntConsumer action) {
-        MatchBatch places = placesOf(batch);
-        long[] found = ids.gather(places);
-        for (int i = 0; i < places.size(); i++) action.accept((int) found[i]);
+    /** Adds one to the count of each id of each document. */
+    public void count(MatchBatch batch, int[] counts) {
+        long[] found = batch.rowsOf(rows);
+        countSlot(found, batch.size(), shift, mask(), counts);
+        int lacking = counts[TermIds.NONE];
+        for (int slot = 1; slot < slots; slot++) countSlot(found, batch.size(), shift + slot * bits, mask(), counts);
+        counts[TermIds.NONE] = lacking;
+        if (spill != null) spill.ids().count(spilledPlaces(spill, batch, found), counts);
+    }
+
+    private static void countSlot(long[] rows, int size, int shift, int mask, int[] counts) {
+        for (int i = 0; i < size; i++) counts[(int) (rows[i] >>> shift) & mask]++;
+    }
+
+    /** For fewer documents than would repay an array of counts. Returns how many have no term, and passes the ids of the others. */
+    public int forEachId(MatchBatch batch, IntConsumer action) {
+        long[] found = batch.rowsOf(rows);
+        int[] ids = batch.narrowCodes();
+        int lacking = 0;
+        for (int slot = 0; slot < slots; slot++) {
+            int count = listSlot(found, batch.size(), shift + slot * bits, mask(), ids);
+            if (slot == 0) lacking = batch.size() - count;
+            for (int i = 0; i < count; i++) action.accept(ids[i]);
+        }
+        if (spill != null) {
+            MatchBatch places = spilledPlaces(spill, batch, found);
+            long[] more = spill.ids().gather(places);
+            for (int i = 0; i < places.size(); i++) action.accept((int) more[i]);
+        }
+        return lacking;
+    }
+
+    private static int listSlot(long[] rows, int size, int shift, int mask, int[] ids) {
+        int count = 0;
+        for (int i = 0; i < size; i++) {
+            int id = (int) (rows[i] >>> shift) & mask;
+            ids[count] = id;
+            count += -id >>> 31;
+        }
+        return count;
     }
 
     @FunctionalInterface
@@ -98,21 +114,35 @@ public final class PackedTerms {
     /** In the order of the documents. The visitor must not use the batch. */
     public void forEach(MatchBatch batch, Visitor visitor) throws IOException {
         int[] docs = batch.docs();
-        long[] found = ids.gather(placesOf(batch));
-        for (int i = 0, next = 0; i < batch.size(); i++) {
-            long terms = starts == null ? 1 : starts.get(docs[i] + 1) - starts.get(docs[i]);
-            for (; terms > 0; terms--) visitor.accept(docs[i], (int) found[next++]);
+        long[] found = batch.rowsOf(rows);
+        for (int i = 0; i < batch.size(); i++) {
+            int doc = docs[i];
+            long own = found[i] >>> shift;
+            for (int slot = 0; slot < slots; slot++, own >>>= bits) {
+                int id = (int) own & mask();
+                if (slot == 0 || id != TermIds.NONE) visitor.accept(doc, id);
+            }
+            if (spill == null || (own & 1) == 0) continue;
+            for (long at = spill.starts().get(doc); at < spill.starts().get(doc + 1); at++)
+                visitor.accept(doc, (int) spill.ids().get((int) at));
         }
     }
 
-    /** Where the documents' ids are. Listing them first lets many reads of memory be under way at once. */
-    private MatchBatch placesOf(MatchBatch batch) {
-        if (starts == null) return batch;
-        long[] firsts = starts.gather(batch);
+    /** Where the documents' spilled ids are. Listing them first lets many reads of memory be under way at once. */
+    private MatchBatch spilledPlaces(Spill spilled, MatchBatch batch, long[] found) {
         int[] docs = batch.docs();
-        MatchBatch places = batch.part();
+        int[] spilling = batch.narrowCodes();
+        int flag = shift + slots * bits;
+        int count = 0;
         for (int i = 0; i < batch.size(); i++) {
-            int end = (int) starts.get(docs[i] + 1);
+            spilling[count] = docs[i];
+            count += (int) (found[i] >>> flag) & 1;
+        }
+        long[] firsts = batch.codes();
+        spilled.starts().gather(spilling, count, firsts);
+        MatchBatch places = batch.part();
+        for (int i = 0; i < count; i++) {
+            int end = (int) spilled.starts().get(spilling[i] + 1);
             for (int at = (int) firsts[i]; at < end; at++) places.add(at);
         }
         return places;

@@ -1,0 +1,186 @@
+package io.sluice.search.column;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.RemovalCause;
+import io.sluice.index.reader.LiveSegment;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.apache.lucene.index.IndexReader;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps what has been packed until its segment closes or its room is needed, and decides when to pack. With room to spare that is at
+ * the first read. Otherwise searches must first spend about as long in the file as the packing will take, so a cache that is too
+ * small can only multiply the work by a constant. No search packs a large segment or waits for it. Any thread may call it.
+ */
+final class ColumnCache {
+    private static final Logger LOG = LoggerFactory.getLogger(ColumnCache.class);
+
+    static final Executor PACKERS = Executors.newFixedThreadPool(
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4),
+            Thread.ofPlatform().daemon().name("search-packer-", 1).factory());
+
+    private static final int BYTES_PER_ENTRY = 400;
+
+    /** Handing over a segment so small would cost more than packing it. */
+    private static final int MOST_DOCS_PACKED_AT_ONCE = 256;
+
+    private static final int DOCS_PACKED_PER_READ = 4;
+    private static final long SHORT_OF_ROOM_NANOS = Duration.ofMinutes(2).toNanos();
+
+    /** What is packed so far, and the wait for more. */
+    static final class Held {
+        final @Nullable Object values;
+        private final long bytes;
+
+        /** Whether packing has been done before, and did not last. */
+        private final boolean again;
+
+        private final AtomicLong readFromFile = new AtomicLong();
+        private final AtomicBoolean taken = new AtomicBoolean();
+
+        Held(@Nullable Object values, long bytes, boolean again) {
+            this.values = values;
+            this.bytes = bytes;
+            this.again = again;
+        }
+    }
+
+    @FunctionalInterface
+    interface Packer {
+        /** The entry that replaces this one, or null if there never can be one. */
+        @Nullable
+        Held pack(LiveSegment segment, Held before) throws IOException;
+    }
+
+    private final HeapCache<ColumnKey, Held> cache;
+    private final Executor packers;
+    private final Map<IndexReader.CacheKey, Set<ColumnKey>> keysOfSegment = new ConcurrentHashMap<>();
+    private volatile long roomFromNanos = System.nanoTime();
+
+    ColumnCache(MemoryLedger memory, Consumer<TermIds> onDropped, Executor packers) {
+        this.packers = packers;
+        this.cache = memory.cache(
+                "columns",
+                memory.heapBytes(),
+                Caffeine.newBuilder()
+                        .removalListener((@Nullable ColumnKey _, @Nullable Held entry, RemovalCause cause) -> {
+                            if (cause == RemovalCause.REPLACED || entry == null) return;
+                            if (cause.wasEvicted() || entry.values instanceof TermIds) onShortOfRoom();
+                            if (entry.values instanceof TermIds dictionary) onDropped.accept(dictionary);
+                        }),
+                (_, entry) -> BYTES_PER_ENTRY + entry.bytes);
+    }
+
+    private void onShortOfRoom() {
+        roomFromNanos = System.nanoTime() + SHORT_OF_ROOM_NANOS;
+    }
+
+    TermIds dictionary(ColumnKey key) {
+        return (TermIds) Objects.requireNonNull(cache.get(key, _ -> weighed(new TermIds())).values);
+    }
+
+    /** A full one may hold mostly terms that are long gone, so it starts again. What was packed with it is then not used. */
+    void onGrown(ColumnKey key, TermIds dictionary, long maxBytes) {
+        cache.asMap().computeIfPresent(key, (_, now) -> {
+            if (!dictionary.equals(now.values)) return now;
+            return dictionary.bytes() > maxBytes ? null : weighed(dictionary);
+        });
+    }
+
+    private static Held weighed(TermIds dictionary) {
+        return new Held(dictionary, dictionary.bytes(), false);
+    }
+
+    /** The segment is open. */
+    Held of(ColumnKey key, LiveSegment segment) {
+        Held known = cache.getIfPresent(key);
+        if (known != null) return known;
+        keysOfSegment
+                .computeIfAbsent(segment.coreKey().getKey(), _ -> {
+                    segment.coreKey().addClosedListener(this::forget);
+                    return ConcurrentHashMap.newKeySet();
+                })
+                .add(key);
+        return cache.get(key, _ -> new Held(null, 0, false));
+    }
+
+    private void forget(IndexReader.CacheKey segment) {
+        Set<ColumnKey> keys = keysOfSegment.remove(segment);
+        if (keys != null) keys.forEach(cache.asMap()::remove);
+    }
+
+    void replace(ColumnKey key, Held before, Held after) {
+        cache.asMap().replace(key, before, after);
+    }
+
+    /** Notes that so many values are wanted which the entry lacks. Returns what there is now. */
+    @Nullable
+    Object onMiss(ColumnKey key, Held entry, LiveSegment segment, long wanted, Packer packer) throws IOException {
+        if (wanted == 0 || entry.taken.get()) return entry.values;
+        boolean waits = entry.again || System.nanoTime() - roomFromNanos < 0;
+        long mark = waits ? Thresholds.size(segment.maxDoc() / DOCS_PACKED_PER_READ, 1) : 1;
+        if (entry.readFromFile.addAndGet(wanted) < mark || !entry.taken.compareAndSet(false, true)) return entry.values;
+        if (segment.maxDoc() <= Thresholds.size(MOST_DOCS_PACKED_AT_ONCE, Integer.MAX_VALUE))
+            return pack(key, entry, segment, packer).values;
+        // The search's own may be closed by then.
+        LiveSegment lasting = segment.at(segment.position());
+        packers.execute(() -> packIfOpen(key, entry, lasting, packer));
+        return entry.values;
+    }
+
+    /** For a segment that no search has seen, on the caller's thread. */
+    void packAhead(ColumnKey key, LiveSegment segment, Packer packer) throws IOException {
+        Held entry = of(key, segment);
+        if (entry.values == null && entry.taken.compareAndSet(false, true)) pack(key, entry, segment, packer);
+    }
+
+    private void packIfOpen(ColumnKey key, Held entry, LiveSegment segment, Packer packer) {
+        if (!segment.core().tryIncRef()) {
+            replace(key, entry, new Held(entry.values, entry.bytes, entry.again));
+            return;
+        }
+        try {
+            try {
+                pack(key, entry, segment, packer);
+            } finally {
+                segment.core().decRef();
+            }
+        } catch (IOException | RuntimeException e) {
+            // Searches go on reading the file, and report its damage if they meet it.
+            LOG.debug("cannot pack {} of {}", key.field(), segment, e);
+        }
+    }
+
+    private Held pack(ColumnKey key, Held entry, LiveSegment segment, Packer packer) throws IOException {
+        Held made = later(entry);
+        try {
+            made = packer.pack(segment, entry);
+        } finally {
+            if (made != null) cache.put(key, made);
+        }
+        return made == null ? entry : made;
+    }
+
+    /** The same, to be tried again once it has been missed enough. */
+    static Held later(Held entry) {
+        return new Held(entry.values, entry.bytes, true);
+    }
+
+    HeapCache.@Nullable Room roomToBuild(long bytes) {
+        return cache.roomToBuild(bytes);
+    }
+}
