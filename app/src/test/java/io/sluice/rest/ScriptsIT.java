@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.TestCluster;
 import io.sluice.launch.TestCluster.Response;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +39,58 @@ class ScriptsIT {
 
     private static String source(String path) {
         return CLUSTER.get(path).body().replace('"', '`');
+    }
+
+    @Test
+    void theManualsExamplesGiveWhatItSays() throws IOException {
+        Matcher blocks = Pattern.compile("(?s)```http\n(.*?)```").matcher(Files.readString(Path.of("docs/scripts.md")));
+        int checked = 0;
+        while (blocks.find()) {
+            for (String example : blocks.group(1).split("\n\n", -1)) {
+                List<String> lines = example.lines().toList();
+                String[] request = lines.getFirst().split(" ", -1);
+                String body = lines.stream()
+                        .skip(1)
+                        .filter(line -> !line.startsWith("#"))
+                        .collect(Collectors.joining());
+                Response response = CLUSTER.call(request[0], request[1], body);
+                JsonNode answer = example.contains("# /error") ? response.json() : response.ok();
+                for (String line : lines) {
+                    if (!line.startsWith("# ")) continue;
+                    String[] expected = line.substring(2).split(": ", 2);
+                    assertThat(answer.at(expected[0])).as(example).hasToString(expected[1]);
+                    checked++;
+                }
+            }
+        }
+        assertThat(checked).isGreaterThan(8);
+    }
+
+    @Test
+    void aSearchUsesTheStoredScriptsOfItsTime() {
+        for (int n = 1; n <= 3; n++)
+            call("PUT", "/uses/_doc/" + n + "?refresh=true", "{`n`:" + n + "}").ok();
+        String search =
+                "{`size`:2,`sort`:{`_script`:{`type`:`number`,`script`:{`id`:`key`}}},`aggs`:{`a`:{`sum`:{`script`:{`id`:`key`}}}}}";
+        assertThat(result(call("POST", "/uses/_search", search))).isEqualTo("404 resource_not_found_exception");
+        call("PUT", "/_scripts/key", "{`script`:{`lang`:`painless`,`source`:`-doc.n.value`}}")
+                .ok();
+        assertThat(call("POST", "/uses/_search", search)
+                        .ok()
+                        .at("/aggregations/a/value")
+                        .asInt())
+                .isEqualTo(-6);
+        JsonNode first = call("POST", "/uses/_search?scroll=1m", search).ok();
+        call("PUT", "/_scripts/key", "{`script`:{`lang`:`painless`,`source`:`doc.n.value`}}")
+                .ok();
+        assertThat(call("POST", "/uses/_search", search)
+                        .ok()
+                        .at("/aggregations/a/value")
+                        .asInt())
+                .isEqualTo(6);
+        JsonNode second = call("POST", "/_search/scroll", "{`scroll_id`:" + first.get("_scroll_id") + "}")
+                .ok();
+        assertThat(second.at("/hits/hits").findValuesAsText("_id")).containsExactly("1");
     }
 
     @Test

@@ -111,7 +111,7 @@ class StorefrontIT {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            {'_script': {'type': 'number', 'script': '1'}} | [_script]
+            {'_script': {'type': 'date', 'script': '1'}} | [type]
             {'_geo_distance': {'stars': [1, 2]}}           | needs a geo_point
             {'_geo_distance': {'at': [1, 200]}}            | must be a point
             '_geo_distance'                                | exactly one field

@@ -14,8 +14,12 @@ import io.sluice.query.limit.RequestWork;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.score.ScoreFunction;
 import io.sluice.query.score.Scoring;
+import io.sluice.query.script.ScriptQuery;
+import io.sluice.query.script.SearchScript;
 import io.sluice.query.text.MatchType;
 import io.sluice.query.text.MinimumShouldMatch;
+import io.sluice.script.Purpose;
+import io.sluice.script.Script;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
@@ -84,6 +88,8 @@ public final class QueryCompiler {
             case "dis_max" -> boosted(type, body, this::disMax);
             case "boosting" -> boosted(type, body, this::boosting);
             case "function_score" -> boosted(type, body, new ScoreFunctionParser(this, scope)::functionScore);
+            case "script_score" -> new ScoreFunctionParser(this, scope).scriptScore(QueryScope.options(body, type));
+            case "script" -> boosted(type, body, this::script);
             case "match_all" -> boosted(type, body, _ -> leaf(MatchAllDocsQuery.INSTANCE));
             case "match_none" -> boosted(type, body, _ -> leaf(MatchNoDocsQuery.INSTANCE));
             case "ids" -> boosted(type, body, new TermQueries(scope)::ids);
@@ -136,6 +142,11 @@ public final class QueryCompiler {
         boolean adjust = options.flag("adjust_pure_negative", true);
         if (all.clauses().isEmpty()) return leaf(MatchAllDocsQuery.INSTANCE);
         return adjust ? Queries.allowingOnlyNegatives(query) : query;
+    }
+
+    private Query script(JsonOptions options) {
+        return leaf(new ScriptQuery(
+                new SearchScript(Script.parse(options.require("script")), Purpose.FILTER, scope.schema(), scope::now)));
     }
 
     private Query wrapper(JsonOptions options) {

@@ -12,11 +12,15 @@ import io.sluice.query.score.ScoreFunction;
 import io.sluice.query.score.ScoreFunction.Curve;
 import io.sluice.query.score.ScoreFunction.Modifier;
 import io.sluice.query.score.Scoring;
+import io.sluice.query.script.SearchScript;
+import io.sluice.script.Purpose;
+import io.sluice.script.Script;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +54,27 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
                 (float) options.number("min_score", Double.NEGATIVE_INFINITY));
     }
 
+    /** Unlike {@code function_score}, it applies a boost to its final score. */
+    Query scriptScore(JsonOptions options) {
+        Query query = compiler.query(options.require("query"));
+        ScoreFunction.Scripted function = scripted(options);
+        var part = new Scoring.Part(null, function, Queries.factor(options, "boost", 1));
+        float minScore = (float) options.number("min_score", Double.NEGATIVE_INFINITY);
+        options.finish();
+        scope.countClause();
+        return FunctionScoreQuery.boostedLast(new FunctionScoreQuery(
+                function.script().usesScore() || FunctionScoreQuery.hasMinimum(query)
+                        ? query
+                        : new ConstantScoreQuery(query),
+                new Scoring(List.of(part), Scoring.Fold.FIRST, Scoring.Blend.REPLACE, Float.POSITIVE_INFINITY),
+                minScore));
+    }
+
+    private ScoreFunction.Scripted scripted(JsonOptions options) {
+        return new ScoreFunction.Scripted(
+                new SearchScript(Script.parse(options.require("script")), Purpose.NUMBER, scope.schema(), scope::now));
+    }
+
     /** Null if it leaves nothing out. Its boost means nothing. */
     private @Nullable Query filter(JsonNode json) {
         Query filter = compiler.query(json);
@@ -62,6 +87,12 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
         List<ScoreFunction> functions = new ArrayList<>();
         JsonNode fieldValue = options.get("field_value_factor");
         if (fieldValue != null) functions.add(fieldValue(QueryScope.options(fieldValue, "field_value_factor")));
+        JsonNode script = options.get("script_score");
+        if (script != null) {
+            JsonOptions inner = QueryScope.options(script, "script_score");
+            functions.add(scripted(inner));
+            inner.finish();
+        }
         for (Curve curve : Curve.values()) {
             String name = curve.name().toLowerCase(Locale.ROOT);
             JsonNode decay = options.get(name);

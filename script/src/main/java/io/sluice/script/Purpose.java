@@ -11,9 +11,7 @@ public enum Purpose {
     NUMBER(double.class, "doc", "_score"),
     TEXT(String.class, "doc", "_score"),
     FIELD(Object.class, "doc"),
-    AGGREGATION(Object.class, "doc", "_score", "_value"),
-    /** For values that are all in {@code params}, such as a bucket's. */
-    FORMULA(Object.class);
+    AGGREGATION(Object.class, "doc", "_score", "_value");
 
     final Class<?> result;
 

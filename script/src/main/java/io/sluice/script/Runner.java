@@ -4,6 +4,8 @@ import io.sluice.error.SluiceException;
 import io.sluice.script.runtime.Halt;
 import io.sluice.script.runtime.Program;
 import io.sluice.script.runtime.Run;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
@@ -71,6 +73,8 @@ public final class Runner {
     private RuntimeException failure(Throwable thrown) {
         int offset = run.recover(0);
         if (thrown instanceof Halt && thrown.getCause() instanceof RuntimeException outside) return outside;
+        if (thrown instanceof Halt && thrown.getCause() instanceof IOException unreadable)
+            return new UncheckedIOException(unreadable);
         if (thrown instanceof SluiceException refusal) return refusal;
         String type = thrown instanceof Halt
                 ? "painless_error"

@@ -26,7 +26,7 @@ final class Evaluation {
         Script script = new Script(source, PARAMS);
         Run run = new Run(Duration.ofDays(10).toMillis(), listener);
         run.params = JsonValues.params(script, true);
-        return new Runner(script.compile(Purpose.FORMULA), run)
+        return new Runner(script.compile(Purpose.FIELD), run)
                 .value(1, value -> JsonValues.encode(value, run).toString());
     }
 }

@@ -15,6 +15,8 @@ final class Answers {
             "_shards",
             "reason",
             "caused_by",
+            "script_stack",
+            "position",
             "index_uuid",
             "index",
             "shard",

@@ -92,6 +92,13 @@ public final class Comparison {
             }
             var options = new RandomOptions(dice);
             for (int i = 0; i < 100; i++) compare("POST", SEARCH, options.search());
+            var scripts = new RandomScripts(dice);
+            for (int i = 0; i < 100; i++) compare("POST", SEARCH, scripts.search());
+            for (int i = 0; i < 20; i++) {
+                String id = "d" + dice.between(0, DOCUMENTS + 20);
+                compare("POST", "/_update/" + id, scripts.update());
+                compare("GET", "/_doc/" + id, null);
+            }
         } finally {
             compare("DELETE", "", null);
         }

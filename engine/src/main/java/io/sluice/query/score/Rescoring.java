@@ -10,7 +10,7 @@ import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 
-/** The functions of a {@link FunctionScoreQuery} in one shard. A higher score from its query never gives a lower result. */
+/** The functions of a {@link FunctionScoreQuery} in one shard. If they have a {@link ScoreBound}, a higher score from its query never gives a lower result. */
 public final class Rescoring {
     /** Documents must be asked for in order. */
     public interface Cursor {
@@ -52,7 +52,7 @@ public final class Rescoring {
             DocIdSetIterator filter = applying[i];
             if (filter != null && (filter.docID() < doc ? filter.advance(doc) : filter.docID()) != doc) continue;
             float weight = scoring.parts().get(i).weight();
-            double value = values[i].of(doc) * weight;
+            double value = values[i].of(doc, queryScore) * weight;
             folded = any ? scoring.fold().apply(folded, value) : value;
             weights += weight;
             any = true;

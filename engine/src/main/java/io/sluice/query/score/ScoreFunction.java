@@ -2,6 +2,9 @@ package io.sluice.query.score;
 
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.query.limit.RequestWork;
+import io.sluice.query.script.SearchScript;
+import io.sluice.query.script.SegmentScript;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.document.LongPoint;
@@ -16,7 +19,7 @@ import org.apache.lucene.index.SortedNumericDocValues;
 public sealed interface ScoreFunction {
     /** Documents must be asked for in order. */
     interface Values {
-        double of(int doc) throws IOException;
+        double of(int doc, float queryScore) throws IOException;
     }
 
     Values open(LeafReader segment) throws IOException;
@@ -36,7 +39,27 @@ public sealed interface ScoreFunction {
 
         @Override
         public Values open(LeafReader segment) {
-            return _ -> value;
+            return (_, _) -> value;
+        }
+    }
+
+    /** Nothing bounds it, and it may fall as the query's score rises, so every match is scored. */
+    record Scripted(SearchScript script) implements ScoreFunction {
+        @Override
+        public double most(IndexReader shard) {
+            return Double.NaN;
+        }
+
+        @Override
+        public Values open(LeafReader segment) {
+            SegmentScript values = script.open(segment, RequestWork.listener());
+            return (doc, queryScore) -> {
+                values.setScore(queryScore);
+                double value = values.number(doc);
+                if (value >= 0) return value;
+                throw SluiceException.illegalArgument(
+                        "[script_score] must not produce negative scores or NaN, but got " + value);
+            };
         }
     }
 
@@ -93,7 +116,7 @@ public sealed interface ScoreFunction {
         @Override
         public Values open(LeafReader segment) throws IOException {
             SortedNumericDocValues values = DocValues.getSortedNumeric(segment, field.name());
-            return doc -> {
+            return (doc, _) -> {
                 double value = values.advanceExact(doc) ? field.decode(values.nextValue()) : missing;
                 if (Double.isNaN(value))
                     throw SluiceException.illegalArgument(
@@ -126,7 +149,7 @@ public sealed interface ScoreFunction {
         public Values open(LeafReader segment) throws IOException {
             SortedNumericDocValues values = DocValues.getSortedNumeric(segment, field.name());
             double logDecay = Math.log(decay);
-            return doc -> {
+            return (doc, _) -> {
                 if (!values.advanceExact(doc)) return 1;
                 double nearest = Double.POSITIVE_INFINITY;
                 for (int i = values.docValueCount(); i > 0; i--)

@@ -6,15 +6,18 @@ import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedField.DocValues;
 import io.sluice.mapping.field.ValueFormat;
+import io.sluice.script.Script;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import io.sluice.search.syntax.StandIns;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Where an aggregation's values come from: a field, and what stands in for it in documents and indices that lack it. */
+/** Where an aggregation's values come from: a field or a script or both, and what stands in for it in documents and indices that lack it. */
 final class FieldSource {
     private final String aggregationType;
-    private final String name;
+    private final @Nullable String name;
+    private final @Nullable Script script;
     private final @Nullable JsonNode missing;
     private final @Nullable String pattern;
     private final @Nullable String timeZone;
@@ -25,13 +28,13 @@ final class FieldSource {
 
     /** The default type is that of an unmapped field when the request gives no {@code value_type}. */
     FieldSource(String aggregationType, JsonOptions options, String defaultType) {
-        if (options.get("script") != null)
-            throw SluiceException.parsing("[" + aggregationType + "] does not support [script]");
+        JsonNode scripted = options.get("script");
         String field = options.text("field");
-        if (field == null)
+        if (field == null && scripted == null)
             throw SluiceException.illegalArgument("Required one of fields [field, script], but none were specified. ");
         this.aggregationType = aggregationType;
         this.name = field;
+        this.script = scripted == null ? null : Script.parse(scripted);
         this.missing = Options.scalar(options, "missing");
         this.pattern = options.text("format");
         this.timeZone = options.text("time_zone");
@@ -44,6 +47,24 @@ final class FieldSource {
     }
 
     Column column(Scope scope) {
+        if (script == null) return column(Objects.requireNonNull(name), missing, scope);
+        Column input = name == null ? null : column(name, null, scope);
+        MappedField field =
+                scripted(name == null || asText ? null : scope.schema().field(name));
+        var values = new ScriptedValues(script, input, aggregationType.equals("date_histogram"), scope);
+        return field.docValues() == DocValues.KEYWORD
+                ? new ScriptTextColumn(values, missing == null ? null : missing.asText())
+                : new NumberColumn(field, false, field.format(pattern, timeZone), missing, values, scope);
+    }
+
+    /** The type of a script's results. As in OpenSearch, what it makes of a field's numbers are doubles. */
+    private MappedField scripted(@Nullable MappedField input) {
+        MappedField field = input == null ? standIn : input;
+        if (field.requireDocValues() == DocValues.KEYWORD || field.type().equals("date")) return field;
+        return input == null && field.docValues() == DocValues.LONG ? field : StandIns.of("double");
+    }
+
+    private Column column(String name, @Nullable JsonNode missing, Scope scope) {
         if (name.equals("_index")) return new KeywordColumn(null, scope.indexName(), scope.terms());
         scope.schema().refuseOtherMetadata(name, "[" + aggregationType + "]");
         MappedField mapped = scope.schema().field(name);
@@ -55,7 +76,7 @@ final class FieldSource {
             return new KeywordColumn(mapped, substitute, scope.terms());
         }
         ValueFormat format = field.format(pattern, timeZone);
-        NumberColumn numbers = new NumberColumn(field, mapped != null, format, asText ? null : missing, scope);
+        NumberColumn numbers = new NumberColumn(field, mapped != null, format, asText ? null : missing, null, scope);
         return asText
                 ? new NumberTextColumn(numbers, field, format, missing == null ? null : missing.asText())
                 : numbers;
@@ -69,14 +90,18 @@ final class FieldSource {
 
     /** The field as an answer shows it. Whole numbers give way to fractions where the indices differ. */
     MappedField shown(Output output) {
-        if (asText) return standIn;
+        MappedField field = asText || name == null ? null : mapped(name, output);
+        return script != null ? scripted(field) : field == null ? standIn : field;
+    }
+
+    private static @Nullable MappedField mapped(String name, Output output) {
         MappedField shown = null;
         for (MappedField field : output.fieldsNamed(name)) {
             if (shown != null && (shown.docValues() == DocValues.KEYWORD) != (field.docValues() == DocValues.KEYWORD))
                 throw Scalars.mixedTypes();
             if (shown == null || field.docValues() == DocValues.DOUBLE) shown = field;
         }
-        return shown == null ? standIn : shown;
+        return shown;
     }
 
     /** What the keys of an answer are. A {@code missing} value with a fraction makes doubles of whole numbers. */

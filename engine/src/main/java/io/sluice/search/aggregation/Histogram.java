@@ -11,6 +11,7 @@ import io.sluice.search.column.MatchBatch;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
+import java.io.Reader;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -86,6 +87,8 @@ final class Histogram implements Aggregation {
         DoublePredicate within = grid.within(allowed.min(), allowed.max());
         DoubleUnaryOperator rounding = column::round;
         DoubleUnaryOperator stepOf = value -> {
+            if (!Double.isFinite(value))
+                throw SluiceException.illegalArgument("[" + type + "] has no bucket for a script's " + value);
             double step = grid.stepOf(value, rounding);
             if (column.blurs(value)) column.requireClearSide(value, grid.keyOf(step));
             return step;

@@ -28,7 +28,17 @@ final class NumberColumn implements Column {
     private final Scope scope;
     private final @Nullable Number missing;
 
-    NumberColumn(MappedField field, boolean mapped, ValueFormat format, @Nullable JsonNode missing, Scope scope) {
+    /** If there is one, it gives the values, and the field only says what they are. */
+    private final @Nullable ScriptedValues script;
+
+    NumberColumn(
+            MappedField field,
+            boolean mapped,
+            ValueFormat format,
+            @Nullable JsonNode missing,
+            @Nullable ScriptedValues script,
+            Scope scope) {
+        this.script = script;
         this.field = field;
         this.mapped = mapped;
         this.whole = field.docValues() != MappedField.DocValues.DOUBLE;
@@ -41,7 +51,7 @@ final class NumberColumn implements Column {
     NumberColumn forRanges() {
         if (missing == null || whole) return this;
         return new NumberColumn(
-                field, mapped, format, DoubleNode.valueOf(field.roundBound(missing.doubleValue())), scope);
+                field, mapped, format, DoubleNode.valueOf(field.roundBound(missing.doubleValue())), script, scope);
     }
 
     /** As a range query takes it, so that a bucket counts what the filter for it finds. */
@@ -89,10 +99,8 @@ final class NumberColumn implements Column {
 
     @Override
     public void forEachKey(LeafReaderContext segment, Consumer<Object> action) throws IOException {
-        Numbers numbers = open(segment);
-        for (int doc = 0; doc < segment.reader().maxDoc(); doc++) {
-            for (int left = numbers.advance(doc); left > 0; left--) action.accept(numbers.nextKey());
-        }
+        Column.forEachKeyOf(
+                open(segment), script == null ? null : segment.reader().getLiveDocs(), segment, action);
     }
 
     /** One segment's values. It opens the file only if they are not in memory. */
@@ -101,6 +109,7 @@ final class NumberColumn implements Column {
         private @Nullable SortedNumericDocValues file;
         private @Nullable NumericDocValues single;
         private @Nullable PackedNumbers packed;
+        private ScriptedValues.@Nullable Codes computed;
         private int readSingly;
         private long code;
         private @Nullable Number substitute;
@@ -119,6 +128,7 @@ final class NumberColumn implements Column {
 
         /** Puts the batch's values into {@link MatchBatch#numbers}, and returns how many there are. -1 if a document may have several. */
         int readAll(MatchBatch batch) throws IOException {
+            if (script != null) return -1;
             int count = mapped ? batch.numbersRead(field.name()) : 0;
             if (count < 0) {
                 PackedNumbers column = scope.columns().numbers(segment.reader(), field.name(), batch.size());
@@ -149,7 +159,10 @@ final class NumberColumn implements Column {
             if (packed == null && mapped && readSingly++ % DOCS_PER_ASKING == 0)
                 packed = scope.columns().numbers(segment.reader(), field.name(), Math.min(readSingly, DOCS_PER_ASKING));
             int count;
-            if (packed != null) {
+            if (script != null) {
+                if (computed == null) computed = script.new Codes(segment, whole);
+                count = computed.advance(doc);
+            } else if (packed != null) {
                 code = packed.codeOf(doc);
                 count = code == PackedNumbers.NO_CODE ? 0 : 1;
             } else {
@@ -160,6 +173,7 @@ final class NumberColumn implements Column {
         }
 
         private long nextValue() throws IOException {
+            if (computed != null) return computed.nextValue();
             return packed != null ? packed.docValue(code) : values().nextValue();
         }
 

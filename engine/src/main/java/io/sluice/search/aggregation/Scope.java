@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
 
 /**
  * One shard as aggregations see it.
  *
+ * @param query what is counted, which gives scripts their scores
  * @param candidates at most how many documents of a segment they will be shown
  * @param queries compiles a filter for this shard's index
  * @param pulse throws if the search is to stop
@@ -22,6 +24,7 @@ import org.apache.lucene.search.IndexSearcher;
 public record Scope(
         String indexName,
         Schema schema,
+        Query query,
         Conditions conditions,
         long candidates,
         Function<JsonNode, CompiledQuery> queries,
@@ -52,6 +55,6 @@ public record Scope(
     }
 
     public Scope with(Conditions other, long fewer, LongSupplier clock) {
-        return new Scope(indexName, schema, other, fewer, queries, clock, terms, workspace, pulse, pickers);
+        return new Scope(indexName, schema, query, other, fewer, queries, clock, terms, workspace, pulse, pickers);
     }
 }

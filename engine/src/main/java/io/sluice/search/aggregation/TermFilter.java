@@ -84,6 +84,7 @@ interface TermFilter {
         RequestWork.claim(automaton.ramBytesUsed());
         return column -> {
             if (column instanceof NumberTextColumn
+                    || column instanceof ScriptTextColumn
                     || (column instanceof KeywordColumn keywords && !keywords.holdsAddresses()))
                 return key -> automaton.run((String) key);
             throw SluiceException.illegalArgument(

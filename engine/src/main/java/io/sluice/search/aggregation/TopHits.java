@@ -35,6 +35,7 @@ final class TopHits implements Aggregation {
             "stored_fields",
             "docvalue_fields",
             "fields",
+            "script_fields",
             "highlight");
     private static final int DEFAULT_SIZE = 3;
     private static final int MAX_WINDOW = 100;

@@ -2,6 +2,7 @@ package io.sluice.search.lucene;
 
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.score.FunctionScoreQuery;
+import io.sluice.query.script.ScriptQuery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ final class Conjunction {
     Conjunction(Query whole, boolean scoring) {
         this.whole = whole;
         this.scoring = scoring;
-        this.scored = FunctionScoreQuery.hasMinimum(whole) ? whole : peel(whole);
+        this.scored = FunctionScoreQuery.hasMinimum(whole) || ScriptQuery.isIn(whole) ? whole : peel(whole);
         filters.forEach(this::findLeads);
         if (scored != null) findUnscoredLeads(scored);
     }

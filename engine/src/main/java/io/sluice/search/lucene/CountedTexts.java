@@ -40,7 +40,7 @@ final class CountedTexts extends FieldComparator<BytesRef> {
                 return new CountedTexts((FieldComparator<BytesRef>) field.getComparator(slots, pruning), slots, memory);
             }
         };
-        return new SortField(field.getField(), counted, field.getReverse());
+        return SortColumn.custom(field.getField(), counted, field.getReverse(), field.needsScores());
     }
 
     @Override

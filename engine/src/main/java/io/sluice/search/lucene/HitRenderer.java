@@ -19,6 +19,7 @@ import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
@@ -33,6 +34,7 @@ final class HitRenderer {
     private final IndexRef index;
     private final HitContents contents;
     private final HitFields fields;
+    private final ScriptFields scriptFields;
     private final @Nullable Highlighter highlighter;
 
     HitRenderer(
@@ -40,10 +42,12 @@ final class HitRenderer {
             SearchRequest request,
             Schema schema,
             @Nullable MappedField collapse,
-            Function<@Nullable JsonNode, Query> compiler) {
+            Function<@Nullable JsonNode, Query> compiler,
+            LongSupplier nowMillis) {
         this.index = index;
         this.contents = request.contents();
         this.fields = new HitFields(contents, schema, collapse);
+        this.scriptFields = new ScriptFields(contents, schema, nowMillis);
         this.highlighter = contents.highlights().isEmpty()
                 ? null
                 : new Highlighter(
@@ -78,6 +82,7 @@ final class HitRenderer {
         }
         LeafReaderContext segment = reader.leaves().get(ReaderUtil.subIndex(hit.doc(), reader.leaves()));
         ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, document.source(), memory);
+        scriptFields.addTo(values, segment.reader(), hit.doc() - segment.docBase, memory, pulse);
         if (!values.isEmpty()) json.writeObjectField("fields", values);
         if (highlighter != null) {
             ObjectNode fragments = highlighter.highlight(document.source(), pulse::beat, memory::add);

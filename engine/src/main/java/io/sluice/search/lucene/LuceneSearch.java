@@ -239,6 +239,7 @@ public final class LuceneSearch {
             return new Scope(
                     plan.index.name(),
                     plan.schema,
+                    counted,
                     part.scanner.conditions(),
                     candidates,
                     new OpenFilters(plan, part.scanner, () -> hasLargeFilters = true)::compile,

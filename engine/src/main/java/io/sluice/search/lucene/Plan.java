@@ -63,11 +63,11 @@ final class Plan {
                 index.filter() == null ? null : Json.parse(index.filter().getBytes(StandardCharsets.UTF_8));
         this.everything = compile(aliasFilter);
         Query counted = scoringAtLeast(request.minScore(), filtered(compile(request.query()), aliasFilter));
+        this.sort = columns(request);
         this.hitQuery = new Conjunction(filtered(counted, request.postFilter()), needsScores());
         this.query = request.postFilter() == null ? hitQuery : new Conjunction(counted, false);
-        this.sort = columns(request);
         this.collapse = request.collapse() == null ? null : collapseField(request.collapse(), schema);
-        this.renderer = new HitRenderer(index, request, schema, collapse, this::compile);
+        this.renderer = new HitRenderer(index, request, schema, collapse, this::compile, this::now);
     }
 
     /** For the hits of a search's buckets. The request says only how to sort and show them. */
@@ -82,7 +82,12 @@ final class Plan {
         this.sort = search.columns(request);
         this.collapse = null;
         this.renderer = new HitRenderer(
-                index, request, schema, null, json -> search.compile(json != null ? json : search.request.query()));
+                index,
+                request,
+                schema,
+                null,
+                json -> search.compile(json != null ? json : search.request.query()),
+                search::now);
     }
 
     private List<SortColumn> columns(SearchRequest sorted) {
@@ -95,7 +100,7 @@ final class Plan {
         return request.window() > 0
                 && (request.sort().isEmpty()
                         || request.trackScores()
-                        || request.sort().stream().anyMatch(key -> key.field().equals(SortKey.SCORE)));
+                        || sort.stream().anyMatch(column -> column.field().needsScores()));
     }
 
     private Query compile(@Nullable JsonNode json) {

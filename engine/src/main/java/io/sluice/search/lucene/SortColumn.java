@@ -10,6 +10,7 @@ import io.sluice.search.syntax.Scalars;
 import io.sluice.search.syntax.StandIns;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.apache.lucene.search.FieldComparatorSource;
 import org.apache.lucene.search.SortField;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,18 @@ record SortColumn(
                         doc -> ((Integer) doc).longValue(),
                         value -> (int) number(value));
             case SortKey.DISTANCE -> DistanceSort.column(key, schema);
+            case SortKey.SCRIPT -> ScriptSort.column(key, schema, nowMillis);
             default -> ofField(key, schema, nowMillis);
+        };
+    }
+
+    /** Lucene takes it that a comparator of one's own needs no scores. */
+    static SortField custom(String name, FieldComparatorSource source, boolean descending, boolean needsScores) {
+        return new SortField(name, source, descending) {
+            @Override
+            public boolean needsScores() {
+                return needsScores;
+            }
         };
     }
 

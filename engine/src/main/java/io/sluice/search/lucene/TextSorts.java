@@ -32,7 +32,9 @@ final class TextSorts {
     private TextSorts() {}
 
     static boolean isText(SortColumn column) {
-        return column.field() instanceof SortedSetSortField || column.field().getComparatorSource() instanceof ByValue;
+        return column.field() instanceof SortedSetSortField
+                || column.field().getComparatorSource() instanceof ByValue
+                || (column.field().getComparatorSource() instanceof ScriptSort script && script.isText);
     }
 
     static SortColumn byKeyword(SortKey key, String name) {
@@ -54,7 +56,7 @@ final class TextSorts {
         return column(new SortField(name, new ByValue(source), key.descending()));
     }
 
-    private static SortColumn column(SortField field) {
+    static SortColumn column(SortField field) {
         return new SortColumn(field, text -> ((BytesRef) text).utf8ToString(), value -> new BytesRef(value.asText()));
     }
 

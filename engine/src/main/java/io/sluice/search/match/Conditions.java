@@ -4,6 +4,7 @@ import io.sluice.query.StoppableSearcher;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.FurtherReading;
 import io.sluice.query.score.FunctionScoreQuery;
+import io.sluice.query.script.ScriptQuery;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.term.Lexicon;
 import java.io.IOException;
@@ -96,7 +97,7 @@ public final class Conditions {
             meaning = searcher.rewrite(query);
             rewritten.put(query, meaning);
         }
-        return FunctionScoreQuery.hasMinimum(meaning) ? whole(meaning) : compile(meaning);
+        return FunctionScoreQuery.hasMinimum(meaning) || ScriptQuery.isIn(meaning) ? whole(meaning) : compile(meaning);
     }
 
     /** Whether it means the same in every shard. Rewriting a range would read the bounds of every segment. */

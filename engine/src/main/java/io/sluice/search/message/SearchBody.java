@@ -26,6 +26,7 @@ public final class SearchBody {
     private final Aggregations aggregations;
     private final List<TermsLookup> lookups;
     private final List<String> aggregatedFields;
+    private final boolean usesStoredScripts;
     private int automatonBytes;
     private volatile boolean repeats;
 
@@ -35,6 +36,8 @@ public final class SearchBody {
         this.bytes = bytes;
         this.hash = Arrays.hashCode(bytes);
         JsonNode json = Json.parse(bytes);
+        // The rest can be checked without their sources.
+        this.usesStoredScripts = StoredScriptUses.fill(json, _ -> "");
         JsonOptions options = Options.of("search", json.isMissingNode() ? Json.object() : json);
         this.request = SearchRequest.parse(options);
         this.aggregations = RequestWork.reportingTo(
@@ -59,9 +62,13 @@ public final class SearchBody {
     }
 
     public static void requireSmall(byte[] bytes) {
-        if (bytes.length > MAX_BYTES) {
+        requireSmall(bytes.length);
+    }
+
+    static void requireSmall(long bytes) {
+        if (bytes > MAX_BYTES) {
             throw SluiceException.illegalArgument(
-                    "the search body has " + bytes.length + " bytes, and the limit is " + MAX_BYTES);
+                    "the search body has " + bytes + " bytes, and the limit is " + MAX_BYTES);
         }
     }
 
@@ -86,6 +93,11 @@ public final class SearchBody {
     /** What must be fetched and put into the body before any shard can run it. */
     public List<TermsLookup> lookups() {
         return lookups;
+    }
+
+    /** If so, no shard can run it before {@link StoredScriptUses#inline}. */
+    public boolean usesStoredScripts() {
+        return usesStoredScripts;
     }
 
     /** Whether it has come more than once lately, so that what is made from it is worth keeping. */

@@ -3,6 +3,7 @@ package io.sluice.search.request;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.script.Script;
 import io.sluice.search.syntax.Options;
 import io.sluice.source.SourceFilter;
 import java.util.List;
@@ -22,8 +23,12 @@ public record HitContents(
         List<FieldPattern> storedFields,
         List<FieldPattern> docValueFields,
         List<FieldPattern> sourceFields,
+        List<ScriptField> scriptFields,
         List<Highlight> highlights) {
     private static final int MAX_PATTERNS = 100;
+
+    /** A field that a script computes. With {@code ignoreFailure}, a hit on which the script fails lacks it. */
+    public record ScriptField(String name, Script script, boolean ignoreFailure) {}
 
     /** A field name, which may have wildcards, and the format for its numbers or dates. */
     public record FieldPattern(String pattern, @Nullable String format) {}
@@ -33,10 +38,13 @@ public record HitContents(
         JsonNode storedOption = body.get("stored_fields");
         List<FieldPattern> storedFields = patterns("stored_fields", storedOption);
         List<FieldPattern> sourceFields = patterns("fields", body.get("fields"));
+        List<ScriptField> scriptFields = scriptFields(body.get("script_fields"));
         boolean none = names(storedFields, "_none_");
         SourceFilter source = sourceOption != null
                 ? SourceFilter.fromJson(sourceOption)
-                : storedOption == null || names(storedFields, "_source") ? SourceFilter.ALL : SourceFilter.NONE;
+                : (storedOption == null && scriptFields.isEmpty()) || names(storedFields, "_source")
+                        ? SourceFilter.ALL
+                        : SourceFilter.NONE;
         for (String included : source.includes()) {
             if (source.excludes().contains(included)) {
                 throw SluiceException.illegalArgument(
@@ -58,7 +66,26 @@ public record HitContents(
                 storedFields,
                 patterns("docvalue_fields", body.get("docvalue_fields")),
                 sourceFields,
+                scriptFields,
                 Highlight.parseAll(body.get("highlight")));
+    }
+
+    private static List<ScriptField> scriptFields(@Nullable JsonNode definitions) {
+        if (definitions == null) return List.of();
+        if (!definitions.isObject() || definitions.size() > MAX_PATTERNS)
+            throw SluiceException.parsing("[script_fields] must be an object with at most " + MAX_PATTERNS + " fields");
+        return definitions
+                .propertyStream()
+                .map(entry -> {
+                    JsonOptions options = Options.of("script_fields", entry.getValue());
+                    var field = new ScriptField(
+                            entry.getKey(),
+                            Script.parse(options.require("script")),
+                            options.flag("ignore_failure", false));
+                    options.finish();
+                    return field;
+                })
+                .toList();
     }
 
     private static boolean names(List<FieldPattern> patterns, String name) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param missing the value for documents that have none, or null to put them first or last
  * @param distance null unless the field is {@link #DISTANCE}
+ * @param script null unless the field is {@link #SCRIPT}
  */
 public record SortKey(
         String field,
@@ -24,8 +25,10 @@ public record SortKey(
         boolean missingFirst,
         @Nullable JsonNode missing,
         @Nullable String unmappedType,
-        @Nullable DistanceFrom distance) {
+        @Nullable DistanceFrom distance,
+        @Nullable ScriptOrder script) {
     public static final String SCORE = "_score";
+    public static final String SCRIPT = "_script";
     public static final String DOC = "_doc";
     public static final String DISTANCE = "_geo_distance";
 
@@ -56,8 +59,6 @@ public record SortKey(
     }
 
     private static SortKey parse(String field, JsonNode definition) {
-        if (field.equals("_script"))
-            throw SluiceException.parsing("a sort by [_script] is not supported, since Sluice runs no scripts");
         JsonOptions options =
                 Options.of("sort", definition.isTextual() ? Json.object().set("order", definition) : definition);
         String order = Options.choice(options, "order", "asc", "desc");
@@ -73,7 +74,8 @@ public record SortKey(
                 place.equals("_first"),
                 place.equals("_first") || place.equals("_last") ? null : missing,
                 options.text("unmapped_type"),
-                field.equals(DISTANCE) ? DistanceFrom.parse(definition, options) : null);
+                field.equals(DISTANCE) ? DistanceFrom.parse(definition, options) : null,
+                field.equals(SCRIPT) ? ScriptOrder.parse(options) : null);
         options.finish();
         return key;
     }

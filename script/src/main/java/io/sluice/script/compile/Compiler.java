@@ -86,7 +86,7 @@ public final class Compiler {
 
     private static Code variable(String name) {
         return switch (name) {
-            case "_score" -> Code.onRun("score", double.class);
+            case "_score" -> field("score", double.class);
             case "_value" -> field("value", Types.DEF);
             case "doc" -> field(name, Doc.class);
             default -> field(name, Map.class);

@@ -3,7 +3,6 @@ package io.sluice.script.runtime;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,7 @@ public final class Run {
     public Map<String, ?> ctx = Map.of();
     public @Nullable Doc doc;
     public @Nullable Object value;
-    public DoubleSupplier score = () -> 0;
+    public double score;
 
     /** How many functions have been entered and not left. */
     public int depth;
@@ -152,10 +151,6 @@ public final class Run {
     public double random() {
         if (random == null) random = new SplittableRandom(new SplittableRandom(nowMillis).nextLong() ^ seed);
         return random.nextDouble();
-    }
-
-    public double score() {
-        return score.getAsDouble();
     }
 
     /** Each function that a failure leaves says where it stood. The innermost counts. */

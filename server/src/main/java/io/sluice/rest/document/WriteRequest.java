@@ -280,7 +280,11 @@ final class WriteRequest extends DocumentRequest {
         DocumentAnswers.writeShards(out, noop ? 0 : 1);
         DocumentAnswers.writeSeqNo(out, revision);
         byte[] source = written.source();
-        if (source != null && sourceFilter != null) {
+        if (revision.equals(Revision.NONE)) {
+            out.writeObjectFieldStart("get");
+            out.writeBooleanField("found", false);
+            out.writeEndObject();
+        } else if (source != null && sourceFilter != null) {
             out.writeObjectFieldStart("get");
             DocumentAnswers.writeSeqNo(out, revision);
             out.writeBooleanField("found", true);

@@ -22,6 +22,7 @@ import io.sluice.search.gather.Search;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.StoredScriptUses;
 import io.sluice.search.message.Task;
 import io.sluice.search.message.TermsLookup;
 import io.sluice.search.request.SearchRequest;
@@ -66,6 +67,13 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
     }
 
     CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body, Moment started) {
+        if (body.usesStoredScripts()) {
+            return resolver.lookUp(catalog -> StoredScriptUses.inline(body, catalog.scripts()::require))
+                    .thenCompose(filled -> {
+                        parameters.request().memory().add(filled.memoryBytes());
+                        return resolve(parameters, filled, started);
+                    });
+        }
         if (!body.lookups().isEmpty())
             return lookUpTerms(body, parameters.request().memory())
                     .thenCompose(filled -> resolve(parameters, filled, started));

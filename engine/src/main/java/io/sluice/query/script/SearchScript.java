@@ -1,0 +1,67 @@
+package io.sluice.query.script;
+
+import io.sluice.json.JsonSize;
+import io.sluice.mapping.Schema;
+import io.sluice.query.limit.RequestWork;
+import io.sluice.script.Compiled;
+import io.sluice.script.JsonValues;
+import io.sluice.script.Purpose;
+import io.sluice.script.Script;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.apache.lucene.index.LeafReader;
+import org.jspecify.annotations.Nullable;
+
+/** A script with its parameters, for one schema. Threads share it. */
+public final class SearchScript {
+    /** Parameters are held as a tree and as maps. */
+    private static final int COPIES_OF_PARAMS = 2;
+
+    final Compiled compiled;
+    final Schema schema;
+    final Map<String, Object> params;
+    final long nowMillis;
+    private final Script script;
+
+    /** It reads the clock only if its results may differ from one search to the next, so that those are not kept. */
+    public SearchScript(Script script, Purpose purpose, Schema schema, LongSupplier clock) {
+        RequestWork.claim(COPIES_OF_PARAMS
+                * JsonSize.of(script.params().getBytes(StandardCharsets.UTF_8)).treeBytes());
+        this.script = script;
+        this.compiled = script.compile(purpose);
+        this.schema = schema;
+        this.params = JsonValues.params(script, true);
+        this.nowMillis = compiled.varies() ? clock.getAsLong() : 0;
+    }
+
+    public boolean usesScore() {
+        return compiled.usesScore();
+    }
+
+    /** Whether it may read {@code params._source}. */
+    public boolean usesSource() {
+        return script.source().contains(SourceParams.NAME);
+    }
+
+    /** The listener is told of further memory, or of none, and throws to stop the script. */
+    public SegmentScript open(LeafReader segment, LongConsumer listener) {
+        return new SegmentScript(this, segment, listener);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SearchScript that && script.equals(that.script) && nowMillis == that.nowMillis;
+    }
+
+    @Override
+    public int hashCode() {
+        return script.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return script.source();
+    }
+}

@@ -1,0 +1,57 @@
+package io.sluice.query.script;
+
+import io.sluice.index.document.StoredDocuments;
+import io.sluice.json.RawJson;
+import io.sluice.script.JsonValues;
+import io.sluice.script.runtime.Halt;
+import io.sluice.script.runtime.Run;
+import java.io.IOException;
+import java.util.AbstractMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A script's parameters, and beside them the current document's source. It is read only if the script asks for it. */
+final class SourceParams extends AbstractMap<String, Object> {
+    static final String NAME = "_source";
+
+    private final Map<String, Object> params;
+    private final DocFields fields;
+    private final Run run;
+    private @Nullable StoredDocuments documents;
+    private int doc = -1;
+    private @Nullable Object source;
+
+    SourceParams(Map<String, Object> params, DocFields fields, Run run) {
+        this.params = params;
+        this.fields = fields;
+        this.run = run;
+    }
+
+    @Override
+    public @Nullable Object get(@Nullable Object name) {
+        if (!NAME.equals(name)) return params.get(name);
+        if (doc != fields.doc) source = JsonValues.ofSource(RawJson.of(read()), run);
+        doc = fields.doc;
+        return source;
+    }
+
+    private byte[] read() {
+        try {
+            if (documents == null) documents = new StoredDocuments(fields.segment);
+            return documents.read(fields.doc, true).source();
+        } catch (IOException | RuntimeException e) {
+            throw new Halt(e);
+        }
+    }
+
+    @Override
+    public boolean containsKey(@Nullable Object name) {
+        return NAME.equals(name) || params.containsKey(name);
+    }
+
+    @Override
+    public Set<Entry<String, Object>> entrySet() {
+        return params.entrySet();
+    }
+}

@@ -1,0 +1,186 @@
+package io.sluice.search.lucene;
+
+import io.sluice.mapping.Schema;
+import io.sluice.query.limit.RequestWork;
+import io.sluice.query.script.SearchScript;
+import io.sluice.query.script.SegmentScript;
+import io.sluice.script.Purpose;
+import io.sluice.search.request.ScriptOrder;
+import io.sluice.search.request.SortKey;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.FieldComparator;
+import org.apache.lucene.search.FieldComparatorSource;
+import org.apache.lucene.search.Pruning;
+import org.apache.lucene.search.Scorable;
+import org.apache.lucene.search.SimpleFieldComparator;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** A sort by what a script makes of each match. */
+final class ScriptSort extends FieldComparatorSource {
+    private final SearchScript script;
+    final boolean isText;
+
+    private ScriptSort(SearchScript script, boolean isText) {
+        this.script = script;
+        this.isText = isText;
+    }
+
+    static SortColumn column(SortKey key, Schema schema, LongSupplier nowMillis) {
+        ScriptOrder order = Objects.requireNonNull(key.script());
+        Purpose purpose = order.isText() ? Purpose.TEXT : Purpose.NUMBER;
+        SearchScript script = new SearchScript(order.script(), purpose, schema, nowMillis);
+        SortField field = SortColumn.custom(
+                SortKey.SCRIPT, new ScriptSort(script, order.isText()), key.descending(), script.usesScore());
+        return order.isText() ? TextSorts.column(field) : new SortColumn(field, number -> number, SortColumn::number);
+    }
+
+    @Override
+    public FieldComparator<?> newComparator(String name, int slots, Pruning pruning, boolean reversed) {
+        return isText ? new Texts(slots) : new Numbers(slots);
+    }
+
+    /** Lucene asks about a document up to three times, and the script runs for the first. */
+    private abstract class Keys<T> extends SimpleFieldComparator<T> {
+        private final LongConsumer listener = RequestWork.listener();
+        private @Nullable SegmentScript segment;
+        private @Nullable Scorable scorer;
+        private int current;
+
+        abstract void read(SegmentScript values, int doc);
+
+        final void moveTo(int doc) throws IOException {
+            if (doc == current) return;
+            SegmentScript values = Objects.requireNonNull(segment);
+            if (scorer != null) values.setScore(scorer.score());
+            read(values, doc);
+            current = doc;
+        }
+
+        @Override
+        protected final void doSetNextReader(LeafReaderContext next) {
+            segment = script.open(next.reader(), listener);
+            current = -1;
+        }
+
+        @Override
+        public final void setScorer(Scorable scores) {
+            if (script.usesScore()) scorer = scores;
+        }
+    }
+
+    private final class Numbers extends Keys<Double> {
+        private final double[] slots;
+        private double key;
+        private double bottom;
+        private double top;
+
+        Numbers(int size) {
+            this.slots = new double[size];
+        }
+
+        @Override
+        void read(SegmentScript values, int doc) {
+            key = values.number(doc);
+        }
+
+        @Override
+        public int compare(int slot, int other) {
+            return Double.compare(slots[slot], slots[other]);
+        }
+
+        @Override
+        public void setTopValue(Double value) {
+            top = value;
+        }
+
+        @Override
+        public Double value(int slot) {
+            return slots[slot];
+        }
+
+        @Override
+        public void setBottom(int slot) {
+            bottom = slots[slot];
+        }
+
+        @Override
+        public int compareBottom(int doc) throws IOException {
+            moveTo(doc);
+            return Double.compare(bottom, key);
+        }
+
+        @Override
+        public int compareTop(int doc) throws IOException {
+            moveTo(doc);
+            return Double.compare(top, key);
+        }
+
+        @Override
+        public void copy(int slot, int doc) throws IOException {
+            moveTo(doc);
+            slots[slot] = key;
+        }
+    }
+
+    private final class Texts extends Keys<BytesRef> {
+        private final BytesRef[] slots;
+        private final BytesRefBuilder key = new BytesRefBuilder();
+        private BytesRef bottom = new BytesRef();
+        private @Nullable BytesRef top;
+
+        Texts(int size) {
+            this.slots = new BytesRef[size];
+        }
+
+        @Override
+        void read(SegmentScript values, int doc) {
+            key.copyChars(values.value(
+                    doc, (text, _) -> (String) Objects.requireNonNull(text, "a key to sort by cannot be null")));
+        }
+
+        @Override
+        public int compare(int slot, int other) {
+            return slots[slot].compareTo(slots[other]);
+        }
+
+        @Override
+        public void setTopValue(@Nullable BytesRef value) {
+            top = value;
+        }
+
+        @Override
+        public BytesRef value(int slot) {
+            return slots[slot];
+        }
+
+        @Override
+        public void setBottom(int slot) {
+            bottom = slots[slot];
+        }
+
+        @Override
+        public int compareBottom(int doc) throws IOException {
+            moveTo(doc);
+            return bottom.compareTo(key.get());
+        }
+
+        @Override
+        public int compareTop(int doc) throws IOException {
+            moveTo(doc);
+            return top == null ? -1 : top.compareTo(key.get());
+        }
+
+        @Override
+        public void copy(int slot, int doc) throws IOException {
+            moveTo(doc);
+            slots[slot] = key.toBytesRef();
+        }
+    }
+}
