@@ -198,6 +198,14 @@ public sealed interface Event {
             Set<String> after)
             implements Event {}
 
+    /**
+     * A reading of a counter from which scripts took different powers of four, so that it shows how often each was applied.
+     *
+     * @param sales each was sent once, and had ended before the reading. The one at position i took 4^i
+     * @param taken what the counter had lost
+     */
+    record Counter(Call call, String id, List<Call> sales, long taken, long version) implements Event {}
+
     /** A second process ran under the name of a node that had been paused. */
     record Replaced(String node, long start, long end) implements Event {}
 

@@ -125,6 +125,7 @@ public final class Judge {
         grouped(AliasRead.class, AliasRead::alias)
                 .forEach((alias, reads) ->
                         reads.forEach(new AliasJudge(steps.getOrDefault(alias, List.of()), verdict, limits)::judge));
+        all(Event.Counter.class).forEach(new CounterJudge(verdict)::judge);
         all(Event.Purge.class).forEach(new PurgeJudge(verdict)::judge);
         for (Event.Forbidden write : all(Event.Forbidden.class)) {
             Rule rule = switch (write.ban()) {

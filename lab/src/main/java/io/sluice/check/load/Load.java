@@ -112,7 +112,8 @@ public final class Load {
                 new DeletionStory(errands, random.split())::run,
                 new SnapshotStory(errands, random.split())::run,
                 new BarrierStory(errands, random.split())::run,
-                new PurgeStory(errands, random.split())::run)) {
+                new PurgeStory(errands, random.split())::run,
+                new CounterStory(errands, random.split())::run)) {
             requests.execute(() -> {
                 try {
                     story.run();
