@@ -112,12 +112,24 @@ class Engine:
             raise RuntimeError("a bulk had errors")
 
     def load(self, index, items):
-        if any(row["index"] == index for row in self.call("GET", "/_cat/indices?format=json")):
+        if any(
+            row["index"] == index
+            for row in self.call("GET", "/_cat/indices?format=json")
+        ):
             return
-        types = {"brand": "keyword", "listed": "date", "price": "double", "sale": "double"}
+        types = {
+            "brand": "keyword",
+            "listed": "date",
+            "price": "double",
+            "sale": "double",
+        }
         properties = {name: {"type": kind} for name, kind in types.items()}
         settings = {"number_of_shards": 1, "number_of_replicas": 0}
-        self.call("PUT", f"/{index}", {"settings": settings, "mappings": {"properties": properties}})
+        self.call(
+            "PUT",
+            f"/{index}",
+            {"settings": settings, "mappings": {"properties": properties}},
+        )
         draw = random.Random(1)
         ids = list(range(items))
         draw.shuffle(ids)
@@ -147,7 +159,10 @@ def listing(n, draw):
 def search(engine, index, make, k):
     body = make(lambda source: {"source": source, "params": PARAMS | {"k": k}})
     answer = engine.call("POST", f"/{index}/_search", body | {"_source": False})
-    hits = [(hit.get("sort"), hit["_score"], hit.get("fields")) for hit in answer["hits"]["hits"]]
+    hits = [
+        (hit.get("sort"), hit["_score"], hit.get("fields"))
+        for hit in answer["hits"]["hits"]
+    ]
     return answer["hits"].get("total"), hits, answer.get("aggregations")
 
 
@@ -157,7 +172,15 @@ def sell(engine, index, items, seed):
     lines = []
     for _ in range(1000):
         script = {"source": "ctx._source.stock -= params.n", "params": {"n": 1}}
-        lines += [{"update": {"_id": str(int(items ** draw.random()) - 1), "retry_on_conflict": 99}}, {"script": script}]
+        lines += [
+            {
+                "update": {
+                    "_id": str(int(items ** draw.random()) - 1),
+                    "retry_on_conflict": 99,
+                }
+            },
+            {"script": script},
+        ]
     engine.bulk(index, lines)
 
 
@@ -173,9 +196,14 @@ def compare(name, engines, count, clients, work):
                 answers.append(list(pool.map(work, [engine] * count, numbers)))
             own.append(1000 * (engine.cpu_seconds() - before) / count)
         if answers[0] != answers[1]:
-            raise RuntimeError(f"{name}: {answers[0][0]} is not {answers[1][0]}, or a later answer differs")
+            raise RuntimeError(
+                f"{name}: {answers[0][0]} is not {answers[1][0]}, or a later answer differs"
+            )
     ours, theirs = (" ".join(f"{cost:7.2f}" for cost in own[1:]) for own in costs)
-    print(f"{name:22}{ours} |{theirs} | {sum(costs[0][1:]) / sum(costs[1][1:]):.2f}", flush=True)
+    print(
+        f"{name:22}{ours} |{theirs} | {sum(costs[0][1:]) / sum(costs[1][1:]):.2f}",
+        flush=True,
+    )
 
 
 def main():
@@ -194,9 +222,21 @@ def main():
     offset = time.time() % 1
     for name, make in SEARCHES.items():
         if options.only in name:
-            compare(name, engines, options.searches, 1, lambda engine, k, make=make: search(engine, index, make, k + offset))
+            compare(
+                name,
+                engines,
+                options.searches,
+                1,
+                lambda engine, k, make=make: search(engine, index, make, k + offset),
+            )
     if options.only in "1,000 updates":
-        compare("1,000 updates", engines, 60, 4, lambda engine, seed: sell(engine, index, options.items, seed))
+        compare(
+            "1,000 updates",
+            engines,
+            60,
+            4,
+            lambda engine, seed: sell(engine, index, options.items, seed),
+        )
         for engine in engines:
             engine.call("POST", f"/{index}/_refresh")
 

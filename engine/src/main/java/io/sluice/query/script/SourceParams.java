@@ -1,7 +1,7 @@
 package io.sluice.query.script;
 
-import io.sluice.index.document.StoredDocuments;
 import io.sluice.json.RawJson;
+import io.sluice.mapping.SegmentSources;
 import io.sluice.script.JsonValues;
 import io.sluice.script.runtime.Halt;
 import io.sluice.script.runtime.Run;
@@ -18,7 +18,7 @@ final class SourceParams extends AbstractMap<String, Object> {
     private final Map<String, Object> params;
     private final DocFields fields;
     private final Run run;
-    private @Nullable StoredDocuments documents;
+    private @Nullable SegmentSources sources;
     private int doc = -1;
     private @Nullable Object source;
 
@@ -31,15 +31,15 @@ final class SourceParams extends AbstractMap<String, Object> {
     @Override
     public @Nullable Object get(@Nullable Object name) {
         if (!NAME.equals(name)) return params.get(name);
-        if (doc != fields.doc) source = JsonValues.ofSource(RawJson.of(read()), run);
+        if (doc != fields.doc) source = JsonValues.ofSource(read(), run);
         doc = fields.doc;
         return source;
     }
 
-    private byte[] read() {
+    private RawJson read() {
         try {
-            if (documents == null) documents = new StoredDocuments(fields.segment);
-            return documents.read(fields.doc, true).source();
+            if (sources == null) sources = new SegmentSources(fields.segment);
+            return sources.of(fields.doc);
         } catch (IOException | RuntimeException e) {
             throw new Halt(e);
         }

@@ -29,8 +29,12 @@ final class CounterStory {
     }
 
     void run() {
-        errands.create(index, "'settings': {'number_of_shards': 2}, 'mappings': {'properties': {'stock': {'type': 'long'}}}");
-        errands.insist("PUT", "/_scripts/" + index, "{'script': {'lang': 'painless', 'source': 'ctx._source.stock = ctx._source.stock - params.n'}}");
+        errands.create(
+                index, "'settings': {'number_of_shards': 2}, 'mappings': {'properties': {'stock': {'type': 'long'}}}");
+        errands.insist(
+                "PUT",
+                "/_scripts/" + index,
+                "{'script': {'lang': 'painless', 'source': 'ctx._source.stock = ctx._source.stock - params.n'}}");
         while (!errands.ending()) {
             String id = errands.name("item");
             errands.insist(
@@ -42,7 +46,8 @@ final class CounterStory {
                 int perBulk = 1 << random.nextInt(3);
                 buyers.add(CompletableFuture.supplyAsync(() -> buy(id, first, perBulk), Thread::startVirtualThread));
             }
-            items.add(new Item(id, buyers.stream().flatMap(buyer -> buyer.join().stream()).toList()));
+            items.add(new Item(
+                    id, buyers.stream().flatMap(buyer -> buyer.join().stream()).toList()));
             read(items.getLast());
             // An earlier one has been through more failovers.
             read(Traffic.any(items, random));
@@ -54,7 +59,8 @@ final class CounterStory {
         while (sales.size() < SALES_PER_BUYER) {
             int next = first + sales.size();
             if (perBulk == 1) {
-                sales.add(Errands.send(errands.anyNode(), "POST", "/" + index + "/_update/" + id, sale(next)).call());
+                sales.add(Errands.send(errands.anyNode(), "POST", "/" + index + "/_update/" + id, sale(next))
+                        .call());
                 continue;
             }
             String lines = IntStream.range(next, next + perBulk)
@@ -67,13 +73,19 @@ final class CounterStory {
     }
 
     private String sale(int position) {
-        String script = position % 2 == 0 ? "'id': '" + index + "'" : "'source': 'long left = ctx._source.stock; left -= params.n; ctx._source.stock = left'";
-        return "{'script': {" + script + ", 'params': {'n': " + (1L << 2 * position) + "}}}";
+        String script = position % 2 == 0
+                ? "'id': '" + index + "'"
+                : "'source': 'long left = ctx._source.stock; left -= params.n; ctx._source.stock = left'";
+        return "{'script': {" + script + ", 'params': {'n': " + (1L << (2 * position)) + "}}}";
     }
 
     private void read(Item item) {
         Answer answer = errands.insist("GET", "/" + index + "/_doc/" + item.id(), "");
-        errands.history.add(new Event.Counter(answer.call(), item.id(), item.sales(),
-                -answer.body().at("/_source/stock").asLong(), answer.body().path("_version").asLong()));
+        errands.history.add(new Event.Counter(
+                answer.call(),
+                item.id(),
+                item.sales(),
+                -answer.body().at("/_source/stock").asLong(),
+                answer.body().path("_version").asLong()));
     }
 }

@@ -24,10 +24,17 @@ final class CounterJudgeTest {
         "429, '', 1, 2, true",
         "409, '', 1, 2, false"
     })
-    void theCounterShowsEachSaleAsOftenAsItsAnswerAllows(int status, String error, long taken, long version, boolean passes) {
+    void theCounterShowsEachSaleAsOftenAsItsAnswerAllows(
+            int status, String error, long taken, long version, boolean passes) {
         Call acknowledged = new Call("a", 0, 1, 200, "");
         Verdict verdict = new Verdict();
-        new CounterJudge(verdict).judge(new Event.Counter(acknowledged, "item", List.of(acknowledged, new Call("a", 0, 1, status, error)), taken, version));
+        new CounterJudge(verdict)
+                .judge(new Event.Counter(
+                        acknowledged,
+                        "item",
+                        List.of(acknowledged, new Call("a", 0, 1, status, error)),
+                        taken,
+                        version));
         assertThat(verdict.broken().isEmpty()).isEqualTo(passes);
     }
 }
