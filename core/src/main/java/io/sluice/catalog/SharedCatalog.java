@@ -68,6 +68,9 @@ public final class SharedCatalog implements CatalogService {
     private final Consumer<List<ShardId>> retirement;
     private final AtomicLong joins = new AtomicLong();
 
+    /** When it was first seen to be {@linkplain Footing#isKnown known}, since it last joined or was not. */
+    private final AtomicLong knownSince = new AtomicLong(Long.MAX_VALUE);
+
     /** The latest of those joins after which the catalog has been read. */
     private volatile long caughtUp = -1;
 
@@ -123,7 +126,13 @@ public final class SharedCatalog implements CatalogService {
     @Override
     public long leaseMillis() {
         Footing known = footing;
-        return known != null && known.isKnown() ? LEASE_MILLIS : 0;
+        long now = fibers.millis();
+        if (known == null || !known.isKnown()) {
+            knownSince.set(Long.MAX_VALUE);
+            return 0;
+        }
+        // A change that was acknowledged before the others knew of this node has waited for no read of its own.
+        return Math.clamp(now - knownSince.accumulateAndGet(now, Math::min), 0, LEASE_MILLIS);
     }
 
     @Override
@@ -144,6 +153,7 @@ public final class SharedCatalog implements CatalogService {
 
     /** This node has become a live member, for the first time or again, and may have missed changes. */
     public void onJoined() {
+        knownSince.set(Long.MAX_VALUE);
         long join = joins.incrementAndGet();
         fibers.start(() -> catchUp(join));
     }
@@ -221,13 +231,18 @@ public final class SharedCatalog implements CatalogService {
         fibers.waitFor(absent, ABSENT_PATIENCE_MILLIS);
         Footing known = footing;
         Map<String, byte[]> replies = fibers.await(live);
+        // Whoever it left out must have joined since, which a node that was cut off cannot tell.
+        boolean toldAll =
+                (known == null || known.knowsMembers()) && audience.get().live().equals(nodes.live());
         return new Change(
-                !nodes.live().isEmpty()
+                toldAll
+                        && !nodes.live().isEmpty()
                         && confirmations(replies) == nodes.live().size(),
                 (known != null && !known.isLiveMember())
                         || replies.values().stream().anyMatch(SharedCatalog::mayHaveTwin)
                         || (!nodes.absent().isEmpty()
                                 && (!absent.isDone()
+                                        || absent.join().values().stream().anyMatch(SharedCatalog::mayHaveTwin)
                                         || confirmations(absent.join())
                                                 < nodes.absent().size())));
     }

@@ -1,0 +1,90 @@
+package io.sluice.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Bucket;
+import io.sluice.sim.SimBucket;
+import io.sluice.sim.SimFibers;
+import io.sluice.sim.SimNetwork;
+import io.sluice.sim.SimStore;
+import io.sluice.sim.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What a node may conclude about changes of the catalog from what it knows of its membership. */
+final class FootingTest {
+    private final World world = new World(1);
+    private final SimBucket objects = new SimBucket();
+    private final SimNetwork network = new SimNetwork(world);
+    private boolean known = true;
+    private boolean knowsMembers = true;
+
+    @Test
+    void aReadFromBeforeTheOthersKnewOfANodeGivesNoLease() {
+        known = false;
+        SharedCatalog joining = share("joining", List.of());
+        var _ = joining.refresh();
+        world.runFor(500);
+        assertThat(joining.leaseMillis()).isZero();
+
+        known = true;
+        assertThat(joining.leaseMillis()).isLessThan(joining.freshness().ageMillis());
+        world.runFor(CatalogService.LEASE_MILLIS);
+        assertThat(joining.leaseMillis()).isEqualTo(CatalogService.LEASE_MILLIS);
+    }
+
+    @Test
+    void aNodeThatIsCutOffHasNotToldAllJustBecauseThoseItKnowsHaveConfirmed() {
+        SharedCatalog node = share("node", List.of());
+        assertThat(change(node).acknowledged()).isTrue();
+        knowsMembers = false;
+        assertThat(change(node).acknowledged()).isFalse();
+    }
+
+    @Test
+    void anAbsentNodeThatMayHaveATwinConfirmsOnlyForItself() {
+        SharedCatalog running = share("running", List.of("absent"));
+        SharedCatalog absent = share("absent", List.of());
+        for (boolean twin : new boolean[] {false, true}) {
+            absent.suspectTwinWhile(() -> twin);
+            assertThat(change(running)).isEqualTo(new CatalogService.Change(true, twin));
+        }
+    }
+
+    private CatalogService.Change change(SharedCatalog node) {
+        CompletableFuture<CatalogService.Change> change = node.update(same -> same);
+        assertThat(world.runUntil(change::isDone, 10_000)).isTrue();
+        return change.join();
+    }
+
+    private SharedCatalog share(String name, List<String> absent) {
+        SimFibers fibers = new SimFibers(world);
+        BlobStore store = new SimStore(world, objects, fibers, new SimStore.Faults());
+        CompletableFuture<BucketCatalog> opening =
+                fibers.supply(() -> new BucketCatalog(fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES)));
+        assertThat(world.runUntil(opening::isDone, 10_000)).isTrue();
+        fibers.start(opening.join()::keepFresh);
+        var audience = new SharedCatalog.Audience(List.of(name.equals("absent") ? "running" : name), absent);
+        SharedCatalog catalog =
+                new SharedCatalog(fibers, opening.join(), network.connect(name, fibers), () -> audience, _ -> {});
+        catalog.standOn(new SharedCatalog.Footing() {
+            @Override
+            public boolean isLiveMember() {
+                return true;
+            }
+
+            @Override
+            public boolean isKnown() {
+                return known;
+            }
+
+            @Override
+            public boolean knowsMembers() {
+                return knowsMembers;
+            }
+        });
+        return catalog;
+    }
+}
