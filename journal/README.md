@@ -80,6 +80,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 ## The cluster
 
 - [Placement and the controller](placement-and-control.md): groups, the coordinator and failure detection.
+- [Membership by the bucket alone](membership.md): an election without the coordinator, its models and figures, and the steps that are left.
 - [Balancing by load](balancing.md): moves and loans by bytes, searches and writes.
 - [What lag and readiness mean](lag-and-readiness.md): figures that stay true for a copy that hears nothing.
 - [A copy that never caught up](catching-up.md): keeping the slices that arrive during a load.
@@ -537,5 +538,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 ### Tests and checks
 
 - [An expected failure stopped a build by chance](bugs/busy-cluster-test-varies.md)
+- [A node could go by a catalog that lacked an acknowledged change](bugs/change-missed-a-node.md)
 - [Checks were weaker than their promises](bugs/checks-weaker-than-promises.md)
 - [A test of idle cores failed now and then](bugs/idle-cores-test-races.md)

@@ -37,7 +37,8 @@ final class ArchitectureTest {
             entry("blob", "runtime security"),
             entry("format", "blob shard"),
             entry("catalog", "blob format runtime shard transport"),
-            entry("cluster", "catalog transport"),
+            entry("cluster", "catalog format transport"),
+            entry("membership", "blob catalog cluster format roll runtime transport"),
             entry("roll", "blob format runtime"),
             entry("probe", "blob cluster format runtime transport"),
             entry("control", "catalog cluster coordinator security transport"),
@@ -124,7 +125,7 @@ final class ArchitectureTest {
     void replicationTakesTimeAndThreadsFromItsFibers() {
         noClasses()
                 .that()
-                .resideInAnyPackage("..replication..", "io.sluice.blob")
+                .resideInAnyPackage("..replication..", "io.sluice.blob", "io.sluice.membership")
                 .should()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

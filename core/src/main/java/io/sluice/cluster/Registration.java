@@ -24,6 +24,14 @@ public record Registration(String name, String zone, String httpUrl, String tran
         return new Decoder(entry).count();
     }
 
+    /**
+     * Whether it is that run, or shows that run to have ended. The upper half of an incarnation stands for the lock on the node's
+     * folder, which one process holds at a time.
+     */
+    public boolean isOrSucceeds(long earlier) {
+        return earlier != 0 && earlier >>> Integer.SIZE == incarnation >>> Integer.SIZE;
+    }
+
     public byte[] toEntry() {
         Encoder out = new Encoder().format();
         writeTo(out);

@@ -143,6 +143,11 @@ public final class Keys {
         return PROBES + "nonce-" + HexFormat.of().toHexDigits(nonce);
     }
 
+    /** Created by the one node that may change a roll which does not name it, in that round. */
+    public static String lot(long epoch, long mark, long round) {
+        return PROBES + "lot-" + epoch + "-" + HexFormat.of().toHexDigits(mark) + "-" + round;
+    }
+
     /** Held by a starting node while it races its conditions through that address of the store. */
     public static String raceMarker(String address) {
         return RACE_MARKERS + HexFormat.of().toHexDigits(address.hashCode());

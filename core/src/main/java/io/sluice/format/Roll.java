@@ -16,9 +16,71 @@ import org.jspecify.annotations.Nullable;
  *     Any of its nodes undoes an odd one, and only its controller an even one
  * @param beat 0, or a number that its controller changes every second because another could be elected beside it
  */
-public record Roll(long epoch, long version, List<Entry> entries, long challenge, long beat, Orders orders) {
-    /** A node. Its incarnation is the run of its process that answers the controller, or 0 if none does. */
-    public record Entry(String name, String address, boolean alive, long incarnation) {}
+public record Roll(
+        long epoch, long version, List<Entry> entries, long challenge, long beat, Orders orders, Office office) {
+    /** That of a roll from before there were feature levels. */
+    public static final int FIRST_LEVEL = 1;
+
+    private static final int FORMAT_WITH_OFFICE = 4;
+
+    /** For a controller that a coordinator has elected. */
+    public Roll(long epoch, long version, List<Entry> entries, long challenge, long beat, Orders orders) {
+        this(epoch, version, entries, challenge, beat, orders, Office.UNKNOWN);
+    }
+
+    /** Stands for the roll of a bucket that has none. */
+    public static Roll before(int level) {
+        return new Roll(0, 0, List.of(), 0, 0, Orders.NONE, new Office("", false, level));
+    }
+
+    /**
+     * Who controls the cluster.
+     *
+     * @param controller the node that raised the epoch, or empty
+     * @param rivalled whether an earlier controller may still be vouching for nodes
+     * @param level the cluster's feature level
+     */
+    public record Office(String controller, boolean rivalled, int level) {
+        static final Office UNKNOWN = new Office("", false, FIRST_LEVEL);
+    }
+
+    /**
+     * A node.
+     *
+     * @param incarnation the run of its process that has the name, or 0 for none
+     * @param contested whether an earlier process with the name may still be serving
+     * @param highestLevel the newest feature level at which it can work
+     */
+    public record Entry(
+            String name, String address, boolean alive, long incarnation, boolean contested, int highestLevel) {
+        public Entry(String name, String address, boolean alive, long incarnation) {
+            this(name, address, alive, incarnation, false, FIRST_LEVEL);
+        }
+
+        public Entry with(boolean nowAlive, boolean nowContested) {
+            return new Entry(name, address, nowAlive, incarnation, nowContested, highestLevel);
+        }
+
+        private void writeTo(Encoder out) {
+            out.string(name)
+                    .string(address)
+                    .flag(alive)
+                    .fixedLong(incarnation)
+                    .flag(contested)
+                    .number(highestLevel);
+        }
+
+        private static Entry readFrom(Decoder in) {
+            boolean old = in.format() < FORMAT_WITH_OFFICE;
+            return new Entry(
+                    in.string(),
+                    in.string(),
+                    in.flag(),
+                    in.fixedLong(),
+                    !old && in.flag(),
+                    old ? FIRST_LEVEL : in.count());
+        }
+    }
 
     /** What was proposed in a ballot. It has no roll if the bucket had none. */
     public record Version(long ballot, @Nullable Roll roll) {}
@@ -70,29 +132,46 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
     }
 
     public Roll challenged(long number) {
-        return new Roll(epoch, version, entries, number, beat, orders);
+        return new Roll(epoch, version, entries, number, beat, orders, office);
+    }
+
+    public Roll rivalled() {
+        return new Roll(
+                epoch,
+                version,
+                entries,
+                challenge,
+                beat,
+                orders,
+                new Office(office.controller(), true, office.level()));
+    }
+
+    /** The entries that have a process, alive or not. */
+    public List<Entry> processes() {
+        return entries.stream().filter(entry -> entry.incarnation() != 0).toList();
+    }
+
+    public List<Entry> liveEntries() {
+        return entries.stream().filter(Entry::alive).toList();
     }
 
     private void writeTo(Encoder out) {
         orders.writeTo(out.number(epoch)
                 .number(version)
-                .list(
-                        entries,
-                        (entry, _) -> out.string(entry.name())
-                                .string(entry.address())
-                                .flag(entry.alive())
-                                .fixedLong(entry.incarnation()))
+                .list(entries, Entry::writeTo)
                 .fixedLong(challenge)
                 .fixedLong(beat));
+        out.string(office.controller()).flag(office.rivalled()).number(office.level());
     }
 
     private static Roll readFrom(Decoder in) {
         return new Roll(
                 in.number(),
                 in.number(),
-                in.list(_ -> new Entry(in.string(), in.string(), in.flag(), in.fixedLong())),
+                in.list(Entry::readFrom),
                 in.fixedLong(),
                 in.fixedLong(),
-                Orders.readFrom(in));
+                Orders.readFrom(in),
+                in.format() < FORMAT_WITH_OFFICE ? Office.UNKNOWN : new Office(in.string(), in.flag(), in.count()));
     }
 }

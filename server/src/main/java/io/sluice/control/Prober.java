@@ -2,6 +2,7 @@ package io.sluice.control;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
+import io.sluice.cluster.LayoutHistory;
 import io.sluice.cluster.Stamp;
 import io.sluice.error.Failures;
 import io.sluice.transport.AddressBook;

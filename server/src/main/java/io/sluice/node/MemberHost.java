@@ -3,6 +3,7 @@ package io.sluice.node;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
+import io.sluice.cluster.StoredOrders;
 import io.sluice.control.Host;
 import io.sluice.format.Roll;
 import java.util.List;

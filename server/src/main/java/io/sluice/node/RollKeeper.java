@@ -4,6 +4,7 @@ import io.sluice.blob.BlobException;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
+import io.sluice.cluster.StoredOrders;
 import io.sluice.control.Attendance;
 import io.sluice.format.Orders;
 import io.sluice.format.Roll;

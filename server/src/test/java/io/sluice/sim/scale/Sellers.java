@@ -12,12 +12,12 @@ final class Sellers {
     private record Acknowledged(long seqNo, long at) {}
 
     private final Site site;
-    private final SizedCluster cluster;
+    private final Placed cluster;
     private final Map<ShardId, Deque<Acknowledged>> unseen = new HashMap<>();
     private final Map<ShardId, Long> acknowledgedAt = new HashMap<>();
     private boolean writing;
 
-    Sellers(Site site, SizedCluster cluster) {
+    Sellers(Site site, Placed cluster) {
         this.site = site;
         this.cluster = cluster;
         cluster.onServe(this::noteVisible);

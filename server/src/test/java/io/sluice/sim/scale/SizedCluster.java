@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes and the production {@link Planner}. It stands in for the probes, with about their delays. */
-final class SizedCluster {
+final class SizedCluster implements Placed {
     private static final int ZONES = 3;
     private static final int REPLICAS = 3;
     private static final long PLAN_EVERY_MILLIS = 50;
@@ -48,7 +48,8 @@ final class SizedCluster {
         world.every(PLAN_EVERY_MILLIS, this::plan);
     }
 
-    void onServe(Consumer<ShardId> listener) {
+    @Override
+    public void onServe(Consumer<ShardId> listener) {
         onServe = listener;
     }
 
@@ -63,7 +64,7 @@ final class SizedCluster {
                         disks.computeIfAbsent(name, _ -> new TreeMap<>()),
                         shard -> onServe.accept(shard),
                         withNews::add);
-                node.start(() -> join(node, "zone-" + number % ZONES));
+                node.start(_ -> join(node, "zone-" + number % ZONES));
             });
         }
     }
@@ -98,17 +99,16 @@ final class SizedCluster {
         disks.clear();
     }
 
-    /** The shard's primary, if it takes writes. */
-    @Nullable
-    SizedPrimary primaryOf(ShardId shard) {
+    @Override
+    public @Nullable SizedPrimary primaryOf(ShardId shard) {
         Layout.Assignment assignment = planner.layout().shards().get(shard);
         SizedNode node = assignment == null || assignment.primary() == null ? null : running.get(assignment.primary());
         SizedPrimary primary = node == null ? null : node.primaries.get(shard);
         return primary != null && primary.serving() ? primary : null;
     }
 
-    /** The replicas that searches are sent to. */
-    List<SizedStorage> healthyReplicas(ShardId shard) {
+    @Override
+    public List<SizedStorage> healthyReplicas(ShardId shard) {
         Layout.Assignment assignment = planner.layout().shards().get(shard);
         if (assignment == null) return List.of();
         return assignment.replicas().stream()

@@ -17,12 +17,15 @@ import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
 import io.sluice.sim.SimFibers;
+import io.sluice.sim.SimStore;
+import io.sluice.transport.Transport;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One process, put together as a real node is, with the production defaults. */
@@ -33,13 +36,14 @@ final class SizedNode implements ShardHost {
     final String name;
     final SimFibers fibers;
     final FakeView view;
+    final SimStore.Faults storeFaults = new SimStore.Faults();
     final Map<ShardId, SizedStorage> storages = new HashMap<>();
     final Map<ShardId, SizedPrimary> primaries = new HashMap<>();
 
     private final Map<ShardId, Set<String>> disk;
     private final Consumer<ShardId> onServe;
     private final Hollow hollow = new Hollow();
-    private final NodeContext context;
+    final NodeContext context;
     private final Replication replication;
 
     SizedNode(
@@ -48,16 +52,26 @@ final class SizedNode implements ShardHost {
             Map<ShardId, Set<String>> disk,
             Consumer<ShardId> onServe,
             Consumer<SizedNode> onNews) {
+        this(site, name, disk, onServe, onNews, process -> site.network().connect(name, process));
+    }
+
+    SizedNode(
+            Site site,
+            String name,
+            Map<ShardId, Set<String>> disk,
+            Consumer<ShardId> onServe,
+            Consumer<SizedNode> onNews,
+            Function<SimFibers, Transport> network) {
         this.name = name;
         this.disk = disk;
         this.onServe = onServe;
         fibers = new SimFibers(site.world());
         view = new FakeView(name);
-        BlobStore store = new StandardStore(site, fibers, hollow);
+        BlobStore store = new StandardStore(site, fibers, hollow, storeFaults);
         context = new NodeContext(
                 fibers,
                 new Bucket(fibers, _ -> store, Bucket.PART_BYTES),
-                site.network().connect(name, fibers),
+                network.apply(fibers),
                 view,
                 this,
                 GRACE_MILLIS,
@@ -69,12 +83,12 @@ final class SizedNode implements ShardHost {
     }
 
     /** The callback runs once the node could join the cluster. */
-    void start(Runnable join) {
+    void start(Consumer<BucketCatalog> join) {
         fibers.start(() -> {
             BucketCatalog catalog = new BucketCatalog(fibers, context.bucket());
             replication.start();
             fibers.start(this::tendBucket);
-            join.run();
+            join.accept(catalog);
             catalog.keepFresh();
         });
     }

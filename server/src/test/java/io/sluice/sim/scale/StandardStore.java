@@ -28,11 +28,11 @@ final class StandardStore implements BlobStore {
     private final Pipe up;
     private final Pipe down;
 
-    StandardStore(Site site, SimFibers process, Hollow hollow) {
+    StandardStore(Site site, SimFibers process, Hollow hollow, SimStore.Faults faults) {
         this.site = site;
         this.process = process;
         this.hollow = hollow;
-        this.store = new SimStore(site.world(), site.bucket(), process, new SimStore.Faults());
+        this.store = new SimStore(site.world(), site.bucket(), process, faults);
         this.up = new Pipe(site.world(), site.shape().gigabits());
         this.down = new Pipe(site.world(), site.shape().gigabits());
     }

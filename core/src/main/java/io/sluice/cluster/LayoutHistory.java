@@ -1,15 +1,12 @@
-package io.sluice.control;
+package io.sluice.cluster;
 
-import io.sluice.cluster.Layout;
-import io.sluice.cluster.LayoutDelta;
-import io.sluice.cluster.Stamp;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The last few changes to the layout, encoded once, from which any node can be brought up to date. */
-final class LayoutHistory {
+public final class LayoutHistory {
     private static final int KEPT = 64;
 
     private record Change(Stamp from, byte[] encoded) {}
@@ -18,18 +15,18 @@ final class LayoutHistory {
     private Layout layout = Layout.NONE;
     private byte @Nullable [] whole;
 
-    void add(LayoutDelta delta, Layout result) {
+    public void add(LayoutDelta delta, Layout result) {
         if (changes.size() == KEPT) changes.removeFirst();
         changes.addLast(new Change(delta.from(), delta.toBytes()));
         layout = result;
         whole = null;
     }
 
-    boolean isAheadOf(Stamp stamp) {
+    public boolean isAheadOf(Stamp stamp) {
         return Stamp.of(layout).isAfter(stamp);
     }
 
-    List<byte[]> since(Stamp stamp) {
+    public List<byte[]> since(Stamp stamp) {
         if (!isAheadOf(stamp)) return List.of();
         if (!stamp.equals(Stamp.NONE)) {
             List<byte[]> missed = changes.stream()

@@ -1,0 +1,295 @@
+package io.sluice.membership;
+
+import io.sluice.binary.Encoder;
+import io.sluice.blob.BlobException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
+import io.sluice.format.Roll;
+import io.sluice.runtime.Moment;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when this node bids for the office. Any bid is safe. These rules keep a controller that works from being replaced, and the
+ * two sides of a partition from taking the office in turns.
+ *
+ * <ul>
+ *   <li>A node bids at once if the controller invites it, or if most members miss the controller too.
+ *   <li>With less support it bids if the roll still counts it as alive, when any controller would have counted it out.
+ *   <li>Otherwise it marks the roll, and bids if no controller removes the mark.
+ * </ul>
+ */
+final class Candidacy implements Poller.Caller {
+    /** So many successors are probed as often as writers, and stand first. */
+    static final int DEPUTIES = 3;
+
+    /** What a controller needs to store a verdict. */
+    private static final long WRITE_MILLIS = 750;
+
+    private static final long MARK_MILLIS = Timing.ROLL_CHECK_EVERY + 2_000;
+    private static final long MOST_STORE_ALLOWANCE = 8_000;
+
+    /** A candidate that has waited so long for the store stops canvassing, and so lets the next one stand. */
+    private static final long STUCK_MILLIS = 4_000;
+
+    private static final long LOTTERY_EVERY_MILLIS = 3_000;
+
+    /** A bid that has won. Leases on the roll that it replaced date from before {@code leasedBefore}. */
+    record Victory(Roll before, Roll roll, Moment at, long leasedBefore, Poller poller) {}
+
+    private record Bid(Roll before, Roll roll, long markSeenAt) {}
+
+    private final MemberContext node;
+    private final Subordinate subordinate;
+    private final RollWatch watch;
+    private final long startedAt;
+    private @Nullable Poller poller;
+    private long canvassedEpoch;
+    private long drawnRound = -1;
+    private @Nullable Bid bid;
+    private boolean bidding;
+
+    Candidacy(MemberContext node, Subordinate subordinate, RollWatch watch) {
+        this.node = node;
+        this.subordinate = subordinate;
+        this.watch = watch;
+        this.startedAt = node.now();
+    }
+
+    /** Returns once this node has won. */
+    Victory await() {
+        while (true) {
+            Victory victory = step();
+            if (victory != null) return victory;
+            node.fibers()
+                    .sleep(
+                            poller != null
+                                    ? Timing.TICK
+                                    : Math.clamp(turnAt() - node.now(), Timing.TICK, Timing.PROBE_EVERY));
+        }
+    }
+
+    private @Nullable Victory step() {
+        RollWatch.Sighting seen = watch.latest();
+        Bid last = bid;
+        if (last != null
+                && seen != null
+                && last.roll().equals(seen.roll())
+                && subordinate.highestEpoch() == last.roll().epoch())
+            return victory(last, seen.found().at());
+        boolean invited = subordinate.isInvited();
+        boolean stands = invited || (node.now() >= turnAt() && !subordinate.hearsBetterCandidate(rank() + 1));
+        if (stands) watch.want();
+        if (!stands || seen == null || node.now() - seen.endedAt() > stuckMillis() || subordinate.isLeaving()) {
+            stopCanvassing();
+            return null;
+        }
+        Roll roll = Objects.requireNonNullElse(seen.roll(), Roll.before(subordinate.foundingLevel()));
+        if (!node.settings().worksAt(roll.office().level())) return null;
+        if (roll.epoch() < subordinate.highestEpoch()
+                && seen.endedAt() - seen.tookMillis() <= subordinate.epochLearnedAt()) return null;
+        if (invited) return bid(seen, roll);
+        // Nodes that the roll does not name may be a thousand, and do not know of each other.
+        boolean named = roll.entry(node.name()) != null;
+        if (named) canvass(roll);
+        else stopCanvassing();
+        int processes = roll.processes().size();
+        long support = count(roll, response -> !response.led());
+        long dueAt = quietSince() + (isDead(roll) ? 0 : Timing.SILENCE);
+        if (processes == 0) return drawsLot(roll) ? bid(seen, roll) : null;
+        if (2 * support > processes) {
+            // Rounds of Paxos that overlap undo each other, so each node backs only one candidate.
+            boolean backed = 2 * count(roll, response -> !response.led() && response.backs()) > processes;
+            return (backed && node.now() >= dueAt) || hasWaited(dueAt, MARK_MILLIS) ? bid(seen, roll) : null;
+        }
+        if (count(roll, Response::led) > 0) {
+            watch.onControllerAtWork();
+            return null;
+        }
+        if (isAliveIn(roll)) {
+            long patience = WRITE_MILLIS + (2 * support < processes ? Timing.MINORITY_DELAY : 0);
+            return hasWaited(dueAt, patience) ? bid(seen, roll) : null;
+        }
+        if (roll.challenge() != 0)
+            return hasWaited(watch.markSeenAt(), MARK_MILLIS) && (named || drawsLot(roll)) ? bid(seen, roll) : null;
+        if (node.now() >= quietSince() + Timing.SILENCE && (named || drawsLot(roll)))
+            replace(seen, roll.challenged(node.fibers().random().nextLong() | 1));
+        return null;
+    }
+
+    private long quietSince() {
+        return Math.max(startedAt, Math.max(subordinate.ledAt(), watch.controllerSeenAt()));
+    }
+
+    /** Later ranks wait longer, and so mostly hear of a better candidate first. */
+    private long turnAt() {
+        RollWatch.Sighting seen = watch.latest();
+        if (seen != null && seen.roll() == null && subordinate.highestEpoch() == 0) return startedAt;
+        int rank = rank();
+        long delay = rank < DEPUTIES
+                ? Timing.PROBE_EVERY + (5 + 3L * rank) * Timing.TICK
+                : Timing.MISSED + 5 * Timing.TICK * (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rank));
+        // When an outage of the store ends, it ends for all.
+        RollWatch.Sighting slowest = watch.slowest();
+        return delay
+                + (slowest != null && slowest.tookMillis() > STUCK_MILLIS
+                        ? Math.max(quietSince(), slowest.endedAt())
+                        : quietSince());
+    }
+
+    private int rank() {
+        if (subordinate.rank() >= 0) return subordinate.rank();
+        RollWatch.Sighting seen = watch.latest();
+        Roll roll = seen == null ? null : seen.roll();
+        Roll.Entry own = roll == null ? null : roll.entry(node.name());
+        return roll == null || own == null ? DEPUTIES : roll.entries().indexOf(own);
+    }
+
+    /** A store that was slow for this node may have kept the controller from writing. */
+    private boolean hasWaited(long since, long patience) {
+        RollWatch.Sighting slowest = watch.slowest();
+        return node.now() >= since + patience
+                && (slowest == null
+                        || node.now()
+                                >= slowest.endedAt()
+                                        + patience
+                                        + Math.min(MOST_STORE_ALLOWANCE, 4 * slowest.tookMillis()));
+    }
+
+    private boolean isAliveIn(Roll roll) {
+        Roll.Entry own = roll.entry(node.name());
+        return own != null && own.alive() && node.self().isOrSucceeds(own.incarnation());
+    }
+
+    /** A winner whose reply is late does not lead yet, and does not know of its epoch. */
+    private boolean isDead(Roll roll) {
+        String controller = roll.office().controller();
+        Contact contact = poller == null ? null : poller.contact(controller);
+        if (controller.equals(node.name())) return false;
+        return contact == null
+                ? controller.isEmpty()
+                : contact.refuses()
+                        || says(contact, response -> !response.led() && response.highestEpoch() != roll.epoch() - 1);
+    }
+
+    private long count(Roll roll, Predicate<Response> answer) {
+        Poller current = poller;
+        if (current == null) return 0;
+        return roll.processes().stream()
+                .map(entry -> current.contact(entry.name()))
+                .filter(contact -> contact != null && says(contact, answer))
+                .count();
+    }
+
+    private static boolean says(Contact contact, Predicate<Response> answer) {
+        Moment askedAt = contact.askedAt;
+        return contact.answering
+                && contact.response != null
+                && answer.test(contact.response)
+                && askedAt != null
+                && askedAt.ageMillis() < Timing.SILENCE;
+    }
+
+    private void canvass(Roll roll) {
+        if (poller == null || canvassedEpoch != roll.epoch()) {
+            stopCanvassing();
+            poller = new Poller(node);
+            poller.addAll(roll, subordinate.layout());
+            poller.callFor(this);
+            canvassedEpoch = roll.epoch();
+        }
+        poller.probeThoseDue();
+    }
+
+    private void stopCanvassing() {
+        if (poller != null) poller.callFor(null);
+        poller = null;
+    }
+
+    /** Only about one of the nodes that ask within a few seconds wins. Paxos would not end among a thousand. */
+    private boolean drawsLot(Roll roll) {
+        long round = node.fibers().wallMillis() / LOTTERY_EVERY_MILLIS;
+        if (round == drawnRound) return false;
+        drawnRound = round;
+        byte[] ticket =
+                new Encoder().fixedLong(node.fibers().random().nextLong()).toBytes();
+        try {
+            return node.requests(() -> true)
+                            .write(Keys.lot(roll.epoch(), roll.challenge(), round), ticket, BlobStore.Condition.ABSENT)
+                    instanceof Requests.Outcome.Won;
+        } catch (CancellationException | BlobException _) {
+            return false;
+        }
+    }
+
+    private @Nullable Victory bid(RollWatch.Sighting seen, Roll roll) {
+        long epoch = Math.max(roll.epoch(), subordinate.highestEpoch()) + 1;
+        Entries entries = new Entries(roll);
+        entries.admit(node.self(), node.settings().highestLevel());
+        // A roll that has been lost says nothing of the controller that this node knows of.
+        Roll before = roll.epoch() < subordinate.highestEpoch() ? roll.rivalled() : roll;
+        Roll.Office office = new Roll.Office(node.name(), true, roll.office().level());
+        Bid next = new Bid(before, new Roll(epoch, 0, entries.list(), 0, 0, roll.orders(), office), watch.markSeenAt());
+        bid = next;
+        return replace(seen, next.roll()) ? victory(next, seen.found().at()) : null;
+    }
+
+    private boolean replace(RollWatch.Sighting seen, Roll next) {
+        long waitingSince = node.now();
+        bidding = true;
+        long epoch = subordinate.highestEpoch();
+        CompletableFuture<Boolean> write = node.fibers()
+                .supply(() -> node.replaceRoll(seen.found(), next, () -> subordinate.highestEpoch() == epoch));
+        boolean won = whileCanvassing(write, waitingSince);
+        if (!won || next.challenge() != 0) whileCanvassing(node.fibers().run(watch::read), waitingSince);
+        bidding = false;
+        return won;
+    }
+
+    private <T> T whileCanvassing(CompletableFuture<T> work, long since) {
+        while (!node.fibers().waitFor(work, Timing.TICK)) {
+            if (poller != null && node.now() - since < stuckMillis()) poller.probeThoseDue();
+        }
+        return node.fibers().await(work);
+    }
+
+    /** Under throttling the next candidate would be no quicker, and would only get in the way. */
+    private long stuckMillis() {
+        return node.bucket().budget().wasRefusedLately() ? Timing.THROTTLED_PATIENCE : STUCK_MILLIS;
+    }
+
+    private Victory victory(Bid won, Moment at) {
+        Poller current = poller == null ? new Poller(node) : poller;
+        current.addAll(won.roll(), subordinate.layout());
+        poller = null;
+        bid = null;
+        subordinate.learnOfEpoch(won.roll().epoch());
+        return new Victory(
+                won.before(), won.roll(), at, won.before().challenge() == 0 ? node.now() : won.markSeenAt(), current);
+    }
+
+    @Override
+    public Summons summon(Contact contact) {
+        return Summons.canvass(
+                bidding ? 0 : rank() + 1,
+                contact.answering && contact.response != null ? contact.response.number() : 0);
+    }
+
+    @Override
+    public long gapMillis(Contact contact) {
+        return Timing.PROBE_EVERY;
+    }
+
+    @Override
+    public void onResponse(Contact contact, Response response, @Nullable Response previous) {
+        contact.wanted |= previous == null;
+        subordinate.learnOfEpoch(response.highestEpoch());
+    }
+
+    @Override
+    public void onRefusal() {}
+}

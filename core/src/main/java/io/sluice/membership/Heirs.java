@@ -1,0 +1,89 @@
+package io.sluice.membership;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ranks a controller's successors, and decides when it should invite one. Losing a controller takes longer than losing a writer, so one
+ * that holds primaries passes the office on. So does one that is stopping, or that cannot keep the roll.
+ */
+final class Heirs {
+    private static final long RANK_EVERY_MILLIS = 1_000;
+
+    /** An heir that has not taken over by then gives way to the next. */
+    private static final long TURN_MILLIS = 3_000;
+
+    private static final long STORE_FAILING_MILLIS = 4_000;
+    private static final long STORE_DOUBT_MILLIS = 1_000;
+
+    private final MemberContext node;
+    private final Poller poller;
+    private List<Contact> ranked = List.of();
+    private long rankedAt = Contact.NEVER;
+    private long outageSeenAt = Contact.NEVER;
+    private long invitingSince = Long.MAX_VALUE;
+    private @Nullable Contact invited;
+
+    Heirs(MemberContext node, Poller poller) {
+        this.node = node;
+        this.poller = poller;
+    }
+
+    boolean isInvited(Contact contact) {
+        return contact.equals(invited);
+    }
+
+    /** {@code settled} is whether a successor could make sure quickly that it is alone. */
+    void review(boolean leaving, boolean settled, long rollFailingMillis) {
+        long now = poller.now();
+        if (now - rankedAt >= RANK_EVERY_MILLIS) rank(now);
+        List<Contact> fit = ranked.stream().filter(Heirs::isFit).toList();
+        // In an outage nobody could do better, and afterwards this node gets its time to recover.
+        if (2 * fit.size() <= ranked.size()) outageSeenAt = now;
+        long patience = node.bucket().budget().wasRefusedLately() ? Timing.THROTTLED_PATIENCE : STORE_FAILING_MILLIS;
+        boolean failing = Math.min(rollFailingMillis, now - outageSeenAt) >= patience;
+        Contact own = poller.contact(node.name());
+        boolean writes = settled && own != null && own.holdsPrimaries();
+        List<Contact> heirs = leaving || failing
+                ? fit
+                : writes ? fit.stream().filter(heir -> !heir.holdsPrimaries()).toList() : List.of();
+        invitingSince = heirs.isEmpty() ? Long.MAX_VALUE : Math.min(invitingSince, now);
+        invited = heirs.isEmpty() ? null : heirs.get((int) ((now - invitingSince) / TURN_MILLIS % heirs.size()));
+    }
+
+    private static boolean isFit(Contact contact) {
+        Response last = contact.response;
+        return contact.answering
+                && last != null
+                && !last.leaving()
+                && !last.outside()
+                && last.status().storeFailingMillis() < STORE_DOUBT_MILLIS;
+    }
+
+    /** Nodes without primaries first. Among them one of each zone in turn, with the controller's zone last. */
+    private void rank(long now) {
+        rankedAt = now;
+        Map<List<Object>, Integer> seen = new HashMap<>();
+        Map<Contact, Integer> turns = new LinkedHashMap<>();
+        for (Contact contact : poller.contacts()) {
+            contact.rank = poller.contacts().size() + Candidacy.DEPUTIES;
+            if (contact.answering && !contact.name.equals(node.name()))
+                turns.put(contact, seen.merge(List.of(zoneOf(contact), contact.holdsPrimaries()), 1, Integer::sum));
+        }
+        ranked = turns.keySet().stream()
+                .sorted(Comparator.comparing(Contact::holdsPrimaries)
+                        .thenComparing(contact -> turns.getOrDefault(contact, 0))
+                        .thenComparing(
+                                contact -> zoneOf(contact).equals(node.self().zone())))
+                .toList();
+        for (int rank = 0; rank < ranked.size(); rank++) ranked.get(rank).rank = rank;
+    }
+
+    private static String zoneOf(Contact contact) {
+        return contact.response == null ? "" : contact.response.process().zone();
+    }
+}

@@ -1,0 +1,121 @@
+package io.sluice.membership;
+
+import io.sluice.catalog.SharedCatalog;
+import io.sluice.format.Roll;
+import io.sluice.runtime.Moment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this process may take for granted, by the last word of a controller that vouched for it or by its own last read of the roll.
+ * Its layout cannot say: a node that is paused or cut off never gets the one that counts it out. Any thread may ask.
+ */
+public final class Leases implements SharedCatalog.Footing {
+    /** What the roll said of this process at some instant after {@code at}. */
+    private record Word(Moment at, boolean named, boolean alive, boolean contested) {}
+
+    private final MemberContext node;
+    private volatile @Nullable Word word;
+    private volatile @Nullable Moment vouchedAt;
+    private volatile boolean aliveWhenVouched;
+    private volatile boolean wasVouchedFor;
+    private volatile boolean strays = true;
+    private volatile int level;
+
+    Leases(MemberContext node) {
+        this.node = node;
+        this.level = node.settings().lowestLevel();
+    }
+
+    /** Whether it is told of every change of the catalog before that is acknowledged. */
+    @Override
+    public boolean isLiveMember() {
+        return aliveWhenVouched && knowsMembers();
+    }
+
+    /** Whether changes that miss it wait out a read of the catalog. A controller that vouched has seen to that, and so does every later one. */
+    @Override
+    public boolean isKnown() {
+        return wasVouchedFor && holdsItsName();
+    }
+
+    @Override
+    public boolean knowsMembers() {
+        return isWithin(vouchedAt, Timing.VOUCH_LEASE);
+    }
+
+    /** Whether its copies may serve. Refreshes wait for copies by their node's name, so a process that has lost it would miss them. */
+    public boolean holdsItsName() {
+        Word last = word;
+        return last != null && last.named() && isWithin(last.at(), Timing.NAME_LEASE);
+    }
+
+    /** Whether another process with its name may be serving, so that refreshes must wait. */
+    public boolean mayHaveTwin() {
+        Word last = word;
+        return last == null || !last.named() || last.contested() || !isWithin(last.at(), Timing.NAME_LEASE);
+    }
+
+    /** Whether a process that the layout does not list may be serving, so that changes of the catalog must wait out its lease. */
+    public boolean mayHaveStrays() {
+        return strays || !knowsMembers();
+    }
+
+    /** The cluster's feature level, or a lower one that it had. It never falls, and every member can work at it. */
+    public int level() {
+        return level;
+    }
+
+    boolean isCountedAlive() {
+        Word last = word;
+        return last != null && last.alive() && isWithin(last.at(), Timing.NAME_LEASE);
+    }
+
+    boolean isOutside() {
+        Word last = word;
+        return last == null || !last.named();
+    }
+
+    long unvouchedMillis() {
+        Moment last = vouchedAt;
+        return last == null ? Long.MAX_VALUE : last.ageMillis();
+    }
+
+    /** A probe may have waited out a pause in a buffer, so it counts only from the answer that it confirms. */
+    void onVouch(Summons.Vouch vouch, Moment answeredAt, boolean alive) {
+        if (alive && !isLiveMember()) node.surroundings().onReturn();
+        strays = vouch.strays();
+        level = Math.max(level, vouch.level());
+        if (note(new Word(answeredAt, true, alive, vouch.contested()))) wasVouchedFor = true;
+        aliveWhenVouched = alive;
+        vouchedAt = answeredAt;
+    }
+
+    /** A successor that every node has answered need not wait for the words of the last controller to run out. */
+    void onNewController() {
+        vouchedAt = null;
+    }
+
+    /** Its layout has lost a node, which the last word did not count among the strays. */
+    void onNodeUnlisted() {
+        strays = true;
+    }
+
+    void onRoll(@Nullable Roll roll, Moment sentAt) {
+        Roll.Entry own = roll == null ? null : roll.entry(node.name());
+        if (roll != null) level = Math.max(level, roll.office().level());
+        if (own != null && own.incarnation() == node.self().incarnation())
+            note(new Word(sentAt, true, own.alive(), own.contested()));
+        else if (note(new Word(sentAt, false, false, true))) wasVouchedFor = false;
+    }
+
+    private boolean note(Word next) {
+        Word last = word;
+        if (last != null && next.at().millis() < last.at().millis()) return false;
+        word = next;
+        return true;
+    }
+
+    private static boolean isWithin(@Nullable Moment moment, long millis) {
+        return moment != null && moment.ageMillis() < millis;
+    }
+}

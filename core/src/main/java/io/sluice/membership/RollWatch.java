@@ -1,0 +1,157 @@
+package io.sluice.membership;
+
+import io.sluice.binary.Encoder;
+import io.sluice.format.Roll;
+import io.sluice.roll.StoredRoll;
+import io.sluice.runtime.Signal;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the roll while no controller vouches for this node, and asks to be let in while none leads it. */
+final class RollWatch {
+    private static final long FIRST_GAP_MILLIS = 250;
+    private static final long CANDIDATE_GAP_MILLIS = 500;
+    private static final long LONGEST_GAP_MILLIS = Timing.NAME_LEASE / 2;
+    private static final long SLOW_READ_MILLIS = 500;
+
+    /** Longer than any wait that a slow read adds to, so that a store which stays slow ends those waits too. */
+    private static final long SLOW_READ_KEPT_MILLIS = 20_000;
+
+    /** By then a controller has counted out a dead process that had the name. */
+    private static final long NAME_CONFLICT_MILLIS = 6_000;
+
+    /** What a read found, when it ended and how long it took. */
+    record Sighting(StoredRoll.Found found, long endedAt, long tookMillis) {
+        @Nullable
+        Roll roll() {
+            return found.roll();
+        }
+    }
+
+    private final MemberContext node;
+    private final Leases leases;
+    private final Subordinate subordinate;
+    private final Signal wake;
+    private @Nullable Sighting latest;
+    private @Nullable Sighting slowest;
+    private long readAt = Long.MIN_VALUE / 2;
+    private long wantedUntil = Long.MIN_VALUE;
+    private long controllerSeenAt = Long.MIN_VALUE / 2;
+    private long markSeenAt;
+    private long namesake;
+    private long namesakeSeenAt;
+
+    RollWatch(MemberContext node, Leases leases, Subordinate subordinate) {
+        this.node = node;
+        this.leases = leases;
+        this.subordinate = subordinate;
+        this.wake = new Signal(node.fibers());
+    }
+
+    @Nullable
+    Sighting latest() {
+        return latest;
+    }
+
+    /** The slowest read of late, if one was slow. */
+    @Nullable
+    Sighting slowest() {
+        return slowest == null || node.now() - slowest.endedAt() > SLOW_READ_KEPT_MILLIS ? null : slowest;
+    }
+
+    /** When a controller last showed that it is at work, other than by a probe. */
+    long controllerSeenAt() {
+        return controllerSeenAt;
+    }
+
+    /** When the mark that the latest roll has was first seen. */
+    long markSeenAt() {
+        return markSeenAt;
+    }
+
+    /** Keeps the roll fresh for a moment, for a candidate. */
+    void want() {
+        wantedUntil = node.now() + CANDIDATE_GAP_MILLIS;
+        wake.raise();
+    }
+
+    void onControllerAtWork() {
+        controllerSeenAt = node.now();
+    }
+
+    void run() {
+        // Spread out, since all the nodes lose their controller at once.
+        long patience = Timing.VOUCH_LEASE + node.fibers().random().nextLong(Timing.LONGEST_PROBE_GAP);
+        long gap = FIRST_GAP_MILLIS;
+        while (true) {
+            boolean wanted = node.now() < wantedUntil && !node.bucket().budget().underPressure();
+            long vouchedFor = node.now() < wantedUntil ? 0 : Math.max(0, patience - leases.unvouchedMillis());
+            long wait =
+                    Math.max(vouchedFor, readAt + (wanted ? Math.min(gap, CANDIDATE_GAP_MILLIS) : gap) - node.now());
+            if (wait > 0) {
+                wake.await(wait);
+            } else {
+                read();
+                gap = leases.isOutside() ? Math.min(2 * gap, LONGEST_GAP_MILLIS) : LONGEST_GAP_MILLIS;
+            }
+        }
+    }
+
+    void read() {
+        long startedAt = node.now();
+        readAt = startedAt;
+        StoredRoll.Found found = node.readRoll();
+        Sighting before = latest;
+        if (found == null
+                || (before != null && found.at().millis() < before.found().at().millis())) return;
+        Sighting sighting = new Sighting(found, node.now(), node.now() - startedAt);
+        latest = sighting;
+        Sighting slow = slowest();
+        if (sighting.tookMillis() > (slow == null ? SLOW_READ_MILLIS : slow.tookMillis())) slowest = sighting;
+        Roll roll = found.roll();
+        leases.onRoll(roll, found.at());
+        if (roll == null) return;
+        subordinate.learnOfEpoch(roll.epoch());
+        Roll last = before == null ? null : before.roll();
+        if (last == null || roll.challenge() != last.challenge()) markSeenAt = node.now();
+        // Only a controller changes the version, and an old sighting does not say when it did.
+        boolean recent = before != null && startedAt - before.endedAt() <= 2 * LONGEST_GAP_MILLIS;
+        if (recent && (last == null || roll.epoch() != last.epoch() || roll.version() != last.version()))
+            onControllerAtWork();
+        if (subordinate.isLed() || !requireFit(roll)) return;
+        join(roll);
+    }
+
+    private boolean requireFit(Roll roll) {
+        MemberSettings settings = node.settings();
+        if (!settings.worksAt(roll.office().level())) {
+            node.surroundings()
+                    .onExpelled("the cluster is at feature level "
+                            + roll.office().level() + ", and this release works at " + settings.lowestLevel() + " to "
+                            + settings.highestLevel() + ". Run a release that has that level.");
+            return false;
+        }
+        Roll.Entry own = roll.entry(node.name());
+        long other =
+                own == null || !own.alive() || own.incarnation() == node.self().incarnation() ? 0 : own.incarnation();
+        if (other != namesake) namesakeSeenAt = node.now();
+        namesake = other;
+        if (own == null || other == 0 || own.address().equals(node.self().transportAddress())) return true;
+        // A slow store may keep the controller from noting that the other has gone.
+
+        if (controllerSeenAt - namesakeSeenAt < NAME_CONFLICT_MILLIS + (slowest() == null ? 0 : SLOW_READ_KEPT_MILLIS))
+            return true;
+        node.surroundings()
+                .onExpelled("a running node at " + own.address() + " is already named [" + node.name() + "]");
+        return false;
+    }
+
+    private void join(Roll roll) {
+        Roll.Entry controller = roll.entry(roll.office().controller());
+        if (controller == null || controller.name().equals(node.name())) return;
+        node.redirect(controller.name(), controller.address());
+        Encoder request = new Encoder();
+        node.self().writeTo(request);
+        var _ = node.call(controller.name(), MemberContext.JOIN, request.toBytes())
+                .thenRunAsync(this::onControllerAtWork, node.fibers()::start);
+    }
+}

@@ -1,0 +1,219 @@
+package io.sluice.membership;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.LayoutDelta;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.cluster.Stamp;
+import io.sluice.cluster.StatusDelta;
+import io.sluice.runtime.Moment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The side of every node that answers probes, and takes layouts from the latest controller. */
+final class Subordinate {
+    private static final Logger LOG = LoggerFactory.getLogger(Subordinate.class);
+    private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+    private final MemberContext node;
+    private final Leases leases;
+    private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
+    private final AtomicBoolean nudged = new AtomicBoolean();
+    private volatile Layout layout = Layout.NONE;
+    private volatile long ledAt = LONG_AGO;
+    private volatile boolean leaving;
+    private long highestEpoch;
+    private long epochLearnedAt;
+    private long responses;
+    private @Nullable Response lastResponse;
+    private Moment answeredAt;
+    private int rank = -1;
+    private boolean invited;
+    private int rivalRank;
+    private String rival = "";
+    private long rivalHeardAt = LONG_AGO;
+
+    Subordinate(MemberContext node, Leases leases) {
+        this.node = node;
+        this.leases = leases;
+        this.responses = node.self().incarnation();
+        this.answeredAt = Moment.now(node.fibers());
+    }
+
+    void start() {
+        node.serve(MemberContext.PROBE, (from, in) -> answer(from, Summons.readFrom(in)));
+        node.serve(
+                MemberContext.FETCH_LAYOUT, (_, _) -> LayoutDelta.whole(layout).toBytes());
+        node.transport().register(MemberContext.HOLD, (_, _) -> new CompletableFuture<>());
+    }
+
+    /** Any thread may ask. */
+    Layout layout() {
+        return layout;
+    }
+
+    /** Any thread may call it. */
+    void onChange(Consumer<Layout> listener) {
+        listeners.add(listener);
+    }
+
+    /** When a controller last showed that it hears this node. Any thread may ask. */
+    long ledAt() {
+        return ledAt;
+    }
+
+    /** Any thread may ask. */
+    boolean isLed() {
+        return node.now() - ledAt < Timing.MISSED;
+    }
+
+    boolean isInvited() {
+        return invited && isLed();
+    }
+
+    /** As the last controller gave it, or -1. */
+    int rank() {
+        return rank;
+    }
+
+    /** Whether a candidate that comes before this node, with that rank, is canvassing. */
+    boolean hearsBetterCandidate(int ownRank) {
+        return isRivalAtWork() && !rival.equals(node.name()) && comesFirst(rivalRank, rival, ownRank, node.name());
+    }
+
+    /** For a bucket with no roll. If that was lost, a new one must not raise the level. */
+    int foundingLevel() {
+        return highestEpoch == 0 ? node.settings().highestLevel() : leases.level();
+    }
+
+    long highestEpoch() {
+        return highestEpoch;
+    }
+
+    /** A read of the roll that began before then may be out of date. */
+    long epochLearnedAt() {
+        return epochLearnedAt;
+    }
+
+    /** From now on it obeys no earlier controller. */
+    void learnOfEpoch(long epoch) {
+        if (epoch <= highestEpoch) return;
+        highestEpoch = epoch;
+        epochLearnedAt = node.now();
+        invited = false;
+        leases.onNewController();
+    }
+
+    boolean isLeaving() {
+        return leaving;
+    }
+
+    /** Any thread may call it. */
+    void beginLeaving() {
+        leaving = true;
+        nudgeController();
+    }
+
+    /** One nudge covers every change until the next response. If it is lost, a probe is due soon anyway. Any thread may call it. */
+    void nudgeController() {
+        if (!nudged.getAndSet(true) && layout.epoch() > 0) {
+            var _ = node.call(layout.controller(), MemberContext.NUDGE, MemberContext.EMPTY);
+        }
+    }
+
+    private byte[] answer(String from, Summons summons) {
+        if (summons.epoch() == 0) noteCandidate(from, summons);
+        if (summons.epoch() == 0 || summons.epoch() < highestEpoch)
+            return respond(from, 0, StatusDelta.NOTHING).toBytes(null);
+        learnOfEpoch(summons.epoch());
+        accept(summons.deltas());
+        restoreAddresses();
+        if (summons.requestShare() > 0) node.surroundings().onShare(summons.requestShare());
+        rank = summons.rank();
+        invited = summons.invites();
+        Response base = lastResponse != null && lastResponse.number() == summons.knownResponse() ? lastResponse : null;
+        if (base != null) {
+            ledAt = node.now();
+            if (summons.vouch() != null) leases.onVouch(summons.vouch(), answeredAt, layout.isAlive(node.name()));
+        }
+        nudged.set(false);
+        answeredAt = Moment.now(node.fibers());
+        lastResponse = respond(
+                from,
+                summons.epoch(),
+                StatusDelta.forController(node.surroundings().status()));
+        return lastResponse.toBytes(base);
+    }
+
+    /** One that hears no answers must not keep others from standing. */
+    private void noteCandidate(String from, Summons summons) {
+        if (summons.knownResponse() == 0) return;
+        if (isRivalAtWork() && !rival.equals(from) && comesFirst(rivalRank, rival, summons.rank(), from)) return;
+        rival = from;
+        rivalRank = summons.rank();
+        rivalHeardAt = node.now();
+    }
+
+    private boolean isRivalAtWork() {
+        return node.now() - rivalHeardAt < Timing.MISSED;
+    }
+
+    private static boolean comesFirst(int rank, String name, int otherRank, String other) {
+        return rank != otherRank ? rank < otherRank : name.compareTo(other) < 0;
+    }
+
+    private Response respond(String to, long follows, NodeStatus status) {
+        return new Response(
+                ++responses,
+                node.self(),
+                node.settings().highestLevel(),
+                Stamp.of(layout),
+                follows,
+                highestEpoch,
+                isLed(),
+                isRivalAtWork() && rival.equals(to),
+                leases.isOutside(),
+                leaving,
+                node.addresses().unreachable(),
+                status);
+    }
+
+    private void restoreAddresses() {
+        for (String name : node.redirected()) {
+            Layout.Member member = layout.nodes().get(name);
+            if (member != null) node.addresses().put(name, member.transportAddress());
+        }
+        node.redirected().clear();
+    }
+
+    void accept(List<byte[]> deltas) {
+        Layout next = layout;
+        boolean membersChange = false;
+        for (byte[] encoded : deltas) {
+            LayoutDelta delta = LayoutDelta.fromBytes(encoded);
+            next = delta.applyTo(next);
+            if (!Stamp.of(next).equals(delta.to())) continue;
+            membersChange |= !delta.nodes().isEmpty();
+            delta.nodes()
+                    .forEach((name, change) ->
+                            change.ifPresent(member -> node.addresses().put(name, member.transportAddress())));
+        }
+        if (!Stamp.of(next).isAfter(Stamp.of(layout))) return;
+        if (next.epoch() != layout.epoch())
+            LOG.info("the controller is [{}], in epoch {}", next.controller(), next.epoch());
+        if (membersChange && !next.nodes().keySet().containsAll(layout.nodes().keySet())) leases.onNodeUnlisted();
+        layout = next;
+        for (Consumer<Layout> listener : listeners) {
+            try {
+                listener.accept(next);
+            } catch (RuntimeException e) {
+                LOG.error("a listener failed on a new layout", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.sluice.membership;
+
+import io.sluice.cluster.NodeStatus;
+import io.sluice.id.ShardId;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** What membership needs from the rest of its node. No call may block. */
+public interface Surroundings {
+    NodeStatus status();
+
+    /** Completes once {@link #shards} is as new as this call. */
+    CompletableFuture<?> refreshCatalog();
+
+    /** Rises with each change of {@link #shards}. */
+    long catalogVersion();
+
+    /** Every shard that should exist, in a fixed order, with its number of replicas. */
+    Map<ShardId, Integer> shards();
+
+    /** The store requests a second that this node may use. */
+    void onShare(double requestsPerSecond);
+
+    /** This node is about to be {@linkplain Leases#isLiveMember vouched for} after a break, and may have missed changes of the catalog. */
+    void onReturn();
+
+    /** This process can never be a member, and should end. */
+    void onExpelled(String reason);
+}

@@ -1,0 +1,73 @@
+package io.sluice.membership;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides which nodes are gone. A wrong verdict is safe but costs a failover, so it waits for witnesses: other nodes that have
+ * answered since, which tells the node's trouble from the caller's own.
+ */
+final class Verdicts {
+    /** For a node that has never answered. A candidate first calls it some time after the controller was last heard. */
+    private static final long FIRST_SILENCE = 1_500;
+
+    /** Every node is probed within any stretch this long, so each can witness. */
+    private static final long WITNESS_WINDOW = Timing.LONGEST_PROBE_GAP + 2 * Timing.TICK;
+
+    /** One or two nodes that answer late are slow themselves. This many point at the caller. */
+    private static final int LATE_NODES = 3;
+
+    /** The others may then be silent this many times as long as those took. */
+    static final int LATENESS_MARGIN = 3;
+
+    static final long LATE = FIRST_SILENCE / LATENESS_MARGIN;
+
+    private Verdicts() {}
+
+    /** Returns those that are newly gone, and notes that. */
+    static List<Contact> convict(Collection<Contact> contacts, long now) {
+        List<Contact> suspects = contacts.stream()
+                .filter(contact -> !contact.gone && dueAt(contact, 0) <= now)
+                .toList();
+        if (suspects.isEmpty()) return suspects;
+        long allowance = allowance(contacts, now);
+        long present = contacts.stream().filter(contact -> !contact.gone).count();
+        List<Contact> convicted = suspects.stream()
+                .filter(suspect -> {
+                    long dueAt = dueAt(suspect, allowance);
+                    if (now < dueAt) return false;
+                    long since = suspect.refuses() ? dueAt : dueAt - WITNESS_WINDOW;
+                    // The caller's own node is one of them.
+                    long witnesses = contacts.stream()
+                            .filter(other -> other.answeredProbeSentAt >= since && other.refusals == 0)
+                            .count();
+                    return 2 * witnesses >= present
+                            || (suspect.refuses() && witnesses > 1)
+                            || now >= dueAt + Timing.MINORITY_DELAY;
+                })
+                .toList();
+        convicted.forEach(contact -> contact.gone = true);
+        return convicted;
+    }
+
+    private static long dueAt(Contact contact, long allowance) {
+        if (contact.refuses()) return contact.refusedAt;
+        if (contact.waitingSince == Contact.NEVER) return Long.MAX_VALUE;
+        return contact.heardAt == Contact.NEVER
+                ? contact.waitingSince + Math.max(FIRST_SILENCE, allowance)
+                : Math.max(contact.heardAt, contact.waitingSince - Timing.LONGEST_PROBE_GAP)
+                        + Math.max(Timing.SILENCE, allowance);
+    }
+
+    /** The silence that the caller's own slowness may explain. Nodes that never answer do not add to it. */
+    private static long allowance(Collection<Contact> contacts, long now) {
+        return contacts.stream()
+                .filter(contact -> now - contact.lateAt < Timing.SILENCE)
+                .map(contact -> contact.lateBy * LATENESS_MARGIN)
+                .sorted(Comparator.reverseOrder())
+                .skip(LATE_NODES - 1)
+                .findFirst()
+                .orElse(0L);
+    }
+}

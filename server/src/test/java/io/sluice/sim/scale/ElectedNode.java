@@ -1,0 +1,170 @@
+package io.sluice.sim.scale;
+
+import io.sluice.blob.Bucket;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.SharedCatalog;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.id.ShardId;
+import io.sluice.membership.Leases;
+import io.sluice.membership.MemberSettings;
+import io.sluice.membership.Participant;
+import io.sluice.membership.Surroundings;
+import io.sluice.probe.SameBucket;
+import io.sluice.runtime.Fibers;
+import io.sluice.sim.SimFibers;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link SizedNode} with the production membership and the catalog that stands on it, wired as a real node should be. */
+final class ElectedNode implements Surroundings {
+    private static final int REPLICAS = 3;
+    private static final long REQUEST_EVERY_MILLIS = 250;
+
+    final MemberSettings settings;
+    final SizedNode sized;
+    final Participant participant;
+    Wires.Plug plug;
+
+    @Nullable
+    SharedCatalog catalog;
+
+    @Nullable
+    String expulsion;
+
+    private final Site site;
+
+    ElectedNode(
+            Site site,
+            Wires wires,
+            MemberSettings settings,
+            Map<ShardId, Set<String>> disk,
+            Consumer<ShardId> onServe) {
+        this.site = site;
+        this.settings = settings;
+        sized = new SizedNode(site, name(), disk, onServe, _ -> participant().statusChanged(), fibers -> {
+            plug = wires.new Plug(name(), address(), fibers);
+            return plug;
+        });
+        Bucket bucket = sized.context.bucket();
+        plug.vetting = new SameBucket(sized.fibers, bucket);
+        participant = new Participant(settings, sized.fibers, bucket, plug, plug.addresses, this);
+        participant.onChange(sized.view::accept);
+    }
+
+    /** While {@code searched} holds, it reads the catalog as searches would make it. */
+    void start(BooleanSupplier searched) {
+        sized.start(stored -> {
+            catalog = new SharedCatalog(sized.fibers, stored, plug, this::audience, _ -> {});
+            catalog.standOn(leases());
+            catalog.suspectTwinWhile(leases()::mayHaveStrays);
+            participant.start();
+            sized.fibers.start(() -> {
+                while (true) {
+                    sized.fibers.sleep(REQUEST_EVERY_MILLIS);
+                    if (searched.getAsBoolean() && participant.isMember() && !trustsCatalog())
+                        sized.fibers.waitFor(catalog.refresh(), Fibers.FOREVER);
+                }
+            });
+        });
+    }
+
+    String name() {
+        return settings.self().name();
+    }
+
+    String address() {
+        return settings.self().transportAddress();
+    }
+
+    Leases leases() {
+        return participant.leases();
+    }
+
+    /** Whether a search would go by the catalog that it has. */
+    boolean trustsCatalog() {
+        return catalog != null
+                && (catalog.hearsOfChanges() || catalog.freshness().ageMillis() < catalog.leaseMillis());
+    }
+
+    /** Changes the catalog, and completes with the version that did once the REST API would acknowledge it. */
+    CompletableFuture<Long> changeCatalog() {
+        SimFibers fibers = sized.fibers;
+        ShardId change = new ShardId("change", site.world().random().nextInt(1 << 29));
+        long[] version = new long[1];
+        return fibers.supply(() -> {
+            CatalogService.Change told = fibers.await(catalog.update(old -> {
+                version[0] = old.version() + 1;
+                return new Catalog(old.clusterUuid(), old.version(), old.indices(), List.of(change));
+            }));
+            while (true) {
+                if (told.acknowledged() && told.missesAbsent()) fibers.sleep(CatalogService.LEASE_MILLIS);
+                if (told.acknowledged() && catalog.knowsMembers()) return version[0];
+                fibers.sleep(200);
+                told = fibers.await(catalog.update(same -> same));
+            }
+        });
+    }
+
+    @Override
+    public NodeStatus status() {
+        return sized.status();
+    }
+
+    @Override
+    public CompletableFuture<?> refreshCatalog() {
+        return catalog.refresh();
+    }
+
+    @Override
+    public long catalogVersion() {
+        return 0;
+    }
+
+    @Override
+    public Map<ShardId, Integer> shards() {
+        Map<ShardId, Integer> shards = new LinkedHashMap<>();
+        site.shape().shardIds().forEach(shard -> shards.put(shard, REPLICAS));
+        return shards;
+    }
+
+    @Override
+    public void onShare(double requestsPerSecond) {
+        sized.setShare(requestsPerSecond);
+    }
+
+    @Override
+    public void onReturn() {
+        catalog.onJoined();
+    }
+
+    @Override
+    public void onExpelled(String reason) {
+        expulsion = reason;
+        kill();
+    }
+
+    void kill() {
+        sized.fibers.kill();
+        plug.kill();
+    }
+
+    private Participant participant() {
+        return participant;
+    }
+
+    private SharedCatalog.Audience audience() {
+        Layout layout = participant.layout();
+        Map<Boolean, List<String>> byAlive =
+                layout.nodes().keySet().stream().collect(Collectors.partitioningBy(layout::isAlive));
+        return new SharedCatalog.Audience(byAlive.get(true), byAlive.get(false));
+    }
+}

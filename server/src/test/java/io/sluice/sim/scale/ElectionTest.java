@@ -1,0 +1,322 @@
+package io.sluice.sim.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.ClusterAdmin;
+import io.sluice.cluster.Layout;
+import io.sluice.format.Keys;
+import io.sluice.format.Roll;
+import io.sluice.id.ShardId;
+import io.sluice.membership.Directive;
+import io.sluice.membership.Participant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The election, membership and orders of {@link Participant}, with the real planner and replication. */
+final class ElectionTest {
+    private static final String FIRST = ElectedCluster.name(0);
+
+    private ElectedCluster cluster;
+    private MembershipPromises promises;
+
+    private void start(int nodes, long seed) {
+        cluster = new ElectedCluster(new Shape(nodes, nodes, 10.0 * nodes, 10.0 * Math.max(12, nodes), 10), seed);
+        promises = new MembershipPromises(cluster);
+        cluster.settled();
+    }
+
+    private long epoch() {
+        cluster.await("the roll's keys agree", 10_000, () -> cluster.roll() != null);
+        return cluster.roll().epoch();
+    }
+
+    private void run(int seconds) {
+        cluster.world.runFor(seconds * 1_000L);
+    }
+
+    private ElectedNode bystander() {
+        return cluster.nodes().stream()
+                .filter(node -> !node.participant.isController() && !node.equals(cluster.writer()))
+                .toList()
+                .getLast();
+    }
+
+    private CompletableFuture<Void> order(Directive order) {
+        CompletableFuture<Void> given = bystander().participant.order(order, () -> true);
+        cluster.await("the order is answered", 30_000, given::isDone);
+        return given;
+    }
+
+    private void restartAll() {
+        cluster.nodes().forEach(cluster::kill);
+        cluster.settled();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 12})
+    void writesResumeInTime(int nodes) {
+        start(nodes, 1);
+        for (Mishap mishap : Mishap.values()) {
+            // Two of three nodes are a majority, which may as well be at work behind a partition.
+            if (nodes == 3 && mishap.name().endsWith("AND_CONTROLLER") && mishap != Mishap.KILL_WRITER_AND_CONTROLLER)
+                continue;
+            assertThat(mishap.befall(cluster)).as("%s", mishap).isLessThanOrEqualTo(mishap.targetMillis);
+            Mishap.recover(cluster);
+        }
+    }
+
+    @Test
+    void aCrowdThatStartsAtOnceElectsOneController() {
+        cluster = new ElectedCluster(new Shape(100, 10, 1, 1_000, 10), 1);
+        cluster.startAll();
+        cluster.await("all are vouched for", 10_000, cluster::allAreVouchedFor);
+        assertThat(epoch()).isOne();
+    }
+
+    @Test
+    void anIdleClusterSpendsHalfARequestASecondOnTheRoll() {
+        start(12, 1);
+        cluster.sellers.setWriting(false);
+        int[] reads = {0};
+        cluster.nodes()
+                .forEach(node -> node.sized.storeFaults.refused = key -> Keys.ROLL.contains(key) && ++reads[0] < 0);
+        Roll before = cluster.roll();
+        run(100);
+        assertThat(reads[0]).isBetween(40, 56);
+        assertThat(cluster.roll()).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 20, 90})
+    void anOutageOfTheStoreChangesNoController(int seconds) {
+        start(6, seconds);
+        long epoch = epoch();
+        cluster.nodes().forEach(node -> node.sized.storeFaults.cutOffUntil = cluster.world.now() + seconds * 1_000L);
+        run(Math.min(seconds, 7));
+        assertThat(cluster.allAreVouchedFor()).isTrue();
+        run(seconds + 20);
+        assertThat(cluster.allAreVouchedFor()).isTrue();
+        assertThat(epoch()).isEqualTo(epoch);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void anElectionEndsUnderAThirdOfTheRequestsThatTheNodesNeed(int seed) {
+        start(12, seed);
+        long epoch = epoch();
+        cluster.site.cap().set(18);
+        run(20);
+        assertThat(epoch()).isEqualTo(epoch);
+        cluster.kill(cluster.controller());
+        cluster.await(
+                "there is a new controller", 20_000, () -> cluster.layout().epoch() > epoch);
+        run(30);
+        assertThat(epoch()).isEqualTo(epoch + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, SILENT",
+        "1, REFUSED",
+        "2, SILENT",
+        "3, SILENT",
+        "3, REFUSED",
+        "4, SILENT",
+        "4, REFUSED",
+        "5, SILENT"
+    })
+    void theSidesOfAPartitionDoNotTakeTurns(int parted, Wires.Fault fault) {
+        start(6, parted);
+        long epoch = epoch();
+        List<ElectedNode> side = cluster.nodes().stream()
+                .filter(node -> !node.participant.isController())
+                .limit(parted)
+                .toList();
+        cluster.isolate(side, fault);
+        run(10);
+        assertThat(side.contains(cluster.controller())).isEqualTo(parted > 3);
+        // A new controller that takes over primaries passes the office on, within its side.
+        for (int second = 0; second < 60; second++) {
+            run(1);
+            assertThat(epoch()).isLessThanOrEqualTo(epoch + 2);
+            assertThat(side.contains(cluster.controller())).isEqualTo(parted > 3);
+        }
+        cluster.heal();
+        cluster.await("all are vouched for", 10_000, cluster::allAreVouchedFor);
+    }
+
+    @Test
+    void aControllerThatAloneCannotWriteTheRollPassesTheOfficeOn() {
+        start(4, 1);
+        ElectedNode stuck = cluster.controller();
+        stuck.sized.storeFaults.unwritable = Keys.ROLL::contains;
+        assertThat(order(new Directive.Drain(FIRST, true))).isCompleted();
+        assertThat(cluster.controller()).isNotSameAs(stuck);
+    }
+
+    @Test
+    void aControllerThatStopsLeavesNoGap() {
+        start(4, 1);
+        ElectedNode leaving = cluster.controller();
+        CompletableFuture<Void> left = leaving.participant.leave();
+        cluster.await("it has left", 2_000, left::isDone);
+        cluster.kill(leaving);
+        assertThat(cluster.allAreVouchedFor()).isTrue();
+    }
+
+    @Test
+    void aSecondProcessWithALiveNameEndsAndOneWithADeadNameJoins() {
+        start(4, 1);
+        for (ElectedNode holder : List.of(bystander(), cluster.controller())) {
+            ElectedNode twin = cluster.start(holder.name(), "elsewhere");
+            cluster.await("the twin ends", 15_000, () -> twin.expulsion != null);
+            assertThat(twin.expulsion).contains("already named [" + holder.name() + "]");
+            assertThat(cluster.allAreVouchedFor()).isTrue();
+        }
+        ElectedNode cutOff = bystander();
+        cluster.isolate(List.of(cutOff), Wires.Fault.SILENT);
+        ElectedNode successor = cluster.start(cutOff.name(), "elsewhere");
+        cluster.await(
+                "the successor has the name", 15_000, () -> !successor.leases().mayHaveTwin());
+        assertThat(cutOff.leases().holdsItsName()).isFalse();
+    }
+
+    @Test
+    void aRestartInTheSameFolderWaitsForNoLease() {
+        start(3, 1);
+        ElectedNode node = bystander();
+        cluster.kill(node);
+        cluster.start(node.name(), node.name());
+        cluster.await("it is back", 1_500, cluster::allAreVouchedFor);
+        cluster.nodes().forEach(cluster::kill);
+        cluster.startAll();
+        cluster.await("all are back", 3_000, cluster::allAreVouchedFor);
+    }
+
+    @Test
+    void nodesWithNewNamesTakeOverTheBucketOfAClusterThatHasGone() {
+        start(3, 1);
+        cluster.nodes().forEach(cluster::cutPower);
+        for (int number = 10; number < 40; number++)
+            cluster.start(ElectedCluster.name(number), ElectedCluster.name(number));
+        long epoch = epoch();
+        cluster.await(
+                "they are members",
+                15_000,
+                () -> cluster.nodes().stream().allMatch(node -> node.participant.isMember()));
+        assertThat(epoch()).isEqualTo(epoch + 1);
+        cluster.await("all are vouched for", 15_000, cluster::allAreVouchedFor);
+        run(75);
+        assertThat(cluster.roll().entries()).hasSize(30);
+    }
+
+    @Test
+    void anOrderThatWasHeldUpUndoesNoLaterOne() {
+        start(4, 1);
+        boolean[] waits = {true};
+        cluster.wires.delay = action -> action.name().equals("members/order") ? 5_000 : 0;
+        CompletableFuture<Void> held = bystander().participant.order(new Directive.Drain(FIRST, true), () -> waits[0]);
+        run(1);
+        waits[0] = false;
+        cluster.wires.delay = _ -> 0;
+        assertThat(order(new Directive.Drain(FIRST, false))).isCompleted();
+        run(10);
+        assertThat(held).isCompletedExceptionally();
+        assertThat(cluster.layout().nodes().get(FIRST).draining()).isFalse();
+    }
+
+    @Test
+    void ordersOutlastASuccessorThatHasMissedThemAndARestart() {
+        start(5, 1);
+        ShardId shard = cluster.site.shape().shardIds().getFirst();
+        ElectedNode controller = cluster.controller();
+        Layout.Assignment placed = cluster.layout().shards().get(shard);
+        String target = placed.replicas().stream()
+                .filter(node -> !node.equals(controller.name()))
+                .findFirst()
+                .orElseThrow();
+        String drained = cluster.nodes().stream()
+                .map(ElectedNode::name)
+                .filter(node ->
+                        !List.of(controller.name(), target, placed.primary()).contains(node))
+                .findFirst()
+                .orElseThrow();
+        cluster.isolate(List.of(controller), Wires.Fault.SILENT);
+        for (Directive order : List.of(
+                new Directive.MoveCopies(List.of(new ClusterAdmin.Move(shard, placed.primary(), target))),
+                new Directive.Drain(drained, true))) {
+            CompletableFuture<Void> given = controller.participant.order(order, () -> true);
+            cluster.await("the order is stored", 900, given::isDone);
+            assertThat(given).isCompleted();
+        }
+        cluster.kill(controller);
+        cluster.heal();
+        for (int round = 0; round < 2; round++) {
+            run(40);
+            for (ElectedNode node : cluster.nodes()) {
+                assertThat(node.participant.layout().shards().get(shard).primary())
+                        .isEqualTo(target);
+                assertThat(node.participant.layout().nodes().get(drained).draining())
+                        .isTrue();
+            }
+            cluster.nodes().forEach(cluster::kill);
+            cluster.startAll();
+        }
+    }
+
+    @Test
+    void twoReleasesWorkTogetherUntilTheLevelIsRaised() {
+        start(4, 1);
+        for (int level : List.of(2, 1, 2)) {
+            cluster.highestLevel = level;
+            for (ElectedNode node : cluster.nodes()) {
+                if (cluster.nodes().stream().anyMatch(it -> it.settings.highestLevel() == 1))
+                    assertThat(order(new Directive.RaiseLevel(2)).exceptionNow())
+                            .hasMessageContaining("without feature level 2");
+                CompletableFuture<Void> left = node.participant.leave();
+                cluster.await("it has left", 20_000, left::isDone);
+                cluster.kill(node);
+                assertThat(cluster.takesWrites(cluster.nodes(), List.of(node))).isTrue();
+                cluster.settled();
+                assertThat(cluster.nodes()).allMatch(it -> it.leases().level() == 1);
+            }
+        }
+        assertThat(order(new Directive.RaiseLevel(2))).isCompleted();
+        assertThat(order(new Directive.RaiseLevel(1)).exceptionNow()).hasMessageContaining("cannot be lowered");
+        restartAll();
+        assertThat(cluster.nodes()).allMatch(it -> it.leases().level() == 2);
+
+        cluster.highestLevel = 1;
+        ElectedNode old = cluster.start("n0009", "n0009");
+        run(3);
+        assertThat(old.expulsion).contains("feature level 2");
+        assertThat(cluster.roll().entry("n0009")).isNull();
+    }
+
+    @Test
+    void aRollThatIsLostIsMadeAgainAtTheSameLevel() {
+        start(3, 1);
+        cluster.highestLevel = 2;
+        restartAll();
+        long epoch = epoch();
+        cluster.site.bucket().objects().keySet().removeAll(Keys.ROLL);
+        run(30);
+        assertThat(cluster.allAreVouchedFor()).isTrue();
+        assertThat(epoch()).isGreaterThan(epoch);
+        assertThat(cluster.roll().office().level()).isOne();
+    }
+
+    @Test
+    void aChangeOfTheCatalogWaitsOnlyWhileANodeMayMissIt() {
+        start(6, 1);
+        promises.changeCatalogThrough(bystander());
+        cluster.await("it is acknowledged", 500, () -> promises.acknowledgedChanges == 1);
+        cluster.kill(cluster.controller());
+        promises.changeCatalogThrough(bystander());
+        cluster.await("it is acknowledged", 7_000, () -> promises.acknowledgedChanges == 2);
+    }
+}
