@@ -85,6 +85,36 @@ final class RandomShop {
         };
     }
 
+    /** What a search box sends: words that are all required, or none, among filters and exclusions that are rare or broad. */
+    String searchBoxQuery() {
+        String words = words(1 + random.nextInt(3));
+        String text = pick(List.of(
+                "{'match':{'title':{'query':'%s','operator':'and'}}}",
+                "{'multi_match':{'query':'%s','fields':['title^3','tags'],'operator':'and'}}",
+                "{'multi_match':{'query':'%s','fields':['title^3','tags'],'operator':'and','type':'cross_fields'}}",
+                "{'match_phrase':{'title':'%s'}}",
+                "{'match':{'title':{'query':'%s','operator':'and','fuzziness':1,'prefix_length':2}}}",
+                "{'bool':{'should':[{'match_phrase':{'title':'%s'}},{'term':{'title':'w50'}}]}}",
+                "{'match':{'title':'w40 w45 w55'}}",
+                "{'match_all':{}}"));
+        String query = "{'bool':{'must':%s,'filter':[%s],'must_not':[%s]}}"
+                .formatted(text.formatted(words), shopFilters(random.nextInt(4)), shopFilters(random.nextInt(2)));
+        return random.nextInt(5) == 0 ? rescored(query) : query;
+    }
+
+    private String shopFilters(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(_ -> pick(List.of(
+                        flag(),
+                        broadFilter(),
+                        "{'range':{'price':{'gte':%d,'lte':%<d}}}".formatted(random.nextInt(110)),
+                        "{'term':{'brand':'%s'}}".formatted(pick(BRANDS)),
+                        "{'terms':{'tags':['t%d','t%d','none']}}".formatted(random.nextInt(30), random.nextInt(30)),
+                        "{'match_phrase':{'title':'w0 w1'}}",
+                        "{'match':{'title':{'query':'w0 w2','operator':'and'}}}")))
+                .collect(Collectors.joining(","));
+    }
+
     /** Some of the words that it scores are also its filter, in any of the places where Lucene could bring the two together. */
     String recurringQuery() {
         String word = "w" + random.nextInt(3);

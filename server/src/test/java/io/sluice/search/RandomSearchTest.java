@@ -94,6 +94,56 @@ class RandomSearchTest {
         }
     }
 
+    /** Each is first read from the files, and comes back when its postings are in memory and its documents have changed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoThoseOfASearchBox(boolean eager) throws IOException {
+        seed(Long.getLong("search.seed", 13) + (eager ? 1 : 0));
+        System.setProperty(Thresholds.EAGER, String.valueOf(eager));
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int id = 0; id < ITEMS; id++) rig.shards.get(id % SHARDS).put("" + id, shop.item());
+            List<String> queries =
+                    Stream.generate(shop::searchBoxQuery).limit(24).toList();
+            for (int round = 0; round < 3; round++) {
+                rig.publish();
+                for (String query : queries) {
+                    check(query);
+                    checkFirstPages(query);
+                    checkFacetsBesideAPostFilter(query);
+                }
+                for (int change = 0; change < 300; change++) {
+                    int id = random.nextInt(ITEMS);
+                    if (random.nextBoolean()) rig.shards.get(id % SHARDS).delete("" + id);
+                    else rig.shards.get(id % SHARDS).put("" + id, shop.item());
+                }
+                amendSome();
+            }
+        } finally {
+            System.clearProperty(Thresholds.EAGER);
+        }
+    }
+
+    /** One list of matches serves the facets, and what the filter leaves of it the hits and the total. */
+    private void checkFacetsBesideAPostFilter(String query) throws IOException {
+        List<Match> all = PlainSearch.matches(rig, List.of(0, 1, 2, 3), SearchRig.json(query));
+        Order order = Order.random(random);
+        List<String> unsold = all.stream()
+                .filter(match -> !match.source().path("sold").asBoolean())
+                .sorted(order.comparator())
+                .map(Match::id)
+                .toList();
+        String body =
+                "{'query':%s,'sort':%s,'size':24,'track_total_hits':true,'post_filter':{'term':{'sold':false}},%s}"
+                        .formatted(query, order.json(), "'aggs':{'flags':{'value_count':{'field':'sold'}}}");
+        JsonNode answer = pick(rig.nodes()).search("", body);
+        assertThat(answer.at("/aggregations/flags/value").asInt()).as(body).isEqualTo(all.size());
+        assertThat(answer.at("/hits/total/value").asInt()).as(body).isEqualTo(unsold.size());
+        assertThat(SearchRig.ids(answer))
+                .as(body)
+                .isEqualTo(unsold.stream().limit(24).toList());
+    }
+
     /** Nothing but amendments comes between a search and its return, so all that it kept is of the same segments. */
     @Test
     void soDoThoseThatComeAgainAfterAmendments() throws IOException {

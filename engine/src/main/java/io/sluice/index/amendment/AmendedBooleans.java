@@ -52,8 +52,13 @@ final class AmendedBooleans extends FilterLeafReader.FilterTerms {
         return new Cursor();
     }
 
-    private final class Cursor extends BaseTermsEnum {
+    private final class Cursor extends BaseTermsEnum implements TermBits {
         private int at = -1;
+
+        @Override
+        public FixedBitSet bits() {
+            return terms.get(at).docs;
+        }
 
         @Override
         public @Nullable BytesRef next() {

@@ -35,13 +35,18 @@ public final class CrossFieldsQuery extends Query {
         this.tieBreaker = tieBreaker;
     }
 
+    /** It matches the documents that have any of them. */
+    public List<Term> terms() {
+        return members.stream().map(Member::term).toList();
+    }
+
     @Override
     public Query rewrite(IndexSearcher searcher) throws IOException {
         IndexReader reader = searcher.getIndexReader();
         List<Found> found = new ArrayList<>();
         long ceiling = reader.maxDoc();
         for (Member member : members) {
-            TermStates states = TermStates.build(searcher, member.term(), true);
+            TermStates states = KnownTerms.statesOf(member.term(), searcher);
             if (states.docFreq() == 0) continue;
             found.add(new Found(member, states));
             ceiling = Math.min(ceiling, reader.getSumTotalTermFreq(member.term().field()));

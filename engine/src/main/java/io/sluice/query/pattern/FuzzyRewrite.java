@@ -1,11 +1,15 @@
 package io.sluice.query.pattern;
 
 import io.sluice.query.clause.BlendedTerm;
+import io.sluice.query.clause.KnownTerms;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.apache.lucene.index.TermStates;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
@@ -30,11 +34,33 @@ final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
         Query expanded = known.get(word);
         if (expanded != null) return expanded;
         RequestWork.checkIn();
-        expanded = distinct(FuzzyQuery.defaultRewriteMethod(maxExpansions)
-                .rewrite(searcher, word)
-                .rewrite(searcher));
+        List<KnownTerms.Neighbour> near = searcher instanceof KnownTerms terms && word instanceof FuzzyQuery fuzzy
+                ? terms.neighboursOf(fuzzy, Math.min(maxExpansions, IndexSearcher.getMaxClauseCount()))
+                : null;
+        expanded = near != null
+                ? blended(near)
+                : distinct(FuzzyQuery.defaultRewriteMethod(maxExpansions)
+                        .rewrite(searcher, word)
+                        .rewrite(searcher));
         known.put(word, expanded);
         return expanded;
+    }
+
+    /** Each is scored as if it were as common as the commonest. */
+    private static Query blended(List<KnownTerms.Neighbour> near) {
+        int docFreq = 0;
+        long totalFreq = 0;
+        for (KnownTerms.Neighbour one : near) {
+            docFreq = Math.max(docFreq, one.states().docFreq());
+            totalFreq += one.states().totalTermFreq();
+        }
+        List<Query> terms = new ArrayList<>(near.size());
+        for (KnownTerms.Neighbour one : near) {
+            TermStates states = one.states();
+            states.accumulateStatistics(docFreq - states.docFreq(), totalFreq - states.totalTermFreq());
+            terms.add(Queries.boost(new BlendedTerm(one.term(), states), one.boost()));
+        }
+        return Queries.any(terms);
     }
 
     private static Query distinct(Query query) {

@@ -2,6 +2,8 @@ package io.sluice.search.best;
 
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
+import io.sluice.search.term.HeldDocs;
+import io.sluice.search.term.HeldImpacts;
 import io.sluice.search.term.Lexicon;
 import io.sluice.search.term.ShardTerm;
 import java.io.IOException;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** A term, scored from its postings with Lucene's own arithmetic. Its statistics are gathered only if a score is needed. */
 final class TermWord implements ShardWord {
     private static final int NEVER = Integer.MAX_VALUE;
+    /** Scoring a scattered document from the file costs about as much as holding this many postings. */
+    private static final int POSTINGS_A_SCORE = 32;
 
     private final ShardTerm term;
 
@@ -101,7 +105,29 @@ final class TermWord implements ShardWord {
     }
 
     @Override
-    public Cursor open(LeafReaderContext segment, Scratch scratch) throws IOException {
+    public Cursor open(LeafReaderContext segment, Scratch scratch) {
+        return new Cursor() {
+            private @Nullable Cursor source;
+            private boolean inMemory;
+
+            @Override
+            public void score(int[] docs, int size, float[] scores) throws IOException {
+                HeldImpacts held = inMemory ? null : term.impacts(segment, (long) POSTINGS_A_SCORE * size);
+                if (held != null) source = inMemory(held);
+                inMemory |= held != null;
+                if (source == null) source = inFile(segment, scratch);
+                source.score(docs, size, scores);
+            }
+        };
+    }
+
+    private Cursor inMemory(HeldImpacts held) throws IOException {
+        HeldDocs.Cursor place = held.cursor();
+        SimScorer scorer = scoring();
+        return (docs, size, scores) -> held.score(place, scorer, docs, size, scores, Formula.ABSENT);
+    }
+
+    private Cursor inFile(LeafReaderContext segment, Scratch scratch) throws IOException {
         PostingsEnum postings = withFrequencies(segment);
         Scores scorer = new Scores(segment, scratch);
         DocAndFloatFeatureBuffer found = scratch.postings;

@@ -22,6 +22,7 @@ final class ShardCount {
     private final Query query;
     private final Scope scope;
     private final Condition condition;
+    private final Condition scanned;
     private final Condition fixedPart;
     private final Aggregations.Bound bound;
     private boolean readClock;
@@ -32,6 +33,7 @@ final class ShardCount {
         this.query = query;
         this.scope = scope;
         this.condition = scope.conditions().of(query);
+        this.scanned = scope.conditions().toScan(query, condition);
         this.fixedPart = FixedPart.of(condition);
         this.bound = aggregations.bind(
                 scope.with(scope.conditions(), scope.candidates(), () -> {
@@ -56,7 +58,7 @@ final class ShardCount {
     }
 
     void count(LeafReaderContext segment, int from, int to, TallyBucket bucket, MatchBatch batch) throws IOException {
-        Scan scan = new Scan(condition, segment, from, to, scope.pulse());
+        Scan scan = new Scan(scanned, segment, from, to, scope.pulse());
         if (aggregations.isEmpty()) {
             bucket.addDocuments(scan.count(Long.MAX_VALUE, batch));
             return;

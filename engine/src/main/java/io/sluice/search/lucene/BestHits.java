@@ -40,8 +40,9 @@ final class BestHits {
         this.kept = group.shards.getFirst().kept;
     }
 
-    static @Nullable BestHits of(ShardGroup group, Conjunction query, int window, int countLimit) throws IOException {
-        return window <= MAX_WANTED && !group.isShortlisted(query) ? new BestHits(group, query, countLimit) : null;
+    static @Nullable BestHits of(ShardGroup group, Conjunction query, Shortlist.Use use, int window, int countLimit)
+            throws IOException {
+        return window <= MAX_WANTED && !group.isShortlisted(query, use) ? new BestHits(group, query, countLimit) : null;
     }
 
     /** Best first. */

@@ -3,54 +3,49 @@ package io.sluice.search.lucene;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.script.ScriptQuery;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
-import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermInSetQuery;
-import org.apache.lucene.search.TermQuery;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefIterator;
 import org.jspecify.annotations.Nullable;
 
-/** A query taken apart into what every match must satisfy, so that a {@link Shortlist} can check one part at a time. Immutable. */
+/** A query taken apart into what every match must satisfy, and what scores it. Immutable. */
 final class Conjunction {
-    private static final int MAX_LEAD_TERMS = 16;
-
     private static final Query SCORE_OF_ZERO = new BoostQuery(MatchAllDocsQuery.INSTANCE, 0);
 
-    /** Every match has one of these terms. The clause is where the query says so. */
-    record Lead(Query clause, List<Term> terms) {}
+    /** How a query comes from another by a post filter. */
+    record Narrowing(Conjunction wider, Query filter) {}
 
     final Query whole;
 
     /** Whether any collector will ask for scores. */
     final boolean scoring;
 
-    final List<Lead> leads = new ArrayList<>();
+    final @Nullable Narrowing narrowing;
+
     final List<Query> filters = new ArrayList<>();
     final List<Query> exclusions = new ArrayList<>();
 
     /** What is left, which alone decides the score. Null means a score of zero. */
     final @Nullable Query scored;
 
-    Conjunction(Query whole, boolean scoring) {
+    Conjunction(Query whole, boolean scoring, @Nullable Narrowing narrowing) {
+        this.narrowing = narrowing;
         this.whole = whole;
         this.scoring = scoring;
         this.scored = FunctionScoreQuery.hasMinimum(whole) || ScriptQuery.isIn(whole) ? whole : peel(whole);
-        filters.forEach(this::findLeads);
-        if (scored != null) findUnscoredLeads(scored);
+    }
+
+    /** Whether every match has the same score. */
+    boolean scoresAlike() {
+        return scored == null || scored instanceof MatchAllDocsQuery || scored instanceof ConstantScoreQuery;
     }
 
     /** Scores of several clauses are left together, since another order of adding could round differently. */
@@ -87,46 +82,5 @@ final class Conjunction {
             case FilterClause filter -> unwrapped(filter.query());
             default -> query;
         };
-    }
-
-    /** A rare word is no lead by itself, since its postings already tell which documents score best. */
-    private void findUnscoredLeads(Query query) {
-        if (query instanceof FunctionScoreQuery rescored) {
-            findUnscoredLeads(rescored.query());
-        } else if (query instanceof BooleanQuery bool) {
-            for (BooleanClause clause : bool.clauses()) {
-                if (clause.occur() == Occur.FILTER) findLeads(clause.query());
-                else if (clause.occur() == Occur.MUST) findUnscoredLeads(clause.query());
-            }
-        } else if (!(query instanceof TermQuery)) {
-            findLeads(query);
-        }
-    }
-
-    private void findLeads(Query required) {
-        switch (unwrapped(required)) {
-            case TermQuery one -> leads.add(new Lead(one, List.of(one.getTerm())));
-            case TermInSetQuery set
-            when set.getTermsCount() <= MAX_LEAD_TERMS
-                    && !set.getRewriteMethod().equals(MultiTermQuery.DOC_VALUES_REWRITE) ->
-                leads.add(new Lead(set, termsOf(set)));
-            case BooleanQuery bool -> {
-                for (BooleanClause clause : bool.clauses()) {
-                    if (clause.isRequired()) findLeads(clause.query());
-                }
-            }
-            default -> {}
-        }
-    }
-
-    private static List<Term> termsOf(TermInSetQuery set) {
-        List<Term> terms = new ArrayList<>();
-        BytesRefIterator all = set.getBytesRefIterator();
-        try {
-            for (BytesRef term = all.next(); term != null; term = all.next()) terms.add(new Term(set.getField(), term));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return terms;
     }
 }

@@ -3,8 +3,6 @@ package io.sluice.search.lucene;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import io.sluice.mapping.field.MappedField;
-import io.sluice.search.best.ValueBar;
-import io.sluice.search.best.ValueOrder;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.request.SearchRequest;
@@ -93,10 +91,9 @@ final class HitFinder {
             return best.length < request.window() && pageEnd == null
                     ? matches(best.length, false, hits(best))
                     : counted(countLimit, hits(best));
-        // In the documents' own order, Lucene starts at the last page's end and stops at this one's.
-        boolean inDocOrder =
-                !plan.sort.isEmpty() && plan.sort.getFirst().field().getType() == SortField.Type.DOC;
-        if (inDocOrder ? group.isShortlisted(plan.hitQuery) : group.listsQuickly(plan.hitQuery)) return listed();
+        if (use() == Shortlist.Use.FIRST_FEW
+                ? group.isShortlisted(plan.hitQuery, use())
+                : group.listsQuickly(plan.hitQuery)) return listed();
         TopDocsCollector<?> collector = collector(Math.max(0, countLimit));
         group.scan(plan.hitQuery, collector);
         TopDocs top = collector.topDocs();
@@ -104,19 +101,25 @@ final class HitFinder {
                 top.totalHits.value(), top.totalHits.relation() != TotalHits.Relation.EQUAL_TO, hits(top.scoreDocs));
     }
 
+    /** In the documents' own order, Lucene starts at the last page's end and stops at this one's. So it does if all score alike. */
+    private Shortlist.Use use() {
+        boolean inDocOrder = plan.sort.isEmpty()
+                ? plan.hitQuery.scoresAlike()
+                : plan.sort.getFirst().field().getType() == SortField.Type.DOC;
+        return inDocOrder ? Shortlist.Use.FIRST_FEW : Shortlist.Use.RANKING;
+    }
+
     private Matches listed() throws IOException {
         // A collector that has counted enough prepares to skip, which is wasted if it is shown every match anyway.
         TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
-        ValueBar bar = bar();
-        group.list(plan.hitQuery, bar, collector);
-        TopDocs top = collector.topDocs();
-        return matches(bar != null ? bar.seen() : top.totalHits.value(), false, hits(top.scoreDocs));
-    }
-
-    private @Nullable ValueBar bar() {
-        if (plan.hitQuery.scoring) return null;
-        ValueOrder order = ValueOrder.of(sort(), pageEnd == null ? null : pageEnd.values()[0], plan.hitQuery.filters);
-        return order == null ? null : new ValueBar(order, request.window(), group.shards.getFirst().columns);
+        Finalists finalists = plan.sort.isEmpty()
+                ? new Finalists(
+                        group, Sort.RELEVANCE, after == null ? null : after.score(), request.window(), collector)
+                : new Finalists(
+                        group, sort(), pageEnd == null ? null : pageEnd.values()[0], request.window(), collector);
+        group.list(plan.hitQuery, finalists);
+        finalists.finish();
+        return matches(finalists.seen(), false, hits(collector.topDocs().scoreDocs));
     }
 
     private Matches counted(int countLimit, List<Hit> hits) throws IOException {
@@ -126,7 +129,7 @@ final class HitFinder {
 
     /** Null if the matches must be scanned. */
     private ScoreDoc @Nullable [] best(int countLimit) throws IOException {
-        BestHits best = BestHits.of(group, plan.hitQuery, request.window(), countLimit);
+        BestHits best = BestHits.of(group, plan.hitQuery, use(), request.window(), countLimit);
         if (best == null) return null;
         if (plan.sort.isEmpty()) return after == null ? best.byScore(request.window()) : null;
         List<ScoreDoc> page = amongLeaders(best, request.sort().getFirst().isBestScoreFirst() ? SPARE : 1, leaders -> {
@@ -209,7 +212,7 @@ final class HitFinder {
     }
 
     private List<Hit> collapsed(MappedField field) throws IOException {
-        BestHits best = pageEnd == null ? BestHits.of(group, plan.hitQuery, request.window(), 0) : null;
+        BestHits best = pageEnd == null ? BestHits.of(group, plan.hitQuery, use(), request.window(), 0) : null;
         List<Hit> page = best == null
                 ? null
                 : amongLeaders(best, SPARE, leaders -> collapsed(field, collector -> group.replay(leaders, collector)));

@@ -10,11 +10,16 @@ import io.sluice.search.aggregation.Scope;
 import io.sluice.search.aggregation.SegmentTerms;
 import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
+import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.column.Thresholds;
 import io.sluice.search.count.Census;
 import io.sluice.search.count.KeptCounts;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
+import io.sluice.search.match.Condition;
+import io.sluice.search.match.Listing;
+import io.sluice.search.match.Scan;
 import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeQuery;
@@ -51,6 +56,8 @@ public final class LuceneSearch {
     private static final int MAX_PREFETCHED = 100;
 
     private static final int MAX_COUNTED_WITH_HITS = 100_000;
+    /** So few matches are counted as quickly as a kept count is corrected. */
+    private static final int MAX_COUNTED_AFRESH = 16_384;
 
     /** A smaller segment is soon merged away, and is as quick to search as to look up. */
     private static final int MIN_DOCS_TO_CACHE = 2_000;
@@ -202,15 +209,35 @@ public final class LuceneSearch {
             Census census = new Census(aggregations, root, workspace, kept, this::lend);
             for (Part part : byRank.values()) {
                 Conjunction query = queries.apply(part.plan);
-                Shortlist few = part.scanner.shortlist(query);
+                Listing few = part.scanner.shortlist(
+                        query, request.window() == 0 ? Shortlist.Use.FIRST_FEW : Shortlist.Use.FACETS);
                 Scope scope = scope(part, query.whole, few == null ? Long.MAX_VALUE : few.size(), workspace);
-                if (few == null) census.add(part.identity, scope, query.whole, false);
-                else few.replay(aggregations.collector(scope, root), pulse);
+                if (few != null) scope.conditions().remember(query.whole, few);
+                if (few == null || few.size() > Thresholds.size(MAX_COUNTED_AFRESH, 64))
+                    census.add(part.identity, scope, query.whole, false);
+                else countAfresh(few, aggregations, scope, root);
                 if (hasLargeFilters) census.finish();
             }
             census.finish();
             if (aggregations.hasGlobal()) countGlobal(aggregations, root, workspace);
             return root;
+        }
+
+        private void countAfresh(Listing matches, Aggregations aggregations, Scope scope, TallyBucket root)
+                throws IOException {
+            if (aggregations.isEmpty()) {
+                root.addDocuments(matches.size());
+                return;
+            }
+            Aggregations.Bound bound = aggregations.bind(scope, false);
+            MatchBatch batch = MatchBatch.ofThisThread();
+            Condition listed = new Condition.Listed(matches);
+            for (LeafReaderContext segment : scope.searcher().getLeafContexts()) {
+                if (listed.rulesOut(segment)) continue;
+                Scan scan = new Scan(listed, segment, 0, segment.reader().maxDoc(), pulse::beat);
+                Aggregations.Filler filler = bound.open(segment);
+                while (scan.next(batch)) filler.collect(batch, root, pulse::beat);
+            }
         }
 
         /** The bucket's own count stays that of the query. */

@@ -64,8 +64,12 @@ final class Plan {
         this.everything = compile(aliasFilter);
         Query counted = scoringAtLeast(request.minScore(), filtered(compile(request.query()), aliasFilter));
         this.sort = columns(request);
-        this.hitQuery = new Conjunction(filtered(counted, request.postFilter()), needsScores());
-        this.query = request.postFilter() == null ? hitQuery : new Conjunction(counted, false);
+        Query postFilter = request.postFilter() == null ? null : compile(request.postFilter());
+        this.query = new Conjunction(counted, postFilter == null && needsScores(), null);
+        this.hitQuery = postFilter == null
+                ? query
+                : new Conjunction(
+                        both(counted, postFilter), needsScores(), new Conjunction.Narrowing(query, postFilter));
         this.collapse = request.collapse() == null ? null : collapseField(request.collapse(), schema);
         this.renderer = new HitRenderer(index, request, schema, collapse, this::compile, this::now);
     }

@@ -1,6 +1,5 @@
 package io.sluice.search.lucene;
 
-import io.sluice.search.best.ValueBar;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -38,8 +37,8 @@ final class ShardGroup implements Closeable {
     }
 
     /** Only if it {@link #listsQuickly}. */
-    void list(Conjunction query, @Nullable ValueBar bar, Collector collector) throws IOException {
-        forEach(collector, (shard, own) -> shard.list(query, bar, own));
+    void list(Conjunction query, MatchSink sink) throws IOException {
+        for (int i = 0; i < starts.length; i++) shards.get(i).list(query, starts[i], sink);
     }
 
     private interface Search {
@@ -85,9 +84,9 @@ final class ShardGroup implements Closeable {
         return combined != null ? combined : shards.getFirst().getIndexReader();
     }
 
-    boolean isShortlisted(Conjunction query) throws IOException {
+    boolean isShortlisted(Conjunction query, Shortlist.Use use) throws IOException {
         for (ShardScanner shard : shards) {
-            if (shard.shortlist(query) == null) return false;
+            if (shard.shortlist(query, use) == null) return false;
         }
         return true;
     }

@@ -2,14 +2,16 @@ package io.sluice.search.lucene;
 
 import io.sluice.error.SluiceException;
 import io.sluice.query.StoppableSearcher;
+import io.sluice.query.clause.KnownTerms;
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.pattern.Expansions;
+import io.sluice.search.best.ListScorer;
 import io.sluice.search.best.Sieve;
-import io.sluice.search.best.ValueBar;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
+import io.sluice.search.match.Listing;
 import io.sluice.search.match.Scan;
 import io.sluice.search.term.Lexicon;
 import io.sluice.search.total.Total;
@@ -20,10 +22,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TermStates;
 import org.apache.lucene.search.BulkScorer;
 import org.apache.lucene.search.CollectionTerminatedException;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
@@ -32,9 +37,10 @@ import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
 /** Searches one shard for one search, and can be stopped between and within segments. */
-final class ShardScanner extends StoppableSearcher implements Expansions {
+final class ShardScanner extends StoppableSearcher implements Expansions, KnownTerms {
     private static final int LARGE_SEGMENT_DOCS = 100_000;
     private static final double MAX_SHARE_TO_LIST = 0.25;
+    private static final int DOCS_A_BATCH = 1_024;
 
     final int rank;
     final Lexicon lexicon;
@@ -42,8 +48,10 @@ final class ShardScanner extends StoppableSearcher implements Expansions {
     final SegmentColumns columns;
     final Pulse pulse;
     private final Map<Query, Query> expansions = new ConcurrentHashMap<>(1);
+    private @Nullable Conjunction compiledFor;
+    private @Nullable Condition condition;
     private @Nullable Conjunction listedFor;
-    private @Nullable Shortlist shortlist;
+    private @Nullable Listing shortlist;
 
     ShardScanner(int rank, DirectoryReader reader, Kept kept, SegmentColumns columns, OpenClauses open, Pulse pulse) {
         super(reader, open);
@@ -57,6 +65,16 @@ final class ShardScanner extends StoppableSearcher implements Expansions {
     @Override
     public Map<Query, Query> expansions() {
         return expansions;
+    }
+
+    @Override
+    public TermStates statesOf(Term term) throws IOException {
+        return lexicon.find(term).states();
+    }
+
+    @Override
+    public @Nullable List<Neighbour> neighboursOf(FuzzyQuery word, int most) throws IOException {
+        return lexicon.neighbours(word, most);
     }
 
     Conditions conditions() {
@@ -73,33 +91,47 @@ final class ShardScanner extends StoppableSearcher implements Expansions {
         }
     }
 
-    /** Null if the query may have many matches here. The last answer is remembered. */
+    /** Every match, or null if there are many. The last answer is remembered, and serves that query with a post filter too. */
     @Nullable
-    Shortlist shortlist(Conjunction query) throws IOException {
-        if (!query.equals(listedFor)) {
-            shortlist = Shortlist.of(query, conditions(), pulse);
-            listedFor = query;
-        }
+    Listing shortlist(Conjunction query, Shortlist.Use use) throws IOException {
+        if (query.equals(listedFor)) return shortlist;
+        shortlist = shortlist != null
+                        && query.narrowing != null
+                        && query.narrowing.wider().equals(listedFor)
+                ? shortlist.narrowed(conditions().of(query.narrowing.filter()), leafContexts, pulse::beat)
+                : Shortlist.of(conditionOf(query), use, this, pulse);
+        listedFor = query;
         return shortlist;
+    }
+
+    /** The last is remembered. */
+    private Condition conditionOf(Conjunction query) throws IOException {
+        if (condition == null || !query.equals(compiledFor))
+            condition = conditions().of(query.whole);
+        compiledFor = query;
+        return condition;
+    }
+
+    private @Nullable Listing alreadyListed(Conjunction query) {
+        return query.equals(listedFor) ? shortlist : null;
     }
 
     /** The number of matches, if that is at most the limit, or else some number above the limit. */
     long count(Conjunction query, long limit) throws IOException {
-        Shortlist few = shortlist(query);
+        Listing few = alreadyListed(query);
         if (few != null) return few.size();
-        Conditions conditions = conditions();
-        return Total.of(conditions.of(query.whole), conditions, limit, kept.totals(), pulse::beat);
+        return Total.of(conditionOf(query), conditions(), limit, kept.totals(), pulse::beat);
     }
 
     /** The first matches, ascending. */
     int[] first(Conjunction query, int wanted) throws IOException {
-        Condition condition = conditions().of(query.whole);
+        Condition matching = conditionOf(query);
         MatchBatch batch = new MatchBatch();
         int[] docs = new int[wanted];
         int found = 0;
         for (LeafReaderContext segment : leafContexts) {
             if (found == wanted) break;
-            Scan scan = new Scan(condition, segment, 0, segment.reader().maxDoc(), pulse::beat);
+            Scan scan = new Scan(matching, segment, 0, segment.reader().maxDoc(), pulse::beat);
             while (found < wanted && scan.nextFew(batch)) {
                 for (int i = 0; i < batch.size() && found < wanted; i++)
                     docs[found++] = segment.docBase + batch.docs()[i];
@@ -110,31 +142,51 @@ final class ShardScanner extends StoppableSearcher implements Expansions {
 
     /** Whether to {@link #list} it. Lucene's ways of skipping by a value cost more than they save, unless much of the shard matches. */
     boolean listsQuickly(Conjunction query) throws IOException {
-        if (shortlist(query) != null || leafContexts.isEmpty()) return true;
-        return !query.scoring && conditions().of(query.whole).shareOf(lexicon.largest()) <= MAX_SHARE_TO_LIST;
+        if (shortlist(query, Shortlist.Use.RANKING) != null || leafContexts.isEmpty()) return true;
+        return !query.scoring && conditionOf(query).shareOf(lexicon.largest()) <= MAX_SHARE_TO_LIST;
     }
 
-    /** Shows the collector every match that passes the bar. */
-    void list(Conjunction query, @Nullable ValueBar bar, Collector collector) throws IOException {
-        Shortlist few = shortlist(query);
+    /** @param base the number of the shard's first document in its group */
+    void list(Conjunction query, int base, MatchSink sink) throws IOException {
+        Listing few = alreadyListed(query);
         if (few != null) {
-            few.replay(collector, bar, pulse);
+            replay(query, few, base, sink);
             return;
         }
-        Condition condition = conditions().of(query.whole);
+        Condition matching = conditionOf(query);
         MatchBatch batch = new MatchBatch();
         for (LeafReaderContext segment : leafContexts) {
-            Scan scan = new Scan(condition, segment, 0, segment.reader().maxDoc(), pulse::beat);
-            Showing showing = new Showing(collector, segment);
-            while (showing.wantsMore() && scan.next(batch)) showing.show(batch.docs(), batch.size(), bar);
-            showing.finish();
+            Scan scan = new Scan(matching, segment, 0, segment.reader().maxDoc(), pulse::beat);
+            sink.open(segment, base + segment.docBase);
+            while (scan.next(batch)) sink.take(batch.docs(), null, batch.size());
+        }
+    }
+
+    private void replay(Conjunction query, Listing matches, int base, MatchSink sink) throws IOException {
+        if (matches.size() == 0) return;
+        ListScorer scorer = query.scoring && query.scored != null ? ListScorer.of(query.scored, this, lexicon) : null;
+        int[] batch = new int[Math.min(DOCS_A_BATCH, matches.size())];
+        for (LeafReaderContext segment : leafContexts) {
+            int[] docs = matches.in(segment);
+            if (docs.length == 0) continue;
+            ListScorer.Cursor scores = scorer == null ? null : scorer.open(segment);
+            sink.open(segment, base + segment.docBase);
+            for (int from = 0; from < docs.length; from += batch.length) {
+                pulse.beat();
+                int size = Math.min(batch.length, docs.length - from);
+                System.arraycopy(docs, from, batch, 0, size);
+                sink.take(batch, scores == null ? null : scores.score(batch, size), size);
+            }
         }
     }
 
     /** Lets Lucene skip what the collector has no use for. */
     void scan(Conjunction query, Collector collector) throws IOException {
-        if (shortlist(query) != null) {
-            list(query, null, collector);
+        Listing few = shortlist(query, Shortlist.Use.FIRST_FEW);
+        if (few != null) {
+            Showing.All showing = new Showing.All(collector);
+            replay(query, few, 0, showing);
+            showing.finish();
             return;
         }
         boolean onlyFiltered = !query.filters.isEmpty() && query.exclusions.isEmpty();

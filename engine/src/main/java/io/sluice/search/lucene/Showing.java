@@ -1,7 +1,7 @@
 package io.sluice.search.lucene;
 
-import io.sluice.search.best.ValueBar;
 import java.io.IOException;
+import java.util.Objects;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.CollectionTerminatedException;
 import org.apache.lucene.search.Collector;
@@ -22,14 +22,29 @@ final class Showing extends Scorable {
         this.segment = segment;
     }
 
-    boolean wantsMore() {
-        return wantsMore;
-    }
+    /** Shows it the matches of one segment after another. */
+    static final class All implements MatchSink {
+        private final Collector collector;
+        private @Nullable Showing current;
 
-    /** Without scores, and only those that pass the bar. */
-    void show(int[] docs, int size, @Nullable ValueBar bar) throws IOException {
-        int[] shown = bar == null ? docs : bar.contenders(segment.reader(), docs, size);
-        show(shown, null, 0, bar == null ? size : shown.length, 0);
+        All(Collector collector) {
+            this.collector = collector;
+        }
+
+        @Override
+        public void open(LeafReaderContext segment, int base) throws IOException {
+            finish();
+            current = new Showing(collector, segment);
+        }
+
+        @Override
+        public void take(int[] docs, float @Nullable [] scores, int size) throws IOException {
+            Objects.requireNonNull(current).show(docs, scores, 0, size, 0);
+        }
+
+        void finish() throws IOException {
+            if (current != null) current.finish();
+        }
     }
 
     /**

@@ -1,19 +1,27 @@
 package io.sluice.search.match;
 
+import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents that match all of some and none of others. The rarest fills a window. Each other then fills one too, or is asked
- * about the documents that are left, whichever is less work.
+ * The documents that match all of some and none of others. The rarest lists its documents, and each other sifts those that are left.
+ * Or the rarest fills a window, and each other then fills one too or is asked about what is left, whichever is less work.
  */
 final class AllMatcher extends Matcher {
     /** Skipping to a document costs about as much as listing this many. */
     private static final int LISTED_PER_SKIP = 48;
+
+    /** Going through so many documents costs as much as having Lucene estimate a clause. */
+    private static final int DOCS_AN_ESTIMATE = 32_768;
+    /** Lucene takes so many times longer to list a document. */
+    private static final int DOCS_A_DOC_OF_LUCENE = 8;
 
     private record Clause(Matcher matcher, boolean wanted, long cost) {}
 
@@ -22,6 +30,10 @@ final class AllMatcher extends Matcher {
     private final int maxDoc;
     private long candidates = Long.MAX_VALUE;
     private @Nullable Windows windows;
+    /** Negative until the required are in order. */
+    private long leadCost = -1;
+
+    private int[] spare = {};
 
     /** At least one is required. */
     AllMatcher(List<Matcher> required, List<Matcher> excluded, int maxDoc) {
@@ -35,6 +47,27 @@ final class AllMatcher extends Matcher {
         long cost = Long.MAX_VALUE;
         for (Matcher member : required) cost = Math.min(cost, member.cost());
         return cost;
+    }
+
+    @Override
+    long roughCost() throws IOException {
+        if (leadCost < 0) order();
+        return leadCost;
+    }
+
+    private void order() throws IOException {
+        sortByRoughCost(required);
+        leadCost = required.getFirst().roughCost();
+        for (int i = 0; i < required.size(); i++) {
+            Matcher member = required.get(i);
+            if (Math.min(candidates, leadCost) < Thresholds.size(DOCS_AN_ESTIMATE, 16)) break;
+            if (member.roughCost() < maxDoc || member.cost() * DOCS_A_DOC_OF_LUCENE >= leadCost) continue;
+            leadCost = member.cost();
+            required.addFirst(required.remove(i));
+        }
+        long left = Math.min(candidates, leadCost);
+        for (int i = 1; i < required.size(); i++) required.get(i).expect(left);
+        for (Matcher member : excluded) member.expect(left);
     }
 
     @Override
@@ -64,10 +97,37 @@ final class AllMatcher extends Matcher {
     }
 
     @Override
-    public int keep(int[] docs, int size) throws IOException {
-        for (Matcher member : required) size = member.keep(docs, size);
-        for (Matcher member : excluded) size = member.drop(docs, size);
+    int sift(int[] docs, int size, boolean wanted) throws IOException {
+        if (leadCost < 0) order();
+        if (wanted) return keepFrom(0, docs, size);
+        spare = ArrayUtil.growNoCopy(spare, size);
+        System.arraycopy(docs, 0, spare, 0, size);
+        return DocLists.without(docs, size, spare, keepFrom(0, spare, size));
+    }
+
+    private int keepFrom(int firstRequired, int[] docs, int size) throws IOException {
+        for (int i = firstRequired; i < required.size() && size > 0; i++)
+            size = required.get(i).keep(docs, size);
+        for (int i = 0; i < excluded.size() && size > 0; i++)
+            size = excluded.get(i).drop(docs, size);
         return size;
+    }
+
+    @Override
+    void list(int from, int to, IntsRefBuilder out) throws IOException {
+        if (leadCost < 0) order();
+        int first = out.length();
+        required.getFirst().list(from, to, out);
+        if (first == 0) {
+            out.setLength(keepFrom(1, out.ints(), out.length()));
+            return;
+        }
+        int size = out.length() - first;
+        spare = ArrayUtil.growNoCopy(spare, size);
+        System.arraycopy(out.ints(), first, spare, 0, size);
+        size = keepFrom(1, spare, size);
+        System.arraycopy(spare, 0, out.ints(), first, size);
+        out.setLength(first + size);
     }
 
     @Override
@@ -97,6 +157,11 @@ final class AllMatcher extends Matcher {
             left.clear();
             int next = lead.addTo(left, from, to);
             for (Clause other : others) {
+                FixedBitSet bits = other.wanted() ? other.matcher().bits() : null;
+                if (bits != null) {
+                    FixedBitSet.andRange(bits, from, left, 0, to - from);
+                    continue;
+                }
                 long count = left.cardinality();
                 if (count == 0) return next;
                 boolean few = count * LISTED_PER_SKIP < (double) other.cost() * (to - from) / maxDoc;

@@ -3,11 +3,15 @@ package io.sluice.search.match;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
 
 /** The documents that match any of several. Each adds its own to the window, so nothing merges their order. */
 final class AnyMatcher extends Matcher {
     private final List<Matcher> members;
+    private int[] spare = {};
+    private boolean ordered;
 
     AnyMatcher(List<Matcher> members) {
         this.members = members;
@@ -17,6 +21,13 @@ final class AnyMatcher extends Matcher {
     long cost() throws IOException {
         long cost = 0;
         for (Matcher member : members) cost += member.cost();
+        return cost;
+    }
+
+    @Override
+    long roughCost() throws IOException {
+        long cost = 0;
+        for (Matcher member : members) cost += member.roughCost();
         return cost;
     }
 
@@ -46,5 +57,36 @@ final class AnyMatcher extends Matcher {
         int next = DocIdSetIterator.NO_MORE_DOCS;
         for (Matcher member : members) next = Math.min(next, member.addTo(window, from, to));
         return next;
+    }
+
+    /** The commonest is asked first and listed last, so that the others meet few documents. */
+    private List<Matcher> rarestFirst() throws IOException {
+        if (!ordered) sortByRoughCost(members);
+        ordered = true;
+        return members;
+    }
+
+    @Override
+    int sift(int[] docs, int size, boolean wanted) throws IOException {
+        if (wanted) {
+            spare = ArrayUtil.growNoCopy(spare, size);
+            System.arraycopy(docs, 0, spare, 0, size);
+            return DocLists.without(docs, size, spare, drop(spare, size));
+        }
+        int left = size;
+        for (Matcher member : rarestFirst().reversed()) left = member.drop(docs, left);
+        return left;
+    }
+
+    @Override
+    void list(int from, int to, IntsRefBuilder out) throws IOException {
+        int first = out.length();
+        for (Matcher member : rarestFirst()) {
+            int second = out.length();
+            member.list(from, to, out);
+            if (second == first || second == out.length()) continue;
+            spare = ArrayUtil.growNoCopy(spare, out.length() - first);
+            out.setLength(DocLists.unite(out.ints(), first, second, out.length(), spare));
+        }
     }
 }

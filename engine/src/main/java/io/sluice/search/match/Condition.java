@@ -12,6 +12,11 @@ import org.apache.lucene.search.Weight;
 public sealed interface Condition {
     Matcher open(LeafReaderContext segment) throws IOException;
 
+    /** If true, nothing in the segment matches. It opens nothing but dictionaries. */
+    default boolean rulesOut(LeafReaderContext segment) throws IOException {
+        return false;
+    }
+
     /** For asking about roughly this many documents. */
     default Matcher open(LeafReaderContext segment, long candidates) throws IOException {
         Matcher matcher = open(segment);
@@ -24,16 +29,28 @@ public sealed interface Condition {
         return Math.min(1, (double) open(segment).cost() / segment.reader().maxDoc());
     }
 
+    /** Those that the segment may have. */
     private static List<Matcher> open(List<Condition> conditions, LeafReaderContext segment) throws IOException {
         List<Matcher> matchers = new ArrayList<>(conditions.size());
-        for (Condition condition : conditions) matchers.add(condition.open(segment));
+        for (Condition condition : conditions) {
+            if (!condition.rulesOut(segment)) matchers.add(condition.open(segment));
+        }
         return matchers;
     }
 
     /** At least one is required. */
     record All(List<Condition> required, List<Condition> excluded) implements Condition {
         @Override
+        public boolean rulesOut(LeafReaderContext segment) throws IOException {
+            for (Condition member : required) {
+                if (member.rulesOut(segment)) return true;
+            }
+            return false;
+        }
+
+        @Override
         public Matcher open(LeafReaderContext segment) throws IOException {
+            if (rulesOut(segment)) return nothing();
             if (required.size() == 1 && excluded.isEmpty())
                 return required.getFirst().open(segment);
             return new AllMatcher(
@@ -43,10 +60,23 @@ public sealed interface Condition {
         }
     }
 
+    private static Matcher nothing() {
+        return new AnyMatcher(List.of());
+    }
+
     record Any(List<Condition> members) implements Condition {
         @Override
+        public boolean rulesOut(LeafReaderContext segment) throws IOException {
+            for (Condition member : members) {
+                if (!member.rulesOut(segment)) return false;
+            }
+            return true;
+        }
+
+        @Override
         public Matcher open(LeafReaderContext segment) throws IOException {
-            return new AnyMatcher(Condition.open(members, segment));
+            List<Matcher> open = Condition.open(members, segment);
+            return open.size() == 1 ? open.getFirst() : new AnyMatcher(open);
         }
     }
 
@@ -59,28 +89,49 @@ public sealed interface Condition {
 
     record HasTerm(ShardTerm term) implements Condition {
         @Override
-        public Matcher open(LeafReaderContext segment) {
-            return new TermMatcher(term, segment);
+        public boolean rulesOut(LeafReaderContext segment) throws IOException {
+            return term.docFreq(segment) == 0;
+        }
+
+        @Override
+        public Matcher open(LeafReaderContext segment) throws IOException {
+            return rulesOut(segment) ? nothing() : new TermMatcher(term, segment);
         }
     }
 
     record InRange(NumberRange range, Weight weight, SegmentColumns columns) implements Condition {
         @Override
-        public Matcher open(LeafReaderContext segment) throws IOException {
-            return range.covers(segment.reader())
-                    ? new EveryMatcher(segment.reader().maxDoc())
-                    : openRange(segment);
+        public Matcher open(LeafReaderContext segment) {
+            return openRange(segment);
         }
 
         RangeMatcher openRange(LeafReaderContext segment) {
-            return new RangeMatcher(range, segment.reader(), columns, new LuceneMatcher(weight, segment));
+            return new RangeMatcher(range, segment.reader(), columns, new LuceneMatcher(weight, segment, false));
         }
     }
 
-    record Other(Weight weight) implements Condition {
+    /**
+     * What is left to Lucene.
+     *
+     * @param onlyConfirms whether it stands beside conditions that leave as few documents as it could list, as a phrase's terms do
+     */
+    record Other(Weight weight, boolean onlyConfirms) implements Condition {
         @Override
         public Matcher open(LeafReaderContext segment) {
-            return new LuceneMatcher(weight, segment);
+            return new LuceneMatcher(weight, segment, onlyConfirms);
+        }
+    }
+
+    /** The live matches of another condition, which are already found. It is for a {@link Scan} alone. */
+    record Listed(Listing listing) implements Condition {
+        @Override
+        public boolean rulesOut(LeafReaderContext segment) {
+            return listing.in(segment).length == 0;
+        }
+
+        @Override
+        public Matcher open(LeafReaderContext segment) {
+            throw new UnsupportedOperationException("a listing knows nothing of deleted documents");
         }
     }
 }

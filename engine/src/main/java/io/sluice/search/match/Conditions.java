@@ -1,6 +1,7 @@
 package io.sluice.search.match;
 
 import io.sluice.query.StoppableSearcher;
+import io.sluice.query.clause.CrossFieldsQuery;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.FurtherReading;
 import io.sluice.query.score.FunctionScoreQuery;
@@ -11,10 +12,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -23,19 +26,30 @@ import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefIterator;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the conditions of one search of one shard, and remembers what they were made from. One thread makes them. */
 public final class Conditions {
+    /** Lucene too opens the terms of a set up to this size one by one. */
+    private static final int MAX_TERMS_OF_A_SET = 16;
+
     private final StoppableSearcher searcher;
     private final Lexicon lexicon;
     private final SegmentColumns columns;
     private final Map<Query, Query> rewritten;
     private final List<Weight> weights = new ArrayList<>();
+    private @Nullable Query listedFor;
+    private @Nullable Listing listing;
 
     public Conditions(StoppableSearcher searcher, Lexicon lexicon, SegmentColumns columns) {
         this(searcher, lexicon, columns, new HashMap<>(4));
@@ -90,6 +104,17 @@ public final class Conditions {
         return true;
     }
 
+    /** Says that these are the query's matches. */
+    public void remember(Query query, Listing matches) {
+        listedFor = query;
+        listing = matches;
+    }
+
+    /** What to {@link Scan} for a query with this condition. */
+    public Condition toScan(Query query, Condition condition) {
+        return listing != null && query.equals(listedFor) ? new Condition.Listed(listing) : condition;
+    }
+
     public Condition of(Query query) throws IOException {
         if (isPlain(query)) return compile(query);
         Query meaning = rewritten.get(query);
@@ -103,7 +128,9 @@ public final class Conditions {
     /** Whether it means the same in every shard. Rewriting a range would read the bounds of every segment. */
     private static boolean isPlain(Query query) {
         return switch (query) {
-            case TermQuery _, SynonymQuery _, MatchAllDocsQuery _ -> true;
+            case TermQuery _, SynonymQuery _, CrossFieldsQuery _, MatchAllDocsQuery _ -> true;
+            case PhraseQuery phrase -> phrase.getTerms().length > 1;
+            case TermInSetQuery set -> isSmall(set);
             case ConstantScoreQuery constant -> isPlain(constant.getQuery());
             case FilterClause filter -> isPlain(filter.query());
             case BoostQuery boosted -> isPlain(boosted.getQuery());
@@ -133,8 +160,12 @@ public final class Conditions {
             case FurtherReading further -> compile(further.query());
             case BoostQuery boosted -> compile(boosted.getQuery());
             case FunctionScoreQuery rescored when rescored.keepsEveryMatch() -> compile(rescored.query());
-            case SynonymQuery synonyms ->
-                any(synonyms.getTerms().stream().<Query>map(TermQuery::new).toList());
+            case SynonymQuery synonyms -> anyTerm(synonyms.getTerms());
+            case CrossFieldsQuery word -> anyTerm(word.terms());
+            case TermInSetQuery set
+            when isSmall(set) ->
+                lexicon.mayOpen(set.getTermsCount()) ? anyTerm(termsOf(set)) : whole(searcher.rewrite(set));
+            case PhraseQuery phrase when phrase.getTerms().length > 1 -> phrase(phrase);
             case DisjunctionMaxQuery best -> any(best.getDisjuncts());
             case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> all(bool);
             default -> whole(query);
@@ -146,7 +177,37 @@ public final class Conditions {
         NumberRange range = NumberRange.of(query);
         if (range != null) return new Condition.InRange(range, weight, columns);
         weights.add(weight);
-        return new Condition.Other(weight);
+        return new Condition.Other(weight, false);
+    }
+
+    private static boolean isSmall(TermInSetQuery set) {
+        return set.getTermsCount() <= MAX_TERMS_OF_A_SET
+                && !set.getRewriteMethod().equals(MultiTermQuery.DOC_VALUES_REWRITE);
+    }
+
+    private static List<Term> termsOf(TermInSetQuery set) throws IOException {
+        List<Term> terms = new ArrayList<>();
+        BytesRefIterator all = set.getBytesRefIterator();
+        for (BytesRef term = all.next(); term != null; term = all.next()) terms.add(new Term(set.getField(), term));
+        return terms;
+    }
+
+    /** Its positions are read last, and only in the segments where all else leaves a document. */
+    private Condition phrase(PhraseQuery phrase) throws IOException {
+        List<Condition> required = hasEach(new LinkedHashSet<>(List.of(phrase.getTerms())));
+        required.add(new Condition.Other(searcher.createWeight(phrase, ScoreMode.COMPLETE_NO_SCORES, 1), true));
+        return new Condition.All(required, List.of());
+    }
+
+    private Condition anyTerm(List<Term> terms) {
+        List<Condition> members = hasEach(terms);
+        return members.size() == 1 ? members.getFirst() : new Condition.Any(members);
+    }
+
+    private List<Condition> hasEach(Collection<Term> terms) {
+        List<Condition> each = new ArrayList<>(terms.size() + 1);
+        for (Term term : terms) each.add(new Condition.HasTerm(lexicon.find(term)));
+        return each;
     }
 
     private Condition any(Collection<Query> queries) throws IOException {

@@ -15,4 +15,38 @@ public final class DocLists {
         }
         return distinct;
     }
+
+    /** Leaves those that are not in the part, and returns how many they are. Both are ascending. */
+    static int without(int[] docs, int size, int[] part, int partSize) {
+        if (partSize == 0 || partSize == size) return size - partSize;
+        int kept = 0;
+        int i = 0;
+        for (int next = 0; next < partSize; i++) {
+            int doc = docs[i];
+            int same = doc == part[next] ? 1 : 0;
+            docs[kept] = doc;
+            kept += 1 - same;
+            next += same;
+        }
+        System.arraycopy(docs, i, docs, kept, size - i);
+        return kept + size - i;
+    }
+
+    /** Makes one ascending list of two that follow each other, and returns where it ends. The spare has room for both. */
+    static int unite(int[] docs, int first, int second, int end, int[] spare) {
+        int size = 0;
+        int left = first;
+        int right = second;
+        while (left < second && right < end) {
+            int one = docs[left];
+            int other = docs[right];
+            spare[size++] = Math.min(one, other);
+            left += (one - other - 1) >>> 31;
+            right += (other - one - 1) >>> 31;
+        }
+        int rest = left < second ? second - left : end - right;
+        System.arraycopy(docs, left < second ? left : right, docs, first + size, rest);
+        System.arraycopy(spare, 0, docs, first, size);
+        return first + size + rest;
+    }
 }

@@ -1,6 +1,7 @@
 package io.sluice.search.match;
 
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
 
 /** Every document. */
 final class EveryMatcher extends Matcher {
@@ -32,5 +33,10 @@ final class EveryMatcher extends Matcher {
     int addTo(FixedBitSet window, int from, int to) {
         window.set(0, to - from);
         return to;
+    }
+
+    @Override
+    void list(int from, int to, IntsRefBuilder out) {
+        for (int doc = from; doc < to; doc++) out.append(doc);
     }
 }

@@ -8,12 +8,14 @@ import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** A query that is left to Lucene. It opens nothing until it is asked. */
 final class LuceneMatcher extends Matcher {
     private final Weight weight;
     private final LeafReaderContext segment;
+    private final boolean onlyConfirms;
     private long candidates = Long.MAX_VALUE;
     private boolean supplied;
     private @Nullable ScorerSupplier supplier;
@@ -25,7 +27,9 @@ final class LuceneMatcher extends Matcher {
     private int lastChecked = -1;
     private boolean lastConfirmed;
 
-    LuceneMatcher(Weight weight, LeafReaderContext segment) {
+    /** @param onlyConfirms whether other clauses always leave as few documents as it could list */
+    LuceneMatcher(Weight weight, LeafReaderContext segment, boolean onlyConfirms) {
+        this.onlyConfirms = onlyConfirms;
         this.weight = weight;
         this.segment = segment;
     }
@@ -51,12 +55,19 @@ final class LuceneMatcher extends Matcher {
 
     @Override
     long cost() throws IOException {
+        if (onlyConfirms) return roughCost();
         if (cost < 0 && docs != null) cost = docs.cost();
         if (cost < 0) {
             ScorerSupplier found = supplier();
             cost = found == null ? 0 : found.cost();
         }
         return cost;
+    }
+
+    /** One more, so that it is asked after the ranges. */
+    @Override
+    long roughCost() {
+        return segment.reader().maxDoc() + 1L;
     }
 
     @Override
@@ -66,6 +77,7 @@ final class LuceneMatcher extends Matcher {
 
     @Override
     boolean checksOneByOne() throws IOException {
+        if (onlyConfirms) return true;
         docs();
         return confirmation != null;
     }
@@ -92,5 +104,13 @@ final class LuceneMatcher extends Matcher {
             each.intoBitSet(to, window, from);
         }
         return each.docID();
+    }
+
+    @Override
+    void list(int from, int to, IntsRefBuilder out) throws IOException {
+        DocIdSetIterator each = docs();
+        for (int doc = each.docID() < from ? each.advance(from) : each.docID(); doc < to; doc = each.nextDoc()) {
+            if (confirmation == null || confirmation.matches()) out.append(doc);
+        }
     }
 }

@@ -7,6 +7,7 @@ import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** A range of numbers. It checks documents against the packed column or else the doc values, and leaves listing them to Lucene. */
@@ -20,6 +21,7 @@ final class RangeMatcher extends Matcher {
     private PackedNumbers.@Nullable Within column;
     private @Nullable SortedNumericDocValues values;
     private int checks;
+    private @Nullable Boolean covers;
 
     RangeMatcher(NumberRange range, LeafReader segment, SegmentColumns columns, Matcher files) {
         this.range = range;
@@ -28,9 +30,19 @@ final class RangeMatcher extends Matcher {
         this.files = files;
     }
 
+    private boolean coversSegment() throws IOException {
+        if (covers == null) covers = range.covers(segment);
+        return covers;
+    }
+
     @Override
     long cost() throws IOException {
-        return files.cost();
+        return coversSegment() ? segment.maxDoc() : files.cost();
+    }
+
+    @Override
+    long roughCost() {
+        return segment.maxDoc();
     }
 
     @Override
@@ -45,6 +57,7 @@ final class RangeMatcher extends Matcher {
 
     @Override
     public boolean matches(int doc) throws IOException {
+        if (column == null && coversSegment()) return true;
         if (column == null && checks++ % CHECKS_PER_ASKING == 0)
             column = range.inMemory(segment, columns, Math.min(checks, CHECKS_PER_ASKING));
         return column != null ? column.has(doc) : hasInFile(doc);
@@ -60,8 +73,11 @@ final class RangeMatcher extends Matcher {
     }
 
     @Override
-    public int keep(int[] docs, int size) throws IOException {
-        if (column == null && size > 0) column = range.inMemory(segment, columns, size);
+    int sift(int[] docs, int size, boolean wanted) throws IOException {
+        if (!wanted) return super.sift(docs, size, false);
+        if (column == null) column = range.inMemory(segment, columns, 0);
+        if (column == null && coversSegment()) return size;
+        if (column == null) column = range.inMemory(segment, columns, size);
         if (column != null) return column.keep(docs, size);
         int kept = 0;
         for (int i = 0; i < size; i++) {
@@ -79,5 +95,10 @@ final class RangeMatcher extends Matcher {
     @Override
     int addTo(FixedBitSet window, int from, int to) throws IOException {
         return files.addTo(window, from, to);
+    }
+
+    @Override
+    void list(int from, int to, IntsRefBuilder out) throws IOException {
+        files.list(from, to, out);
     }
 }

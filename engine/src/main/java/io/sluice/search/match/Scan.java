@@ -1,35 +1,37 @@
 package io.sluice.search.match;
 
+import io.sluice.index.reader.LiveSegment;
+import io.sluice.index.reader.Position;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Goes once through the live matches in a part of one segment. Terms are combined as bits, in a window that fits the processor's
- * cache. Ranges of numbers are then checked on what is left, as bits too if that is much, and else as a list.
+ * Goes once through the live matches in a part of one segment. If some required clause is rare, it lists its documents a batch at a
+ * time, and the others sift them, so that the work follows that clause and not the segment. If all are common, a {@link WindowScan}
+ * combines them as bits.
  */
 public final class Scan {
-    private static final int WINDOW_DOCS = 1 << 15;
+    /** A clause with a document in so many is as quick to list as to combine as bits. */
+    private static final int DOCS_A_POSTING_OF_A_LEAD = 48;
+    /** No window is worth making for so few. */
+    private static final int FEW_DOCS = 256;
+    /** A batch of so many stays in the processor's first cache. */
+    private static final int DOCS_A_STEP = 2_048;
 
-    /** A range is read from the index if all else leaves over half the documents, and it leaves under one in so many. */
-    private static final int DOCS_PER_MATCH_OF_A_LEADING_RANGE = 8;
-
-    /** With so many matches, a window is not worth listing. */
-    private static final int DENSE_MATCHES = 1_024;
-
-    private final int windowDocs = Thresholds.size(WINDOW_DOCS, Long.SIZE);
-    private final int denseFrom = Thresholds.size(DENSE_MATCHES, 12);
-    private final Matcher listed;
-    private final List<RangeMatcher> checked = new ArrayList<>();
-    private final List<Bits> masks = new ArrayList<>();
-    private final FixedBitSet window;
+    private final LeafReaderContext segment;
     private final Runnable pulse;
     private final int end;
+    private final IntsRefBuilder found = new IntsRefBuilder();
+    private @Nullable Matcher led;
+    private @Nullable WindowScan windows;
+    private int @Nullable [] listed;
+    private int nextListed;
+    private long step;
     private int next;
 
     /**
@@ -37,102 +39,77 @@ public final class Scan {
      * @param pulse throws if the search is to stop
      */
     public Scan(Condition condition, LeafReaderContext segment, int from, int to, Runnable pulse) throws IOException {
-        Condition.All all =
-                condition instanceof Condition.All own ? own : new Condition.All(List.of(condition), List.of());
-        int maxDoc = segment.reader().maxDoc();
-        List<Matcher> required = new ArrayList<>();
-        long candidates = maxDoc;
-        for (Condition member : all.required()) {
-            if (!(member instanceof Condition.InRange range)) {
-                required.add(member.open(segment));
-                candidates = Math.min(candidates, required.getLast().cost());
-            } else if (!range.range().covers(segment.reader())) {
-                Bits mask = range.range().listed(segment.reader(), range.columns());
-                if (mask != null) masks.add(mask);
-                else checked.add(range.openRange(segment));
-            }
-        }
-        for (RangeMatcher range : List.copyOf(checked)) {
-            if (candidates > maxDoc / 2 && range.cost() < maxDoc / DOCS_PER_MATCH_OF_A_LEADING_RANGE) {
-                checked.remove(range);
-                required.add(range);
-                candidates = range.cost();
-            }
-        }
-        for (Matcher range : checked) range.expect(candidates);
-        if (required.isEmpty()) required.add(new EveryMatcher(maxDoc));
-        List<Matcher> excluded = new ArrayList<>();
-        for (Condition member : all.excluded()) excluded.add(member.open(segment));
-        this.listed = required.size() + excluded.size() == 1
-                ? required.getFirst()
-                : new AllMatcher(required, excluded, maxDoc);
-        Bits live = segment.reader().getLiveDocs();
-        if (live != null) masks.add(live);
-        this.window = new FixedBitSet(Math.min(to - from, windowDocs));
+        this.segment = segment;
         this.pulse = pulse;
         this.next = from;
         this.end = to;
+        if (condition.rulesOut(segment)) return;
+        if (condition instanceof Condition.Listed(Listing listing)) {
+            listed = listing.in(segment);
+            int place = Arrays.binarySearch(listed, from);
+            nextListed = place < 0 ? ~place : place;
+            return;
+        }
+        Matcher matcher = condition.open(segment);
+        int maxDoc = segment.reader().maxDoc();
+        long leads = matcher.roughCost();
+        if (leads <= Thresholds.size(FEW_DOCS, 0) || leads <= maxDoc / Thresholds.size(DOCS_A_POSTING_OF_A_LEAD, 5)) {
+            led = matcher;
+            step = Math.max(1, (long) Thresholds.size(DOCS_A_STEP, 16) * maxDoc / Math.max(1, leads));
+        } else {
+            windows = new WindowScan(condition, segment, from, to, pulse);
+        }
     }
 
     /** Replaces the batch's documents with the next matches. Returns false if there are no more. */
     public boolean next(MatchBatch batch) throws IOException {
+        if (windows != null) return windows.next(batch);
         batch.clear();
-        while (batch.size() == 0 && next < end) {
-            while (!batch.isFull() && next < end) {
-                int from = fillWindow();
-                if (batch.size() == 0 && window.cardinality() >= denseFrom && checkedAsBits(from)) {
-                    batch.set(window, from);
-                    if (batch.size() > 0) return true;
-                    batch.clear();
-                } else {
-                    batch.add(window, from);
-                }
-            }
-            for (Matcher range : checked) batch.narrow(range.keep(batch.docs(), batch.size()));
-        }
+        while (!batch.isFull() && addSome(batch)) pulse.run();
         return batch.size() > 0;
     }
 
-    private boolean checkedAsBits(int from) throws IOException {
-        for (RangeMatcher range : checked) {
-            if (!range.keep(window, from)) return false;
-        }
-        return true;
+    /** Like {@link #next}, but it stops soon after the first match. */
+    public boolean nextFew(MatchBatch batch) throws IOException {
+        if (windows != null) return windows.nextFew(batch);
+        batch.clear();
+        while (batch.size() == 0 && addSome(batch)) pulse.run();
+        return batch.size() > 0;
     }
 
     /** Counts the matches, and may stop once they are more than the limit. */
     public long count(long limit, MatchBatch batch) throws IOException {
+        if (windows != null) return windows.count(limit, batch);
         long count = 0;
-        while (count <= limit && next < end) {
-            if (checked.isEmpty()) {
-                fillWindow();
-                count += window.cardinality();
-            } else if (next(batch)) {
-                count += batch.size();
-            }
-        }
+        while (count <= limit && nextFew(batch)) count += batch.size();
         return count;
     }
 
-    /** Like {@link #next}, but it stops at the first window that has any. */
-    public boolean nextFew(MatchBatch batch) throws IOException {
-        batch.clear();
-        while (batch.size() == 0 && next < end) {
-            batch.add(window, fillWindow());
-            for (Matcher range : checked) batch.narrow(range.keep(batch.docs(), batch.size()));
-        }
-        return batch.size() > 0;
+    /** The first document that it has not yet looked at. */
+    int reached() {
+        return windows != null ? windows.reached() : next;
     }
 
-    /** Returns where the window begins. */
-    private int fillWindow() throws IOException {
-        pulse.run();
-        int from = next;
-        int to = from + Math.min(window.length(), end - from);
-        window.clear();
-        // Each window is then one page of a column.
-        next = Math.max(to, listed.addTo(window, from, to) & -windowDocs);
-        for (Bits mask : masks) mask.applyMask(window, from);
-        return from;
+    /** Returns false if it was at the end. */
+    private boolean addSome(MatchBatch batch) throws IOException {
+        if (listed != null) return addListed(listed, batch);
+        if (led == null || next == end) return false;
+        int to = (int) Math.min(end, next + step);
+        found.clear();
+        led.list(next, to, found);
+        next = to;
+        int[] docs = found.ints();
+        int size = found.length();
+        Position position = size == 0 ? null : LiveSegment.of(segment.reader()).position();
+        for (int i = 0; position != null && i < size; i++) {
+            if (position.isLive(docs[i])) batch.add(docs[i]);
+        }
+        return true;
+    }
+
+    private boolean addListed(int[] docs, MatchBatch batch) {
+        int first = nextListed;
+        while (nextListed < docs.length && docs[nextListed] < end && !batch.isFull()) batch.add(docs[nextListed++]);
+        return nextListed > first;
     }
 }

@@ -1,80 +1,104 @@
 package io.sluice.search.match;
 
-import io.sluice.search.column.Thresholds;
+import io.sluice.search.term.HeldDocs;
 import io.sluice.search.term.ShardTerm;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
-/** A term. Asked about a few documents of a common keyword, it reads a value for each and not a block of postings. */
+/** A term that the segment has. It reads the file until the term's postings are held in memory. */
 final class TermMatcher extends Matcher {
-    private static final int LEAST_DOCS_OF_A_COMMON_TERM = 2_048;
-
-    /** Reading a value costs about as much as decoding this many postings. */
-    private static final int POSTINGS_A_VALUE = 16;
+    /** Skipping to a document in the file costs about as much as decoding this many postings. */
+    private static final int POSTINGS_A_SKIP = 128;
 
     private final ShardTerm term;
     private final LeafReaderContext segment;
-    private long candidates = Long.MAX_VALUE;
-    private boolean chosen;
-    private ShardTerm.@Nullable Keyword keyword;
-    private @Nullable DocIdSetIterator docs;
+    private final int docFreq;
+    private @Nullable HeldDocs held;
+    private HeldDocs.@Nullable Cursor cursor;
+    private @Nullable DocIdSetIterator file;
 
-    TermMatcher(ShardTerm term, LeafReaderContext segment) {
+    TermMatcher(ShardTerm term, LeafReaderContext segment) throws IOException {
         this.term = term;
         this.segment = segment;
+        this.docFreq = term.docFreq(segment);
     }
 
     @Override
-    long cost() throws IOException {
-        return term.docFreq(segment);
+    long cost() {
+        return docFreq;
     }
 
     @Override
-    void expect(long candidates) {
-        this.candidates = candidates;
-    }
+    void expect(long candidates) {}
 
     @Override
     boolean checksOneByOne() {
         return false;
     }
 
-    private DocIdSetIterator docs() throws IOException {
-        if (docs == null) docs = cost() == 0 ? DocIdSetIterator.empty() : term.postings(segment, PostingsEnum.NONE);
-        return docs;
+    @Override
+    @Nullable
+    FixedBitSet bits() {
+        return held == null ? null : held.bits();
+    }
+
+    /** Null if the work, in postings decoded, must be done on the file. */
+    private HeldDocs.@Nullable Cursor inMemory(long work) throws IOException {
+        if (cursor != null) return cursor;
+        held = term.docs(segment, work);
+        if (held != null) cursor = held.cursor();
+        return cursor;
+    }
+
+    private long postingsAmong(int docs) {
+        return Math.ceilDiv((long) docFreq * docs, segment.reader().maxDoc());
+    }
+
+    private DocIdSetIterator fileFrom(int doc) throws IOException {
+        if (file == null) file = term.postings(segment, PostingsEnum.NONE);
+        if (file.docID() < doc) file.advance(doc);
+        return file;
     }
 
     @Override
     public boolean matches(int doc) throws IOException {
-        if (!chosen) choose();
-        if (keyword != null) return has(keyword.values(), doc, keyword.ordinal());
-        DocIdSetIterator each = docs();
-        return (each.docID() < doc ? each.advance(doc) : each.docID()) == doc;
+        HeldDocs.Cursor docs = file != null && file.docID() >= doc ? null : inMemory(0);
+        return docs != null ? docs.has(doc) : fileFrom(doc).docID() == doc;
     }
 
-    private void choose() throws IOException {
-        chosen = true;
-        if (cost() >= Thresholds.size(LEAST_DOCS_OF_A_COMMON_TERM, 1)
-                && candidates < cost() / Thresholds.size(POSTINGS_A_VALUE, 1)) keyword = term.asKeyword(segment);
-    }
-
-    private static boolean has(SortedSetDocValues values, int doc, int ordinal) throws IOException {
-        for (int left = values.advanceExact(doc) ? values.docValueCount() : 0; left > 0; left--) {
-            if (values.nextOrd() == ordinal) return true;
+    @Override
+    int sift(int[] docs, int size, boolean wanted) throws IOException {
+        HeldDocs.Cursor own = inMemory((long) POSTINGS_A_SKIP * size);
+        if (own != null) return own.sift(docs, size, wanted);
+        int kept = 0;
+        for (int i = 0; i < size; i++) {
+            if ((fileFrom(docs[i]).docID() == docs[i]) == wanted) docs[kept++] = docs[i];
         }
-        return false;
+        return kept;
     }
 
     @Override
     int addTo(FixedBitSet window, int from, int to) throws IOException {
-        DocIdSetIterator each = docs();
-        if (each.docID() < from) each.advance(from);
+        HeldDocs.Cursor docs = inMemory(postingsAmong(to - from));
+        if (docs != null) return docs.addTo(window, from, to);
+        DocIdSetIterator each = fileFrom(from);
         if (each.docID() < to) each.intoBitSet(to, window, from);
         return each.docID();
+    }
+
+    @Override
+    void list(int from, int to, IntsRefBuilder out) throws IOException {
+        HeldDocs.Cursor docs = inMemory(postingsAmong(to - from));
+        if (docs != null) {
+            docs.list(from, to, out);
+            return;
+        }
+        DocIdSetIterator each = fileFrom(from);
+        for (int doc = each.docID(); doc < to; doc = each.nextDoc()) out.append(doc);
     }
 }

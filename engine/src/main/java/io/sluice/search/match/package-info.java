@@ -1,5 +1,5 @@
 /**
- * Finds every match of a query without scoring, a window of documents at a time. Read {@link io.sluice.search.match.Scan} first.
+ * Finds every match of a query without scoring, led by its rarest clause or a window of bits at a time. Read {@link io.sluice.search.match.Scan} first.
  */
 @NullMarked
 package io.sluice.search.match;

@@ -14,31 +14,69 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Where recently searched terms are in each segment. It holds no segment open. Any thread may call it. */
+/** Where recently searched terms are in each segment, and the postings of those that are much read. It holds no segment open. Any thread may call it. */
 public final class KeptTerms {
     private static final int BYTES_AN_ENTRY = 200;
-    private static final int BYTES_A_SEGMENT = 112;
+    private static final int BYTES_A_SEGMENT = 144;
     private static final int MAX_SHARDS = 64;
-    private static final int SPARE_SEGMENTS = 2;
+    private static final int SPARE_BYTES = 320;
+    /** So many of the largest term would fill the cache, so none pushes out most others. */
+    private static final int LEAST_TERMS = 8;
+
+    /** Smaller postings are read before the ledger hears of them. */
+    private static final int LARGE_BYTES = 1 << 18;
 
     private record Key(int shard, Term term) {}
 
     private record Places(CacheKey[] segments, @Nullable SegmentTerm[] found) {}
 
     /** It is changed in place at each checkpoint, which costs far less than a write to the cache. */
-    private static final class Entry {
-        final int room;
-        volatile Places places;
+    final class Entry {
+        private final Key key;
+        private volatile Places places;
+        /** What the cache takes it to weigh, which leaves it room to grow. */
+        private volatile long weight;
 
-        Entry(Places places) {
-            this.room = places.segments.length + SPARE_SEGMENTS;
+        private Entry(Key key, Places places) {
+            this.key = key;
             this.places = places;
+        }
+
+        /** A place for each segment, which is null until some search has looked there and filled it. */
+        @Nullable
+        SegmentTerm[] in(CacheKey[] segments) {
+            Places known = places;
+            if (Arrays.equals(known.segments, segments)) return known.found;
+            @Nullable SegmentTerm[] found = new SegmentTerm[segments.length];
+            carryOver(known, segments, found);
+            places = new Places(segments, found);
+            weigh();
+            return found;
+        }
+
+        /** Null if there is no room for so many bytes. Call {@link #weigh} once they are held. */
+        <T> @Nullable T read(long bytes, IOSupplier<@Nullable T> reader) throws IOException {
+            if (bytes < LARGE_BYTES) return reader.get();
+            if (weight + bytes > terms.limitBytes() / LEAST_TERMS) return null;
+            try (HeapCache.Room room = terms.roomToBuild(bytes)) {
+                return room == null ? null : reader.get();
+            }
+        }
+
+        void weigh() {
+            long bytes = (long) BYTES_AN_ENTRY + key.term.bytes().length;
+            for (SegmentTerm term : places.found) bytes += BYTES_A_SEGMENT + (term == null ? 0 : term.heldBytes());
+            if (bytes <= weight && bytes > weight / 2) return;
+            weight = bytes + bytes / 16 + SPARE_BYTES;
+            terms.put(key, this);
         }
     }
 
     private final HeapCache<Key, Entry> terms;
+    private final Vocabularies vocabularies;
     private final Cache<CacheKey, Map<String, Integer>> leastNorms =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
@@ -50,35 +88,27 @@ public final class KeptTerms {
             .build();
 
     public KeptTerms(MemoryLedger memory) {
-        this.terms = memory.cache(
-                "terms",
-                memory.heapBytes() / 128,
-                (key, entry) -> BYTES_AN_ENTRY + key.term.bytes().length + (long) BYTES_A_SEGMENT * entry.room);
+        this.vocabularies = new Vocabularies(memory);
+        this.terms = memory.cache("terms", memory.heapBytes() / 3, (_, entry) -> entry.weight);
     }
 
     /** The identity is the same at each checkpoint of a shard. Two shards that share one only push out each other's terms. */
     public Lexicon lexicon(IndexReader shard, int identity) {
         ShardFields fields = latest.getIfPresent(identity);
         if (fields == null || !fields.shard.equals(shard)) {
-            fields = new ShardFields(shard);
+            fields = new ShardFields(shard, vocabularies);
             latest.put(identity, fields);
         }
         return new Lexicon(fields, identity, this);
     }
 
-    /** A place for each segment, which is null until some search has looked there and filled it. */
-    @Nullable
-    SegmentTerm[] of(int shard, Term term, CacheKey[] segments) {
+    Entry of(int shard, Term term, CacheKey[] segments) {
         Key key = new Key(shard, term);
         Entry entry = terms.getIfPresent(key);
-        Places known = entry == null ? null : entry.places;
-        if (known != null && Arrays.equals(known.segments, segments)) return known.found;
-        @Nullable SegmentTerm[] found = new SegmentTerm[segments.length];
-        if (known != null) carryOver(known, segments, found);
-        Places places = new Places(segments, found);
-        if (entry != null && segments.length <= entry.room) entry.places = places;
-        else terms.put(key, new Entry(places));
-        return found;
+        if (entry != null) return entry;
+        entry = new Entry(key, new Places(segments, new SegmentTerm[segments.length]));
+        entry.weigh();
+        return entry;
     }
 
     /** Segments keep their order from one checkpoint to the next. */

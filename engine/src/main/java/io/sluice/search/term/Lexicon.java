@@ -1,14 +1,23 @@
 package io.sluice.search.term;
 
+import io.sluice.query.clause.KnownTerms;
+import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.FuzzyQuery;
 import org.jspecify.annotations.Nullable;
 
 /** The terms of one search of one shard. Its hits, its total and its facets all find them here. Any thread may call it. */
 public final class Lexicon {
+    /** Each may take 3 KB while it reads the file. */
+    private static final int MOST_UNCLAIMED_TERMS = 96;
+
+    private final AtomicLong unclaimed = new AtomicLong();
     private final ShardFields fields;
     private final int identity;
     private final @Nullable KeptTerms kept;
@@ -16,7 +25,7 @@ public final class Lexicon {
 
     /** For a reader that nothing is kept of. */
     public Lexicon(IndexReader shard) {
-        this(new ShardFields(shard), 0, null);
+        this(new ShardFields(shard, null), 0, null);
     }
 
     Lexicon(ShardFields fields, int identity, @Nullable KeptTerms kept) {
@@ -31,9 +40,7 @@ public final class Lexicon {
 
     private ShardTerm open(Term term) {
         ShardField field = fields.get(term.field());
-        return kept != null && ShardTerm.isNeverAmended(term)
-                ? new ShardTerm(term, field, kept.of(identity, term, fields.keys), kept)
-                : new ShardTerm(term, field, new SegmentTerm[fields.keys.length], null);
+        return new ShardTerm(term, field, kept, kept == null ? null : kept.of(identity, term, fields.keys));
     }
 
     /** Stands for the shard, where a wrong guess only costs time. */
@@ -49,5 +56,15 @@ public final class Lexicon {
     /** The segment to judge the shard by, which must have one. */
     public LeafReaderContext largest() {
         return fields.segments.get(fields.largest);
+    }
+
+    /** In the terms' order. Null if Lucene must find them. */
+    public @Nullable List<KnownTerms.Neighbour> neighbours(FuzzyQuery word, int most) throws IOException {
+        return Neighbours.of(word, most, fields.get(word.getField()), this);
+    }
+
+    /** Whether the search may open so many more terms of a set without claiming their memory, as Lucene's clauses do. */
+    public boolean mayOpen(long count) {
+        return unclaimed.addAndGet(count) <= MOST_UNCLAIMED_TERMS;
     }
 }

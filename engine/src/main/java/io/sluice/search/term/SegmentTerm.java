@@ -3,7 +3,7 @@ package io.sluice.search.term;
 import org.apache.lucene.index.TermState;
 import org.jspecify.annotations.Nullable;
 
-/** What one segment's dictionary says of a term. Threads that race to fill in a field write the same value. */
+/** What one segment's dictionary says of a term, and its postings once they are held. Threads that race to fill in a field write the same value. */
 final class SegmentTerm {
     static final SegmentTerm ABSENT = new SegmentTerm(null, 0, 0);
 
@@ -14,12 +14,36 @@ final class SegmentTerm {
     /** Zero until it is asked for. */
     int leastNorm;
 
-    /** One more than its ordinal among the field's doc values, or zero until it is asked for. */
-    int rank;
+    volatile @Nullable HeldDocs docs;
+    volatile @Nullable HeldImpacts impacts;
+    /** What searches have spent on reading each from the file, in postings decoded. Counts that race may be lost. */
+    long spentOnDocs;
+
+    long spentOnImpacts;
+    /** Whether some frequency is too high for impacts to be held. */
+    boolean tooFrequent;
+
+    private volatile long heldBytes;
 
     SegmentTerm(@Nullable TermState state, int docFreq, long totalTermFreq) {
         this.state = state;
         this.docFreq = docFreq;
         this.totalTermFreq = totalTermFreq;
+    }
+
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    synchronized void hold(HeldDocs read, long bytes) {
+        if (docs != null) return;
+        docs = read;
+        heldBytes += bytes;
+    }
+
+    synchronized void hold(HeldImpacts read, long bytes) {
+        if (impacts != null) return;
+        impacts = read;
+        heldBytes += bytes;
     }
 }

@@ -1,11 +1,15 @@
 package io.sluice.search.term;
 
+import io.sluice.index.reader.LiveSegment;
 import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** One field's dictionaries in a checkpoint of a shard. Opening one costs about as much as finding a term, so they are lent out. */
@@ -13,12 +17,15 @@ final class ShardField {
     final ShardFields all;
     private final String name;
     private final @Nullable AtomicReferenceArray<@Nullable TermsEnum> idle;
+    private final Map<BytesRef, @Nullable SegmentTerm[]> booleans = new ConcurrentHashMap<>(2);
+    private final Vocabularies.@Nullable Slot[] slots;
     private volatile @Nullable CollectionStatistics statistics;
 
     /** @param keepsDictionaries false to open one for each use. Nothing counts those that are kept. */
     ShardField(String name, ShardFields all, boolean keepsDictionaries) {
         this.name = name;
         this.all = all;
+        this.slots = new Vocabularies.Slot[all.keys.length];
         this.idle = keepsDictionaries ? new AtomicReferenceArray<>(all.segments.size()) : null;
     }
 
@@ -46,6 +53,22 @@ final class ShardField {
         }
         known = new CollectionStatistics(name, all.shard.maxDoc(), docs, occurrences, postings);
         statistics = known;
+        return known;
+    }
+
+    /** The places of a boolean's term in this checkpoint alone. */
+    @Nullable
+    SegmentTerm[] placesOfBoolean(BytesRef term) {
+        return booleans.computeIfAbsent(term, _ -> new SegmentTerm[all.keys.length]);
+    }
+
+    /** Null if none is kept. So it is where amendments may have changed the terms. */
+    Vocabularies.@Nullable Slot vocabulary(LeafReaderContext segment) {
+        Vocabularies.Slot known = slots[segment.ord];
+        if (known != null || all.vocabularies == null) return known;
+        if (LiveSegment.of(segment.reader()).position().amends(name)) return null;
+        known = all.vocabularies.of(all.keys[segment.ord], name);
+        slots[segment.ord] = known;
         return known;
     }
 }

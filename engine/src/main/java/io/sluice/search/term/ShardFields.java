@@ -6,12 +6,14 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
 
 /** What all searches of one checkpoint of a shard share. Any thread may call it. */
 final class ShardFields {
     private static final int MAX_FIELDS = 16;
 
     final IndexReader shard;
+    final @Nullable Vocabularies vocabularies;
     final List<LeafReaderContext> segments;
     final IndexReader.CacheKey[] keys;
 
@@ -20,7 +22,8 @@ final class ShardFields {
 
     private final Map<String, ShardField> fields = new ConcurrentHashMap<>();
 
-    ShardFields(IndexReader shard) {
+    ShardFields(IndexReader shard, @Nullable Vocabularies vocabularies) {
+        this.vocabularies = vocabularies;
         this.shard = shard;
         this.segments = shard.leaves();
         this.keys = new IndexReader.CacheKey[segments.size()];

@@ -1,15 +1,18 @@
 package io.sluice.search.term;
 
+import io.sluice.index.amendment.TermBits;
 import io.sluice.index.document.BooleanTerms;
+import io.sluice.index.reader.LiveSegment;
+import io.sluice.search.column.Thresholds;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
-import org.apache.lucene.index.DocValuesType;
-import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TermStates;
+import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.TermStatistics;
@@ -18,22 +21,34 @@ import org.jspecify.annotations.Nullable;
 
 /** A term in one checkpoint of a shard. It looks in a segment only when asked about it. Any thread may call it. */
 public final class ShardTerm {
-    /** A keyword as doc values, which have it for the same documents as its postings do. */
-    public record Keyword(SortedSetDocValues values, int ordinal) {}
+    /** Opening postings costs about as much as decoding this many. */
+    private static final int POSTINGS_AN_OPENING = 512;
+
+    /** Looking a term up costs about as much as reading this many in order. */
+    private static final int TERMS_A_LOOK_UP = 64;
+
+    private static final int MAX_DOCS_OF_A_SMALL_SEGMENT = 1 << 16;
 
     private static final List<BytesRef> BOOLEANS =
             List.of(new BytesRef(BooleanTerms.of(false)), new BytesRef(BooleanTerms.of(true)));
 
     private final Term term;
     private final ShardField field;
+    /** As the segments were written, which holds at every checkpoint. */
+    private final @Nullable SegmentTerm[] written;
+    /** As this checkpoint has it. They are the same unless it may be a boolean's. */
     private final @Nullable SegmentTerm[] found;
-    private final @Nullable KeptTerms kept;
 
-    ShardTerm(Term term, ShardField field, @Nullable SegmentTerm[] found, @Nullable KeptTerms kept) {
+    private final @Nullable KeptTerms kept;
+    private final KeptTerms.@Nullable Entry entry;
+
+    ShardTerm(Term term, ShardField field, @Nullable KeptTerms kept, KeptTerms.@Nullable Entry entry) {
         this.term = term;
         this.field = field;
-        this.found = found;
+        this.written = entry == null ? new SegmentTerm[field.all.keys.length] : entry.in(field.all.keys);
+        this.found = isNeverAmended(term) ? written : field.placesOfBoolean(term.bytes());
         this.kept = kept;
+        this.entry = entry;
     }
 
     public Term term() {
@@ -55,13 +70,47 @@ public final class ShardTerm {
     }
 
     private SegmentTerm lookUp(LeafReaderContext segment) throws IOException {
-        TermsEnum dictionary = field.borrow(segment);
-        SegmentTerm known = dictionary.seekExact(term.bytes())
-                ? new SegmentTerm(dictionary.termState(), dictionary.docFreq(), dictionary.totalTermFreq())
-                : SegmentTerm.ABSENT;
-        field.giveBack(segment, dictionary);
+        boolean amended = isAmended(segment);
+        SegmentTerm known = amended ? null : written[segment.ord];
+        if (known == null) {
+            known = segment.reader().maxDoc() <= MAX_DOCS_OF_A_SMALL_SEGMENT ? findInSmall(segment) : find(segment);
+            if (!amended) written[segment.ord] = known;
+        }
         found[segment.ord] = known;
         return known;
+    }
+
+    /** It lacks most terms, which its vocabulary tells from one read. */
+    private SegmentTerm findInSmall(LeafReaderContext segment) throws IOException {
+        Vocabularies.Slot slot = field.vocabulary(segment);
+        Vocabulary vocabulary = slot == null ? null : slot.held;
+        if (vocabulary != null)
+            return vocabulary.mayHave(Vocabulary.hash(term.bytes())) ? find(segment) : SegmentTerm.ABSENT;
+        SegmentTerm known = find(segment);
+        if (slot != null && known.docFreq == 0)
+            slot.after(TERMS_A_LOOK_UP, Terms.getTerms(segment.reader(), term.field()));
+        return known;
+    }
+
+    private SegmentTerm find(LeafReaderContext segment) throws IOException {
+        TermsEnum dictionary = field.borrow(segment);
+        SegmentTerm known = SegmentTerm.ABSENT;
+        if (dictionary.seekExact(term.bytes())) {
+            known = new SegmentTerm(dictionary.termState(), dictionary.docFreq(), dictionary.totalTermFreq());
+            if (dictionary instanceof TermBits own) known.hold(HeldDocs.of(own.bits()), 0);
+        }
+        field.giveBack(segment, dictionary);
+        return known;
+    }
+
+    /** Spares it looking in the others. */
+    void isOnlyIn(BitSet segments) {
+        for (int i = segments.nextClearBit(0); i < found.length; i = segments.nextClearBit(i + 1))
+            found[i] = SegmentTerm.ABSENT;
+    }
+
+    private boolean isAmended(LeafReaderContext segment) {
+        return !isNeverAmended() && LiveSegment.of(segment.reader()).position().amends(term.field());
     }
 
     /** Deleted documents count. */
@@ -116,20 +165,76 @@ public final class ShardTerm {
 
     /** No document of the segment that has it has a lower norm. */
     public int leastNorm(LeafReaderContext segment) throws IOException {
-        if (kept == null) return 1;
+        if (kept == null || !isNeverAmended()) return 1;
         SegmentTerm here = in(segment);
         if (here.leastNorm == 0)
             here.leastNorm = kept.leastNorm(field.all.keys[segment.ord], segment.reader(), term.field());
         return here.leastNorm;
     }
 
-    /** Null if it is no keyword with doc values, or if its ordinal would be found for this search alone. */
-    public @Nullable Keyword asKeyword(LeafReaderContext segment) throws IOException {
-        FieldInfo info = kept == null ? null : segment.reader().getFieldInfos().fieldInfo(term.field());
-        if (info == null || info.getDocValuesType() != DocValuesType.SORTED_SET) return null;
-        SortedSetDocValues values = segment.reader().getSortedSetDocValues(term.field());
+    /**
+     * Null if the caller must read the file. They are decoded once searches have spent as much on the file as that takes, so a cache
+     * that is too small can only double the work.
+     *
+     * @param work what the caller would spend on the file, in postings decoded
+     */
+    public @Nullable HeldDocs docs(LeafReaderContext segment, long work) throws IOException {
         SegmentTerm here = in(segment);
-        if (here.rank == 0) here.rank = Math.toIntExact(values.lookupTerm(term.bytes()) + 1);
-        return new Keyword(values, here.rank - 1);
+        HeldDocs known = here.docs;
+        if (known != null) return known;
+        here.spentOnDocs += work + Thresholds.size(POSTINGS_AN_OPENING, 4);
+        return here.spentOnDocs < here.docFreq ? null : readDocs(segment, here);
+    }
+
+    private @Nullable HeldDocs readDocs(LeafReaderContext segment, SegmentTerm here) throws IOException {
+        here.spentOnDocs = 0;
+        if (entry == null) return null;
+        int maxDoc = segment.reader().maxDoc();
+        long bytes = HeldDocs.bytesFor(here.docFreq, maxDoc);
+        HeldDocs read =
+                entry.read(bytes, () -> HeldDocs.read(postings(segment, PostingsEnum.NONE), here.docFreq, maxDoc));
+        if (read == null) return null;
+        here.hold(read, bytes);
+        entry.weigh();
+        return here.docs;
+    }
+
+    /** Likewise, where the work is in postings that could have been given their frequencies and norms. */
+    public @Nullable HeldImpacts impacts(LeafReaderContext segment, long work) throws IOException {
+        SegmentTerm here = in(segment);
+        HeldImpacts known = here.impacts;
+        if (known != null || entry == null || here.tooFrequent) return known;
+        here.spentOnImpacts += work + Thresholds.size(POSTINGS_AN_OPENING, 4);
+        if (here.spentOnImpacts < here.docFreq || isAmended(segment)) return null;
+        here.spentOnImpacts = 0;
+        HeldDocs docs = here.docs != null ? here.docs : readDocs(segment, here);
+        if (docs == null) return null;
+        long bytes = HeldImpacts.bytesFor(docs, here.docFreq);
+        HeldImpacts read = entry.read(bytes, () -> readImpacts(segment, here, docs));
+        if (read == null) return null;
+        here.hold(read, bytes);
+        entry.weigh();
+        return here.impacts;
+    }
+
+    private @Nullable HeldImpacts readImpacts(LeafReaderContext segment, SegmentTerm here, HeldDocs docs)
+            throws IOException {
+        HeldImpacts read = HeldImpacts.read(
+                docs,
+                postings(segment, PostingsEnum.FREQS),
+                here.docFreq,
+                segment.reader().getNormValues(term.field()));
+        here.tooFrequent = read == null;
+        return read;
+    }
+
+    /** For a Lucene query of the term, which then looks in no dictionary. */
+    public TermStates states() throws IOException {
+        TermStates states = new TermStates(field.all.shard.getContext());
+        for (LeafReaderContext segment : field.all.segments) {
+            SegmentTerm here = in(segment);
+            if (here.state != null) states.register(here.state, segment.ord, here.docFreq, here.totalTermFreq);
+        }
+        return states;
     }
 }

@@ -35,6 +35,7 @@ record Signature(int shard, List<Object> parts) {
             case Condition.Everything everything -> parts.add(everything);
             case Condition.Other other ->
                 isPhrase(other) && parts.add(other.weight().getQuery());
+            case Condition.Listed _ -> false;
             case Condition.Any any -> parts.add(Group.ANY) && addAll(any.members(), parts);
             case Condition.All all ->
                 parts.add(Group.ALL) && addAll(all.required(), parts) && addAll(all.excluded(), parts);

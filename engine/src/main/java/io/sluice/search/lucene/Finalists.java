@@ -1,0 +1,120 @@
+package io.sluice.search.lucene;
+
+import io.sluice.search.column.Thresholds;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.LongHeap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spares a collector the matches that cannot be on its page. It would read each one's sort values from the file, and the text of every
+ * one that led for a while. This compares the first key alone, in memory, and shows it only what is left at the end.
+ */
+final class Finalists implements MatchSink {
+    /** With so many that tie, the collector is shown those so far. */
+    private static final int MOST_WAITING = 16_384;
+
+    private final int mostWaiting = Thresholds.size(MOST_WAITING, 32);
+    private final ShardGroup group;
+    private final Collector collector;
+    private final @Nullable FirstKey firstKey;
+    private final int wanted;
+    /** Whether the earlier of two documents with the same first key wins. */
+    private final boolean tiesByDoc;
+    /** The key at which the last page ended. Documents that have it may or may not have been shown. */
+    private final @Nullable Long shown;
+    /** The complements of the best keys, so that the worst is on top. */
+    private final LongHeap best;
+    /** No higher key can be on the page. */
+    private long bar = Long.MAX_VALUE;
+
+    private int base;
+    private long[] batchKeys = {};
+    private long[] keys = {};
+    private int[] docs = {};
+    private float[] scores = {};
+    private int waiting;
+    private long seen;
+
+    /** @param after the first sort value of the last page's last hit, if there was one */
+    Finalists(ShardGroup group, Sort sort, @Nullable Object after, int wanted, Collector collector) {
+        this.group = group;
+        this.collector = collector;
+        this.firstKey = FirstKey.of(sort.getSort()[0], group.shards.getFirst().columns);
+        this.wanted = wanted;
+        this.tiesByDoc = sort.getSort().length == 1;
+        this.shown = firstKey == null || after == null ? null : firstKey.of(after);
+        this.best = new LongHeap(Math.min(wanted, MOST_WAITING));
+    }
+
+    @Override
+    public void open(LeafReaderContext segment, int firstDoc) {
+        base = firstDoc;
+        if (firstKey != null) firstKey.open(segment.reader());
+    }
+
+    @Override
+    public void take(int[] batch, float @Nullable [] batchScores, int size) throws IOException {
+        seen += size;
+        batchKeys = ArrayUtil.growNoCopy(batchKeys, size);
+        long[] found = batchKeys;
+        if (firstKey != null) firstKey.read(batch, batchScores, size, found);
+        long first = shown == null ? Long.MIN_VALUE : shown;
+        for (int i = 0; i < size; i++) {
+            long key = found[i];
+            if (key <= bar && key >= first && admits(key))
+                add(key, base + batch[i], batchScores == null ? 0 : batchScores[i]);
+        }
+        if (waiting < mostWaiting) return;
+        dropTheBeaten();
+        if (waiting >= mostWaiting / 2) finish();
+    }
+
+    private boolean admits(long key) {
+        if (firstKey == null || (shown != null && key == shown)) return true;
+        if (best.size() < wanted) best.push(~key);
+        else if (key < bar) best.updateTop(~key);
+        else return !tiesByDoc;
+        if (best.size() == wanted) bar = ~best.top();
+        return true;
+    }
+
+    private void add(long key, int doc, float score) {
+        if (waiting == docs.length) {
+            int room = Math.max(64, 2 * waiting);
+            keys = Arrays.copyOf(keys, room);
+            docs = Arrays.copyOf(docs, room);
+            scores = Arrays.copyOf(scores, room);
+        }
+        keys[waiting] = key;
+        docs[waiting] = doc;
+        scores[waiting++] = score;
+    }
+
+    private void dropTheBeaten() {
+        int kept = 0;
+        for (int i = 0; i < waiting; i++) {
+            if (keys[i] > bar) continue;
+            keys[kept] = keys[i];
+            docs[kept] = docs[i];
+            scores[kept++] = scores[i];
+        }
+        waiting = kept;
+    }
+
+    /** Shows the collector those that may still be on the page. */
+    void finish() throws IOException {
+        dropTheBeaten();
+        group.replay(new Leaders(Arrays.copyOf(docs, waiting), scores, false), collector);
+        waiting = 0;
+    }
+
+    /** How many matches it has been given. */
+    long seen() {
+        return seen;
+    }
+}

@@ -1,0 +1,102 @@
+package io.sluice.search.lucene;
+
+import io.sluice.search.column.PackedNumbers;
+import io.sluice.search.column.SegmentColumns;
+import java.io.IOException;
+import java.util.Objects;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.SortedNumericSelector;
+import org.apache.lucene.search.SortedNumericSortField;
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+
+/** A sort's first value, as keys of which the lowest comes first. One thread uses it. */
+sealed interface FirstKey {
+    /** Null unless it is the best score first, or a number that is picked from a document's values. */
+    static @Nullable FirstKey of(SortField field, SegmentColumns columns) {
+        if (field.equals(SortField.FIELD_SCORE)) return new Score();
+        return field instanceof SortedNumericSortField by && by.getMissingValue() instanceof Long missing
+                ? new Value(by, missing, columns)
+                : null;
+    }
+
+    /** That of a sort value, as Lucene has it. */
+    long of(Object value);
+
+    void open(LeafReader segment);
+
+    /** The documents are ascending, and later than the last. */
+    void read(int[] docs, float @Nullable [] scores, int size, long[] keys) throws IOException;
+
+    final class Score implements FirstKey {
+        @Override
+        public long of(Object value) {
+            return keyOf((Float) value);
+        }
+
+        private static long keyOf(float score) {
+            return ~NumericUtils.floatToSortableInt(score);
+        }
+
+        @Override
+        public void open(LeafReader segment) {}
+
+        @Override
+        public void read(int[] docs, float @Nullable [] scores, int size, long[] keys) {
+            for (int i = 0; i < size; i++) keys[i] = keyOf(scores == null ? 0 : scores[i]);
+        }
+    }
+
+    final class Value implements FirstKey {
+        private final SortedNumericSortField by;
+        private final long missing;
+        private final long flip;
+        private final SegmentColumns columns;
+        private @Nullable LeafReader segment;
+        private @Nullable PackedNumbers column;
+        private @Nullable NumericDocValues file;
+
+        private Value(SortedNumericSortField by, long missing, SegmentColumns columns) {
+            this.by = by;
+            this.missing = missing;
+            this.flip = by.getReverse() ? -1 : 0;
+            this.columns = columns;
+        }
+
+        @Override
+        public long of(Object value) {
+            return (Long) value ^ flip;
+        }
+
+        @Override
+        public void open(LeafReader next) {
+            segment = next;
+            column = null;
+            file = null;
+        }
+
+        @Override
+        public void read(int[] docs, float @Nullable [] scores, int size, long[] keys) throws IOException {
+            LeafReader reader = Objects.requireNonNull(segment);
+            if (column == null) column = columns.numbers(reader, by.getField(), size);
+            if (column != null) {
+                read(column, docs, size, keys);
+                return;
+            }
+            if (file == null)
+                file = SortedNumericSelector.wrap(
+                        DocValues.getSortedNumeric(reader, by.getField()), by.getSelector(), SortField.Type.LONG);
+            for (int i = 0; i < size; i++) keys[i] = (file.advanceExact(docs[i]) ? file.longValue() : missing) ^ flip;
+        }
+
+        /** The codes are read first, so that their cache misses overlap. */
+        private void read(PackedNumbers packed, int[] docs, int size, long[] keys) {
+            for (int i = 0; i < size; i++) keys[i] = packed.codeOf(docs[i]);
+            for (int i = 0; i < size; i++)
+                keys[i] = (keys[i] == PackedNumbers.NO_CODE ? missing : packed.docValue(keys[i])) ^ flip;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.sluice.search.match;
+
+import io.sluice.search.column.MatchBatch;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Every live match of a condition in one shard. Immutable. */
+public final class Listing {
+    private static final int[] NONE = {};
+    /** So many matches tell how many are still to come. */
+    private static final int SAMPLE = 2_048;
+
+    private final int[][] bySegment;
+    private final int size;
+
+    private Listing(int[][] bySegment) {
+        this.bySegment = bySegment;
+        int all = 0;
+        for (int[] docs : bySegment) all += docs.length;
+        this.size = all;
+    }
+
+    /** Null as soon as there seem to be more than {@code most}. */
+    public static @Nullable Listing of(Condition condition, List<LeafReaderContext> segments, long most, Runnable pulse)
+            throws IOException {
+        int[][] bySegment = new int[segments.size()][];
+        Arrays.fill(bySegment, NONE);
+        MatchBatch batch = new MatchBatch();
+        int[] docs = NONE;
+        long earlier = 0;
+        for (LeafReaderContext segment : segments) {
+            if (condition.rulesOut(segment)) continue;
+            Scan scan = new Scan(condition, segment, 0, segment.reader().maxDoc(), pulse);
+            int size = 0;
+            while (scan.next(batch)) {
+                long found = earlier + size + batch.size();
+                double expected =
+                        (double) found * segment.parent.reader().maxDoc() / (segment.docBase + scan.reached());
+                if (found > most || (found >= SAMPLE && expected > most && bound(condition, segments) > most))
+                    return null;
+                docs = ArrayUtil.grow(docs, size + batch.size());
+                System.arraycopy(batch.docs(), 0, docs, size, batch.size());
+                size += batch.size();
+            }
+            if (size > 0) bySegment[segment.ord] = Arrays.copyOf(docs, size);
+            earlier += size;
+        }
+        return new Listing(bySegment);
+    }
+
+    /** About the most documents that can match, by the terms alone. In a sorted index the first matches say little of the rest. */
+    public static long bound(Condition condition, List<LeafReaderContext> segments) throws IOException {
+        long docs = 0;
+        for (LeafReaderContext segment : segments) docs += bound(condition, segment);
+        return docs;
+    }
+
+    private static long bound(Condition condition, LeafReaderContext segment) throws IOException {
+        long docs = segment.reader().maxDoc();
+        switch (condition) {
+            case Condition.HasTerm has -> docs = has.term().docFreq(segment);
+            case Condition.All all -> {
+                for (Condition member : all.required()) docs = docs == 0 ? 0 : Math.min(docs, bound(member, segment));
+            }
+            case Condition.Any any -> {
+                docs = 0;
+                for (Condition member : any.members()) docs += bound(member, segment);
+            }
+            default -> {}
+        }
+        return docs;
+    }
+
+    /** Those that match this too. */
+    public Listing narrowed(Condition condition, List<LeafReaderContext> segments, Runnable pulse) throws IOException {
+        int[][] kept = bySegment.clone();
+        for (LeafReaderContext segment : segments) {
+            if (in(segment).length == 0) continue;
+            pulse.run();
+            int[] docs = in(segment).clone();
+            kept[segment.ord] =
+                    Arrays.copyOf(docs, condition.open(segment, docs.length).keep(docs, docs.length));
+        }
+        return new Listing(kept);
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Ascending. They must not be changed. */
+    public int[] in(LeafReaderContext segment) {
+        return bySegment[segment.ord];
+    }
+}

@@ -1,0 +1,90 @@
+package io.sluice.search.term;
+
+import io.sluice.query.clause.KnownTerms;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the terms of one shard that a fuzzy word stands for: the same that Lucene would, with the same boosts. */
+final class Neighbours {
+    /** Running a fuzzy word's automaton on a segment costs about as much as reading one in so many of its terms. */
+    private static final int TERMS_A_TERM_READ = 8;
+
+    private static final int TERMS_AN_AUTOMATON = 4_096;
+
+    private static final class Found {
+        final BytesRef text;
+        final float likeness;
+        final BitSet segments = new BitSet();
+
+        Found(BytesRef text, float likeness) {
+            this.text = text;
+            this.likeness = likeness;
+        }
+    }
+
+    private final FuzzyQuery query;
+    private final Spelling word;
+    private final Map<BytesRef, Found> found = new HashMap<>();
+
+    private Neighbours(FuzzyQuery query) {
+        this.query = query;
+        this.word = new Spelling(query);
+    }
+
+    /** In the terms' order. Null if some segment's terms are not in memory. */
+    static @Nullable List<KnownTerms.Neighbour> of(FuzzyQuery query, int most, ShardField field, Lexicon lexicon)
+            throws IOException {
+        if (!Spelling.takes(query)) return null;
+        Neighbours neighbours = new Neighbours(query);
+        return neighbours.search(field) ? neighbours.nearest(most, lexicon) : null;
+    }
+
+    private boolean search(ShardField field) throws IOException {
+        boolean complete = true;
+        for (LeafReaderContext segment : field.all.segments) {
+            Vocabularies.Slot slot = field.vocabulary(segment);
+            if (slot == null) return false;
+            Vocabulary vocabulary = slot.held;
+            if (vocabulary == null) {
+                Terms terms = segment.reader().terms(query.getField());
+                if (terms == null) continue;
+                vocabulary = slot.after(TERMS_AN_AUTOMATON + terms.size() / TERMS_A_TERM_READ, terms);
+            }
+            complete &= vocabulary != null;
+            if (vocabulary != null && complete)
+                vocabulary.findNeighbours(
+                        word,
+                        (term, edits) -> found.computeIfAbsent(term, _ -> new Found(term, word.likeness(term, edits)))
+                                .segments
+                                .set(segment.ord));
+        }
+        return complete;
+    }
+
+    private List<KnownTerms.Neighbour> nearest(int most, Lexicon lexicon) throws IOException {
+        List<Found> all = new ArrayList<>(found.values());
+        if (all.size() > most) {
+            all.sort(Comparator.<Found>comparingDouble(one -> -one.likeness).thenComparing(one -> one.text));
+            all = all.subList(0, most);
+        }
+        all.sort(Comparator.comparing(one -> one.text));
+        List<KnownTerms.Neighbour> nearest = new ArrayList<>(all.size());
+        for (Found one : all) {
+            ShardTerm term = lexicon.find(new Term(query.getField(), one.text));
+            term.isOnlyIn(one.segments);
+            nearest.add(new KnownTerms.Neighbour(term.term(), Math.max(0, one.likeness), term.states()));
+        }
+        return nearest;
+    }
+}
