@@ -123,6 +123,7 @@ record RandomFacets(Random random) {
                                         ",'missing':'tag2'",
                                         ",'min_doc_count':3",
                                         ",'include':'.*2'",
+                                        ",'order':[{'_count':'desc'},{'_key':'desc'}]",
                                         ",'order':{'_key':'asc'}")),
                                 random.nextInt(3) == 0 ? children : "");
             case 4, 5 -> "'stats':{%s}".formatted(number);

@@ -114,8 +114,7 @@ record PlainFacets(Function<JsonNode, List<Match>> search) {
                 group(matches, match -> values(options, match).stream().map(JsonNode::asText)).entrySet().stream()
                         .filter(term ->
                                 term.getKey().matches(options.path("include").asText(".*")))
-                        .sorted(Comparator.comparingInt(term ->
-                                options.has("order") ? 0 : -term.getValue().size()))
+                        .sorted(order(options.path("order")))
                         .toList();
         int least = options.path("min_doc_count").asInt(1);
         List<Map.Entry<String, List<Match>>> all =
@@ -137,6 +136,14 @@ record PlainFacets(Function<JsonNode, List<Match>> search) {
                                         .skip(size)
                                         .mapToInt(term -> term.getValue().size())
                                         .sum());
+    }
+
+    /** A list is by count and then by falling key, and an object by rising key. */
+    private static Comparator<Map.Entry<String, List<Match>>> order(JsonNode order) {
+        Comparator<Map.Entry<String, List<Match>>> byKey = Map.Entry.comparingByKey();
+        if (order.isObject()) return byKey;
+        return Comparator.<Map.Entry<String, List<Match>>>comparingInt(term -> -term.getValue().size())
+                .thenComparing(order.isArray() ? byKey.reversed() : byKey);
     }
 
     /** With a whole interval, and without empty buckets. */

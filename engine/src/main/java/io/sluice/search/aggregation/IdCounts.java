@@ -4,14 +4,15 @@ import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.PackedTerms;
 import io.sluice.search.column.TermIds;
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.util.LongHeap;
 
 /** A count for each term id: in a hash table while few have been counted, and then in an array. */
 final class IdCounts {
     /** Clearing and reading so many slots of an array costs about as much as one step in the table. */
-    private static final int SLOTS_PER_HASHING = 48;
+    private static final int SLOTS_PER_HASHING = 4;
 
     private static final int BYTES_PER_HASHED = 24;
 
@@ -108,31 +109,48 @@ final class IdCounts {
         }
     }
 
-    /** The least of the so many greatest counts, and at least one. */
-    int leastOfTop(int size) {
-        if (size >= all.length + few.size()) return 1;
-        LongHeap top = new LongHeap(size, 1);
-        for (int[] counts : List.of(all, few.values().toArray())) {
-            for (int count : counts) {
-                if (count > top.top()) top.updateTop(count);
+    /**
+     * Passes at least the so many with the most documents, and returns the sum of the others. Few matches leave many terms tied for the
+     * last places. Only those that may win by {@code tieOrder}, where the lowest does, are passed.
+     */
+    long forEachOfTop(int size, IntToLongFunction tieOrder, Visitor visitor) {
+        long[] listed = list();
+        int found = listed.length;
+        int least = 1;
+        long lastOfTied = Long.MAX_VALUE;
+        if (found > size) {
+            LongHeap top = new LongHeap(size, 0);
+            for (int i = 0; i < found; i++) {
+                if (countOf(listed[i]) > top.top()) top.updateTop(countOf(listed[i]));
             }
+            least = (int) top.top();
+            int places = 0;
+            for (int i = 1; i <= size; i++) places += top.get(i) == least ? 1 : 0;
+            // The heap keeps the greatest, so they go in inverted.
+            LongHeap tied = new LongHeap(places);
+            for (int i = 0; i < found; i++) {
+                if (countOf(listed[i]) == least) tied.insertWithOverflow(~tieOrder.applyAsLong((int) listed[i]));
+            }
+            lastOfTied = ~tied.top();
         }
-        return (int) top.top();
+        long others = 0;
+        for (int i = 0; i < found; i++) {
+            int id = (int) listed[i];
+            int count = countOf(listed[i]);
+            if (count > least || (count == least && tieOrder.applyAsLong(id) <= lastOfTied)) visitor.accept(id, count);
+            else others += count;
+        }
+        return others;
     }
 
-    /** Passes the counts from {@code least} up, which is above zero, and returns the sum of the others. */
-    long forEachFrom(int least, Visitor visitor) {
-        long sum = 0;
-        for (IntIntHashMap.IntIntCursor entry : few) {
-            if (entry.value >= least) visitor.accept(entry.key, entry.value);
-            else sum += entry.value;
-        }
-        int[] counts = all;
-        for (int id = 0; id < counts.length; id++) {
-            int count = counts[id];
-            if (count >= least) visitor.accept(id, count);
-            else sum += count;
-        }
-        return sum;
+    /** Each count above its id. */
+    private long[] list() {
+        LongArrayList listed = new LongArrayList(few.size());
+        forEach((id, count) -> listed.add((long) count << Integer.SIZE | id));
+        return listed.toArray();
+    }
+
+    private static int countOf(long listed) {
+        return (int) (listed >>> Integer.SIZE);
     }
 }

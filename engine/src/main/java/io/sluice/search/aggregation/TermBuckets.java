@@ -53,7 +53,7 @@ class TermBuckets {
     private IdCounts countsFor(TermIds dictionary, KeywordColumn column, Predicate<Object> wanted, long documents) {
         if (ids != null
                 && (!ids.dictionary().equals(dictionary) || ids.counts().documents() + documents > Integer.MAX_VALUE))
-            settle(Integer.MAX_VALUE);
+            settle(Integer.MAX_VALUE, false);
         if (ids == null) {
             workspace.noteUseOf(dictionary);
             ids = new Ids(dictionary, column, wanted, new IdCounts(workspace));
@@ -76,8 +76,10 @@ class TermBuckets {
 
     /**
      * Turns ids into buckets, all but those that cannot be among so many with the most documents. Returns the documents of those.
+     *
+     * @param lowerKeyWins whether nothing else decides between equal counts
      */
-    final long settle(int size) {
+    final long settle(int size, boolean lowerKeyWins) {
         long rest = 0;
         Ids counted = ids;
         ids = null;
@@ -90,8 +92,9 @@ class TermBuckets {
                 if (key instanceof String term)
                     bucket.count += counts.take(counted.dictionary().find(term));
             });
-            rest = counts.forEachFrom(
-                    counts.leastOfTop(size),
+            rest = counts.forEachOfTop(
+                    size,
+                    lowerKeyWins ? counted.dictionary()::beginning : _ -> 0,
                     (id, count) -> count(counted, counted.dictionary().term(id), count));
         }
         buckets.values().removeIf(bucket -> bucket.count == 0);

@@ -33,6 +33,7 @@ final class Terms implements Aggregation {
     private final int nodeMinCount;
     private final boolean showError;
     private final BucketOrder order;
+    private final boolean hasOneCriterion;
     private final TermFilter filter;
     private final boolean filtered;
 
@@ -45,6 +46,7 @@ final class Terms implements Aggregation {
         this.nodeMinCount = Math.min(minCount, options.integer("shard_min_doc_count", 0, 0, Integer.MAX_VALUE));
         this.showError = options.flag("show_term_doc_count_error", false);
         this.order = BucketOrder.parse(options.get("order"), children, BucketOrder.BY_COUNT);
+        this.hasOneCriterion = JsonOptions.oneOrMany(options.get("order")).size() <= 1;
         this.filter = TermFilter.parse(options);
         this.filtered = options.get("include") != null || options.get("exclude") != null;
         // These two choose among OpenSearch's algorithms, and change no answer.
@@ -214,7 +216,7 @@ final class Terms implements Aggregation {
             boolean mostDocumentsWin =
                     order.leader() == BucketOrder.Leader.MOST_DOCUMENTS && !filtered && minCount > 0 && leastCount <= 1;
             int shown = whole ? size : nodeSize;
-            long rest = settle(mostDocumentsWin ? shown : Integer.MAX_VALUE);
+            long rest = settle(mostDocumentsWin ? shown : Integer.MAX_VALUE, hasOneCriterion);
             if (minCount == 0) workspace.knownKeys(Terms.this).forEach(this::bucketOfChargedKey);
             List<Map.Entry<Object, TallyBucket>> top = order.top(buckets, shown, leastCount);
             Postponed.replay(postponed, top);

@@ -1,5 +1,6 @@
 package io.sluice.search.column;
 
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
 
@@ -12,13 +13,25 @@ public final class TermIds {
     public static final int NONE = 0;
 
     private final BytesRefHash terms = new BytesRefHash();
+    private volatile long[] beginnings = {};
 
     /** Columns name it by this, so that they do not keep it alive. */
     final Object identity = new Object();
 
     synchronized int add(BytesRef term) {
         int found = terms.add(term);
-        return found < 0 ? -found : found + 1;
+        if (found < 0) return -found;
+        long[] grown = ArrayUtil.grow(beginnings, found + 2);
+        for (int i = 0; i < Long.BYTES; i++)
+            grown[found + 1] = grown[found + 1] << Byte.SIZE | (i < term.length ? term.bytes[term.offset + i] & 0xFF : 0);
+        grown[found + 1] ^= Long.MIN_VALUE;
+        beginnings = grown;
+        return found + 1;
+    }
+
+    /** A term's first bytes as a number. Of two terms, the one with the lower number comes first. */
+    public long beginning(int id) {
+        return beginnings[id];
     }
 
     /** {@link #NONE} if it has none. */
@@ -31,6 +44,6 @@ public final class TermIds {
     }
 
     synchronized long bytes() {
-        return terms.ramBytesUsed();
+        return terms.ramBytesUsed() + (long) Long.BYTES * beginnings.length;
     }
 }
