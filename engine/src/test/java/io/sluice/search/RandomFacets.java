@@ -103,8 +103,12 @@ record RandomFacets(Random random) {
     }
 
     String aggregations(int count, int depth, boolean top) {
-        return IntStream.range(0, count)
-                .mapToObj(i -> "'a%d':{%s}".formatted(i, aggregation(depth, top)))
+        // As a shop does it, with one choice around several facets.
+        String choice = depth > 0 && random.nextInt(4) == 0 ? query(0) : null;
+        return IntStream.range(0, choice == null ? count : count + 2)
+                .mapToObj(i -> choice == null || random.nextInt(4) == 0
+                        ? "'a%d':{%s}".formatted(i, aggregation(depth, top))
+                        : "'a%d':{'filter':%s,'aggs':%s}".formatted(i, choice, aggregations(1, depth - 1, false)))
                 .collect(Collectors.joining(",", "{", "}"));
     }
 

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.ScoreMode;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class Aggregations {
     private static final Tally[] NO_TALLIES = {};
     private static final int MAX_PER_LEVEL = 1_000;
+
+    /** A filter is compared with no more siblings, so that parsing takes linear time. */
+    private static final int MAX_COMPARED = 32;
 
     /** Lists of terms, ranges and filters all take up to about this many times their text, once they are bound. */
     private static final int BOUND_BYTES_PER_CHARACTER = 32;
@@ -49,12 +53,25 @@ public final class Aggregations {
     private final List<Named> members;
     private final JsonNode definitions;
     private final boolean additive;
+
+    /** For each member, the first that selects the same documents. A shopper's choice is often repeated around every other facet. */
+    private final int[] firstAlike;
+
     private volatile @Nullable String text;
 
     private Aggregations(List<Named> members, JsonNode definitions) {
         this.members = members;
         this.definitions = definitions;
         this.additive = members.stream().allMatch(member -> member.aggregation().isAdditive());
+        this.firstAlike = IntStream.range(0, members.size()).map(this::findFirstAlike).toArray();
+    }
+
+    private int findFirstAlike(int member) {
+        if (!(members.get(member).aggregation() instanceof SingleBucket single)) return member;
+        for (int earlier = 0; earlier < Math.min(member, MAX_COMPARED); earlier++) {
+            if (single.selectsAs(members.get(earlier).aggregation())) return earlier;
+        }
+        return member;
     }
 
     /** Takes the {@code aggs} or {@code aggregations} of a search body. */
@@ -228,15 +245,23 @@ public final class Aggregations {
 
     private Bound bind(Scope scope, Predicate<Aggregation> wanted) throws IOException {
         List<Binding> bindings = new ArrayList<>(members.size());
-        for (Named member : members) {
-            bindings.add(
-                    wanted.test(member.aggregation()) ? member.aggregation().bind(scope) : _ -> IGNORING);
+        Selection[] selections = new Selection[members.size()];
+        for (int i = 0; i < selections.length; i++) {
+            Aggregation member = members.get(i).aggregation();
+            if (!wanted.test(member)) {
+                bindings.add(_ -> IGNORING);
+            } else if (member instanceof SingleBucket single) {
+                if (firstAlike[i] == i) selections[i] = single.select(scope);
+                bindings.add(single.bind(scope, selections[firstAlike[i]]));
+            } else {
+                bindings.add(member.bind(scope));
+            }
         }
         return segment -> {
             Reader[] readers = new Reader[bindings.size()];
             for (int i = 0; i < readers.length; i++)
                 readers[i] = bindings.get(i).open(segment);
-            return new Filler(readers);
+            return new Filler(readers, firstAlike);
         };
     }
 
@@ -249,8 +274,10 @@ public final class Aggregations {
     /** Puts one segment's documents into buckets. */
     public static final class Filler {
         private final Reader[] readers;
+        private final int[] firstAlike;
 
-        private Filler(Reader[] readers) {
+        private Filler(Reader[] readers, int[] firstAlike) {
+            this.firstAlike = firstAlike;
             this.readers = readers;
         }
 
@@ -264,9 +291,19 @@ public final class Aggregations {
             batch.forgetNumbers();
             for (int i = 0; i < readers.length; i++) {
                 pulse.run();
+                if (readers[i] instanceof SingleBucket.Narrowing filter) {
+                    if (firstAlike[i] == i) collectNarrowed(filter.narrow(batch), i, bucket);
+                    continue;
+                }
                 if (readers[i].tookAll(batch, bucket.tallies[i])) continue;
                 int[] docs = batch.docs();
                 for (int at = 0; at < batch.size(); at++) readers[i].collect(docs[at], bucket.tallies[i]);
+            }
+        }
+
+        private void collectNarrowed(MatchBatch narrowed, int first, TallyBucket bucket) throws IOException {
+            for (int i = first; i < readers.length; i++) {
+                if (firstAlike[i] == first) ((SingleBucket.Narrowing) readers[i]).take(narrowed, bucket.tallies[i]);
             }
         }
 

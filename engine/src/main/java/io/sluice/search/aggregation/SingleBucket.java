@@ -5,6 +5,7 @@ import io.sluice.json.JsonOptions;
 import io.sluice.search.column.MatchBatch;
 import java.io.IOException;
 import java.util.function.ToDoubleFunction;
+import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 
 /** One bucket of the documents that pass a test: {@code filter}, {@code missing} and {@code global}. */
@@ -15,22 +16,24 @@ final class SingleBucket implements Aggregation {
     }
 
     private final String type;
+    private final @Nullable JsonNode query;
     private final Selector selector;
     private final Aggregations children;
 
-    private SingleBucket(String type, Selector selector, Aggregations children) {
+    private SingleBucket(String type, @Nullable JsonNode query, Selector selector, Aggregations children) {
         this.type = type;
+        this.query = query;
         this.selector = selector;
         this.children = children;
     }
 
     static SingleBucket filter(JsonNode query, Aggregations children) {
-        return new SingleBucket("filter", scope -> Selection.matching(query, scope), children);
+        return new SingleBucket("filter", query, scope -> Selection.matching(query, scope), children);
     }
 
     static SingleBucket missing(JsonOptions options, Aggregations children) {
         FieldSource source = new FieldSource("missing", options, "keyword");
-        return new SingleBucket("missing", scope -> lacking(source.column(scope)), children);
+        return new SingleBucket("missing", null, scope -> lacking(source.column(scope)), children);
     }
 
     private static Selection lacking(Column column) {
@@ -41,7 +44,7 @@ final class SingleBucket implements Aggregation {
     }
 
     static SingleBucket global(Aggregations children) {
-        return new SingleBucket("global", _ -> _ -> _ -> true, children);
+        return new SingleBucket("global", null, _ -> _ -> _ -> true, children);
     }
 
     boolean isGlobal() {
@@ -68,28 +71,66 @@ final class SingleBucket implements Aggregation {
         };
     }
 
+    /** Whether both are filters, and by the same query. */
+    boolean selectsAs(Aggregation other) {
+        return query != null && other instanceof SingleBucket single && query.equals(single.query);
+    }
+
+    Selection select(Scope scope) throws IOException {
+        return selector.select(scope);
+    }
+
     @Override
     public Binding bind(Scope scope) throws IOException {
-        Selection selection = selector.select(scope);
-        Aggregations.Bound bound = children.bind(scope);
-        return segment -> {
-            Selection.Members members = selection.open(segment);
-            Aggregations.Filler filler = bound.open(segment);
-            return new Reader() {
-                @Override
-                public void collect(int doc, Tally tally) throws IOException {
-                    if (members.contains(doc)) filler.collect(doc, ((FixedBuckets) tally).bucket(0));
-                }
+        return bind(scope, select(scope));
+    }
 
-                @Override
-                public boolean tookAll(MatchBatch batch, Tally tally) throws IOException {
-                    MatchBatch kept = batch.copy();
-                    members.keep(kept);
-                    if (kept.size() > 0) filler.collect(kept, ((FixedBuckets) tally).bucket(0), scope.pulse());
-                    return true;
-                }
-            };
-        };
+    Binding bind(Scope scope, Selection selection) throws IOException {
+        Aggregations.Bound bound = children.bind(scope);
+        return segment -> new Narrowing(selection, bound, segment, scope.pulse());
+    }
+
+    /** It opens nothing before it is needed, since a sibling may narrow the batches for it, and often no document is left. */
+    static final class Narrowing implements Reader {
+        private final Selection selection;
+        private final Aggregations.Bound children;
+        private final LeafReaderContext segment;
+        private final Runnable pulse;
+        private Selection.@Nullable Members members;
+        private Aggregations.@Nullable Filler filler;
+
+        private Narrowing(Selection selection, Aggregations.Bound children, LeafReaderContext segment, Runnable pulse) {
+            this.selection = selection;
+            this.children = children;
+            this.segment = segment;
+            this.pulse = pulse;
+        }
+
+        private Selection.Members members() throws IOException {
+            if (members == null) members = selection.open(segment);
+            return members;
+        }
+
+        private Aggregations.Filler filler() throws IOException {
+            if (filler == null) filler = children.open(segment);
+            return filler;
+        }
+
+        @Override
+        public void collect(int doc, Tally tally) throws IOException {
+            if (members().contains(doc)) filler().collect(doc, ((FixedBuckets) tally).bucket(0));
+        }
+
+        /** A {@link MatchBatch#copy} of those that pass. */
+        MatchBatch narrow(MatchBatch batch) throws IOException {
+            MatchBatch kept = batch.copy();
+            members().keep(kept);
+            return kept;
+        }
+
+        void take(MatchBatch narrowed, Tally tally) throws IOException {
+            if (narrowed.size() > 0) filler().collect(narrowed, ((FixedBuckets) tally).bucket(0), pulse);
+        }
     }
 
     @Override
