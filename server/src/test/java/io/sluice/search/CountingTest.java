@@ -93,6 +93,29 @@ class CountingTest {
         assertThat(lucene.keptCounts().corrected()).isPositive();
     }
 
+    /** The first count is from the files, which leave unwanted terms out. Corrections come from the rows, which do not. */
+    @Test
+    void deletingWhatATermsFilterLeftOutChangesNoCount() throws IOException {
+        lucene = new LuceneSearch(new MemoryLedger(1 << 30));
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int id = 0; id < 10_000; id++) shardOf(id).put("" + id, "{\"brand\":\"b" + id + "\"}");
+            SearchBody body = new SearchBody(
+                    Json.toBytes(
+                            SearchRig.json(
+                                    "{'size':0,'query':{'match_all':{}},'aggs':{'a':{'terms':{'field':'brand','size':1,'include':'b9.'}}}}")));
+            for (int id = 0; id < 6; id++) {
+                rig.publish();
+                List<ShardView> views =
+                        rig.shards.stream().map(RigShard::acquire).toList();
+                check(body, views);
+                views.forEach(ShardView::close);
+                shardOf(id).delete("" + id);
+            }
+        }
+        assertThat(lucene.keptCounts().corrected()).isPositive();
+    }
+
     /** Each shard's buckets would fit the limit, and so would the answer, but not all of them side by side. */
     @Test
     void countingInPartsNeedsNoMoreRoomThanCountingWhole() throws IOException {

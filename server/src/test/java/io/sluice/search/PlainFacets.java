@@ -142,7 +142,8 @@ record PlainFacets(Function<JsonNode, List<Match>> search) {
     private static Comparator<Map.Entry<String, List<Match>>> order(JsonNode order) {
         Comparator<Map.Entry<String, List<Match>>> byKey = Map.Entry.comparingByKey();
         if (order.isObject()) return byKey;
-        return Comparator.<Map.Entry<String, List<Match>>>comparingInt(term -> -term.getValue().size())
+        return Comparator.<Map.Entry<String, List<Match>>>comparingInt(
+                        term -> -term.getValue().size())
                 .thenComparing(order.isArray() ? byKey.reversed() : byKey);
     }
 

@@ -63,7 +63,8 @@ public final class Aggregations {
         this.members = members;
         this.definitions = definitions;
         this.additive = members.stream().allMatch(member -> member.aggregation().isAdditive());
-        this.firstAlike = IntStream.range(0, members.size()).map(this::findFirstAlike).toArray();
+        this.firstAlike =
+                IntStream.range(0, members.size()).map(this::findFirstAlike).toArray();
     }
 
     private int findFirstAlike(int member) {

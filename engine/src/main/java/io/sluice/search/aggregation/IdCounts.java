@@ -115,28 +115,28 @@ final class IdCounts {
      */
     long forEachOfTop(int size, IntToLongFunction tieOrder, Visitor visitor) {
         long[] listed = list();
-        int found = listed.length;
-        int least = 1;
-        long lastOfTied = Long.MAX_VALUE;
-        if (found > size) {
-            LongHeap top = new LongHeap(size, 0);
-            for (int i = 0; i < found; i++) {
-                if (countOf(listed[i]) > top.top()) top.updateTop(countOf(listed[i]));
-            }
-            least = (int) top.top();
-            int places = 0;
-            for (int i = 1; i <= size; i++) places += top.get(i) == least ? 1 : 0;
-            // The heap keeps the greatest, so they go in inverted.
-            LongHeap tied = new LongHeap(places);
-            for (int i = 0; i < found; i++) {
-                if (countOf(listed[i]) == least) tied.insertWithOverflow(~tieOrder.applyAsLong((int) listed[i]));
-            }
-            lastOfTied = ~tied.top();
+        if (listed.length <= size) {
+            // Also those below zero: a correction may take out a term that the files' count had left out as unwanted.
+            for (long each : listed) visitor.accept((int) each, countOf(each));
+            return 0;
         }
+        LongHeap top = new LongHeap(size, 0);
+        for (long each : listed) {
+            if (countOf(each) > top.top()) top.updateTop(countOf(each));
+        }
+        int least = (int) top.top();
+        int places = 0;
+        for (int i = 1; i <= size; i++) places += top.get(i) == least ? 1 : 0;
+        // The heap keeps the greatest, so they go in inverted.
+        LongHeap tied = new LongHeap(places);
+        for (long each : listed) {
+            if (countOf(each) == least) tied.insertWithOverflow(~tieOrder.applyAsLong((int) each));
+        }
+        long lastOfTied = ~tied.top();
         long others = 0;
-        for (int i = 0; i < found; i++) {
-            int id = (int) listed[i];
-            int count = countOf(listed[i]);
+        for (long each : listed) {
+            int id = (int) each;
+            int count = countOf(each);
             if (count > least || (count == least && tieOrder.applyAsLong(id) <= lastOfTied)) visitor.accept(id, count);
             else others += count;
         }

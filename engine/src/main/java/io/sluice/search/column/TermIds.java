@@ -23,7 +23,8 @@ public final class TermIds {
         if (found < 0) return -found;
         long[] grown = ArrayUtil.grow(beginnings, found + 2);
         for (int i = 0; i < Long.BYTES; i++)
-            grown[found + 1] = grown[found + 1] << Byte.SIZE | (i < term.length ? term.bytes[term.offset + i] & 0xFF : 0);
+            grown[found + 1] =
+                    grown[found + 1] << Byte.SIZE | (i < term.length ? term.bytes[term.offset + i] & 0xFF : 0);
         grown[found + 1] ^= Long.MIN_VALUE;
         beginnings = grown;
         return found + 1;
