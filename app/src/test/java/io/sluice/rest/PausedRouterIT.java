@@ -4,6 +4,8 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.launch.TestCluster;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -99,6 +101,29 @@ final class PausedRouterIT {
                 .filter(name -> !name.equals(node))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    @Test
+    void aBodyThatArrivedDuringAPauseIsNotCalledStalled() throws Exception {
+        cluster.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
+        String router = otherThan(cluster.primaryOf("items", 0));
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), URI.create(cluster.url(router)).getPort())) {
+            var answers = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+            socket.getOutputStream()
+                    .write(("PUT /items/_doc/1 HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\n"
+                                    + "Content-Length: 2\r\nExpect: 100-continue\r\n\r\n")
+                            .getBytes(StandardCharsets.UTF_8));
+            assertThat(answers.readLine()).startsWith("HTTP/1.1 100");
+            cluster.pause(router);
+            Thread.sleep(500);
+            socket.getOutputStream().write("{}".getBytes(StandardCharsets.UTF_8));
+            Thread.sleep(31_000);
+            cluster.resume(router);
+
+            assertThat(answers.lines().filter(line -> line.startsWith("HTTP/")).findFirst())
+                    .hasValueSatisfying(status -> assertThat(status).startsWith("HTTP/1.1 503"));
+        }
     }
 
     @Test

@@ -60,10 +60,13 @@ final class Readiness {
     private final Supplier<Stream<ShardId>> shards;
     private final Supplier<List<CopyStatus>> ownCopies;
     private volatile boolean caughtUp;
+    /** It still waits, but every other node has been absent for so long that it serves what it has until one is back. */
+    private volatile boolean standsIn;
 
     // Only the fiber that reviews uses these.
     private final Map<ShardId, Progress> progress = new HashMap<>();
     private long joinedAt = -1;
+    private long hadCompanyAt;
     private @Nullable ShardId awaited;
 
     Readiness(Clock clock, ClusterView cluster, CatalogService catalog, StatusBoard status) {
@@ -87,7 +90,7 @@ final class Readiness {
         Layout layout = cluster.layout();
         if (!layout.isAlive(cluster.localNode())) return false;
         if (!caughtUp && shortShards(layout).isEmpty()) caughtUp = true;
-        return caughtUp;
+        return caughtUp || standsIn;
     }
 
     /** Any thread may call it. */
@@ -115,8 +118,13 @@ final class Readiness {
 
     void review(Others others) {
         Layout layout = cluster.layout();
-        if (!layout.isAlive(cluster.localNode()) || isReady()) return;
+        if (!layout.isAlive(cluster.localNode()) || (isReady() && caughtUp)) return;
+        List<String> sample = sample(layout);
+        boolean deserted = sample.isEmpty() && layout.nodes().size() > 1;
+        if (joinedAt < 0 || !deserted) hadCompanyAt = clock.millis();
         if (joinedAt < 0) joinedAt = clock.millis();
+        standsIn = clock.millis() - hadCompanyAt >= PATIENCE_MILLIS
+                && !account().serving().isEmpty();
         Set<ShardId> advancing = advancing();
         if (clock.millis() - joinedAt < PATIENCE_MILLIS) return;
 
@@ -124,9 +132,8 @@ final class Readiness {
         List<ShardId> lacking = shortShards(layout).stream()
                 .filter(shard -> !serving.contains(shard))
                 .toList();
-        List<String> sample = sample(layout);
         Set<String> asked = new TreeSet<>(sample);
-        lacking.forEach(shard -> asked.addAll(otherHolders(layout, shard)));
+        lacking.forEach(shard -> liveOthers(layout, otherHolders(layout, shard)).forEach(asked::add));
         Map<String, Account> accounts = others.ask(asked);
         ShardId harmable = lacking.stream()
                 .filter(shard ->
@@ -134,7 +141,7 @@ final class Readiness {
                 .findFirst()
                 .orElse(null);
         boolean hasNothingYet = serving.isEmpty() && !advancing.isEmpty();
-        if (harmable == null || !(hasNothingYet || carryTheTraffic(sample, accounts))) caughtUp = true;
+        if (harmable == null || !(hasNothingYet || deserted || carryTheTraffic(sample, accounts))) caughtUp = true;
         else if (!harmable.equals(awaited))
             LOG.warn("not ready until shard {} has loaded, since stopping another node could take it down", harmable);
         awaited = harmable;
@@ -178,7 +185,7 @@ final class Readiness {
 
     private List<String> otherHolders(Layout layout, ShardId shard) {
         Layout.Assignment placed = layout.shards().get(shard);
-        return placed == null ? List.of() : liveOthers(layout, placed.copies()).toList();
+        return placed == null ? List.of() : placed.copies().stream().filter(node -> !node.equals(cluster.localNode())).toList();
     }
 
     private Stream<String> liveOthers(Layout layout, Collection<String> nodes) {
@@ -194,7 +201,7 @@ final class Readiness {
                 .toList();
     }
 
-    /** A shard that no node has loaded has nothing to lose. A silent node may have the last copy. */
+    /** A shard that no node has loaded has nothing to lose. A silent or absent node may have the last copy. */
     private static boolean hangsOnOneNode(ShardId shard, List<String> holders, Map<String, Account> accounts) {
         List<Account> said =
                 holders.stream().map(accounts::get).filter(Objects::nonNull).toList();

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * belongs to the connection's event loop, except that the body passes to a worker while that decodes it.
  */
 final class Exchange {
+    /** Time for the network thread to read what lies in its sockets. */
+    private static final long READING_MILLIS = 200;
+
     private static final String OPAQUE_ID = "X-Opaque-Id";
 
     private static final byte[] NO_BODY = new byte[0];
@@ -180,12 +183,18 @@ final class Exchange {
     /** A client that stops before or within its body would otherwise hold its share of the budget for ever. */
     private void watchForStall(RequestBody incoming) {
         int sizeBefore = incoming.size();
-        stallTimer = context.owner().setTimer(Outgoing.PROGRESS_MILLIS, _ -> {
+        afterReading(Outgoing.PROGRESS_MILLIS, () -> {
             if (incoming.size() - sizeBefore > Outgoing.LEAST_PROGRESS_BYTES) watchForStall(incoming);
             else
                 refuse(new SluiceException(
                         408, "timeout_exception", "the request body stalled for " + Outgoing.PROGRESS_MILLIS + " ms"));
         });
+    }
+
+    /** After a pause of the node its timers fire before its sockets are read, so the verdict waits for that. */
+    private void afterReading(long millis, Runnable verdict) {
+        stallTimer = context.owner()
+                .setTimer(millis, _ -> stallTimer = context.owner().setTimer(READING_MILLIS, _ -> verdict.run()));
     }
 
     private void onEnd(Route route, RestRequest head, RequestBody incoming) {

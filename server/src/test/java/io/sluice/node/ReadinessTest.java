@@ -152,6 +152,40 @@ class ReadinessTest implements Clock, ClusterView {
         assertThat(isReadyAfter(1_000)).isTrue();
     }
 
+    @Test
+    void anAbsenceOfTheNodeWithTheLastCopyDoesNotEndTheWait() {
+        join("self", "writer");
+        place("writer", "self*");
+        others.put("writer", SERVES);
+        serve(SOUND);
+        load(0);
+        assertThat(isReadyAfter(2 * Readiness.PATIENCE_MILLIS)).isFalse();
+
+        leave("writer");
+        assertThat(isReadyAfter(8_000)).isFalse();
+        assertThat(isReadyAfter(Readiness.PATIENCE_MILLIS))
+                .as("no other node can serve the sound index")
+                .isTrue();
+        join("writer");
+        others.put("writer", SERVES);
+        assertThat(isReadyAfter(1_000)).isFalse();
+    }
+
+    @Test
+    void anAbsentNodeMayHaveTheLastCopy() {
+        join("self", "writer", "other");
+        place("writer", "self*");
+        others.put("other", LACKS);
+        leave("writer");
+        load(0);
+        assertThat(isReadyAfter(2 * Readiness.PATIENCE_MILLIS)).isFalse();
+    }
+
+    private void leave(String name) {
+        nodes.put(name, new Layout.Member(name, "", "", "", false, false));
+        others.remove(name);
+    }
+
     private boolean isReadyAfter(long millis) {
         for (long end = now + millis; now < end; now += 1_000) review();
         review();

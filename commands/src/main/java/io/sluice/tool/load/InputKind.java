@@ -38,6 +38,9 @@ final class InputKind {
             "status",
             "success");
 
+    /** A file's only object is taken for a wrapper if it holds this many records, whatever stands beside them. */
+    private static final int MANY_RECORDS = 10;
+
     private boolean sawDocument;
     private @Nullable String onlyLinesList;
 
@@ -58,7 +61,7 @@ final class InputKind {
         if (holdsHits(document.at("/hits/hits")) || holdsHits(document.path("docs")))
             throw new IOException("line " + line + " is a whole answer with its hits" + WANTED
                     + "Convert it with jq -c '(.hits.hits // .docs)[]'");
-        onlyLinesList = sawDocument ? null : wrappedList(document);
+        onlyLinesList = sawDocument ? null : wrapped(document);
         sawDocument = true;
     }
 
@@ -70,8 +73,9 @@ final class InputKind {
 
     void checkEnd() throws IOException {
         if (onlyLinesList != null)
-            throw new IOException("the input is one object around the list [" + onlyLinesList + "]" + WANTED
-                    + "Convert it with jq -c '.NAME[]'");
+            throw new IOException("the input is one object around "
+                    + (onlyLinesList.isEmpty() ? "its records" : "the list [" + onlyLinesList + "]") + WANTED
+                    + "Convert it, as with jq -c '.NAME[]', or PUT it to /INDEX/_doc/ID if it is one document");
     }
 
     private static boolean isBulkAction(JsonNode document) {
@@ -86,6 +90,23 @@ final class InputKind {
 
     private static boolean holdsHits(JsonNode list) {
         return list.isArray() && (list.path(0).has("_source") || list.path(0).has("_index"));
+    }
+
+    private static @Nullable String wrapped(JsonNode document) {
+        String page = wrappedList(document);
+        return page != null ? page : pathOfManyRecords(document);
+    }
+
+    /** They may be in a list, under their ids, or a column under its rows' numbers, as pandas writes one. */
+    private static @Nullable String pathOfManyRecords(JsonNode node) {
+        if (node.size() >= MANY_RECORDS
+                && (node.valueStream().allMatch(JsonNode::isContainerNode) || (node.has("0") && node.has("1"))))
+            return "";
+        for (Map.Entry<String, JsonNode> member : node.properties()) {
+            String rest = pathOfManyRecords(member.getValue());
+            if (rest != null) return rest.isEmpty() ? member.getKey() : member.getKey() + "." + rest;
+        }
+        return null;
     }
 
     /** The name of a list of objects that has nothing but paging beside it. */

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,6 +45,25 @@ class InputKindTest {
             """)
     void documentsThatOnlyResembleItAreTaken(String input, String lines) throws IOException {
         assertThat(documentLines(input)).hasToString(lines);
+    }
+
+    /** Each of ten records is the second column, with its number for a #. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            {'object': 'list', 'data': [@], 'has_more': false}; {'a': #}; [data]
+            {'type': 'FeatureCollection', 'features': [@]}; {'a': #}; [features]
+            {'code': 0, 'result': {'cursor': 'x', 'rows': [@]}}; [#, 'mug']; [result.rows]
+            {'price': {@}}; '#': 9.5; [price]
+            {@}; 'sku-#': {'a': 1}; around its records
+            """)
+    void aLoneObjectAroundManyRecordsIsRefused(String wrapper, String record, String complaint) throws IOException {
+        String input = wrapper.replace(
+                "@",
+                IntStream.range(0, 10)
+                        .mapToObj(n -> record.replace("#", String.valueOf(n)))
+                        .collect(Collectors.joining(",")));
+        assertThatIOException().isThrownBy(() -> documentLines(input)).withMessageContaining(complaint);
+        assertThat(documentLines(input + "|" + input)).containsExactly(1L, 2L);
     }
 
     private static List<Long> documentLines(String input) throws IOException {
