@@ -8,6 +8,9 @@
 
 **Fix.** It waits for as long as the next stop could take a shard down, unless the other nodes are unready too. [The options](../lag-and-readiness.md#readiness) are with the rule's history.
 
+An independent test then paused the node with the last copy for 8 s, and the loading node was ready for good: an absent node was neither a holder nor one to ask. It now counts as a holder. A node that is left alone for 30 s
+is ready only until another is back. Taking every verdict back like that would make the nodes of a restarted cluster flap, since each looks at the others'.
+
 **Cost.** A roll takes as long as its copies need, and stops at a shard whose last copy cannot be copied.
 
 **Test.** `ReadinessTest`.

@@ -108,7 +108,8 @@ final class PausedRouterIT {
         cluster.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
         String router = otherThan(cluster.primaryOf("items", 0));
         try (Socket socket = new Socket(
-                InetAddress.getLoopbackAddress(), URI.create(cluster.url(router)).getPort())) {
+                InetAddress.getLoopbackAddress(),
+                URI.create(cluster.url(router)).getPort())) {
             var answers = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
             socket.getOutputStream()
                     .write(("PUT /items/_doc/1 HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\n"

@@ -185,7 +185,11 @@ final class Readiness {
 
     private List<String> otherHolders(Layout layout, ShardId shard) {
         Layout.Assignment placed = layout.shards().get(shard);
-        return placed == null ? List.of() : placed.copies().stream().filter(node -> !node.equals(cluster.localNode())).toList();
+        return placed == null
+                ? List.of()
+                : placed.copies().stream()
+                        .filter(node -> !node.equals(cluster.localNode()))
+                        .toList();
     }
 
     private Stream<String> liveOthers(Layout layout, Collection<String> nodes) {
