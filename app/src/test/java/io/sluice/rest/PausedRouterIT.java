@@ -111,10 +111,15 @@ final class PausedRouterIT {
                 InetAddress.getLoopbackAddress(),
                 URI.create(cluster.url(router)).getPort())) {
             var answers = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
-            socket.getOutputStream()
-                    .write(("PUT /items/_doc/1 HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\n"
-                                    + "Content-Length: 2\r\nExpect: 100-continue\r\n\r\n")
-                            .getBytes(StandardCharsets.UTF_8));
+            String head = String.join(
+                    "\r\n",
+                    "PUT /items/_doc/1 HTTP/1.1",
+                    "Host: x",
+                    "Content-Type: application/json",
+                    "Content-Length: 2",
+                    "Expect: 100-continue",
+                    "\r\n");
+            socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
             assertThat(answers.readLine()).startsWith("HTTP/1.1 100");
             cluster.pause(router);
             Thread.sleep(500);
