@@ -50,6 +50,8 @@ final class ShopPhase {
     private int sent;
     private int refused;
     private int failed;
+    /** Those of the failed that no overload explains. */
+    private int errors;
 
     ShopPhase(Venue venue) {
         this.venue = venue;
@@ -82,6 +84,7 @@ final class ShopPhase {
                 venue.shoppers.saw(search, answer.at("/hits/hits"));
                 if (keep) kept.add(new SeenSearch(search, answer, sentNanos, now));
             } catch (IOException e) {
+                if (reply.status() == 400 || reply.status() == 500) errors++;
                 if (reply.status() == 429) refused++;
                 else if (failed++ == 0) System.err.println(e.getMessage() + ", for " + request.body());
             } finally {
@@ -106,6 +109,7 @@ final class ShopPhase {
                 .put("answered", all.getTotalCount())
                 .put("refused", refused)
                 .put("failed", failed)
+                .put("errors", errors)
                 .put("cpu_cores", ShopReport.round(cpuMillis / 1e3 / seconds))
                 .put("generator_delay_p99_ms", delayMicros.getValueAtPercentile(99) / 1e3);
         if (all.getTotalCount() > 0)

@@ -58,7 +58,7 @@ final class ShopReport {
     void addRulings(List<Ruling> rulings, Goods goods) {
         List<Ruling> wrong =
                 rulings.stream().filter(ruling -> ruling.mistake() != null).toList();
-        json.put("passed", wrong.isEmpty()).put("wrong_answers", wrong.size());
+        json.put("wrong_answers", wrong.size());
         System.out.printf(
                 Locale.ROOT, "%n%-16s %22s %22s %22s%n", "mean; median", "matches", "leading listings", "postings");
         for (SearchKind kind : SearchKind.values())
@@ -103,9 +103,11 @@ final class ShopReport {
         return String.format(Locale.ROOT, "%,d; %,d", mean, values[values.length / 2]);
     }
 
-    /** Returns the exit code. */
+    /** Returns the exit code. A system that cannot run some searches must not pass for a cheap one. */
     int finish() {
-        System.out.println(json);
-        return json.path("passed").asBoolean() ? 0 : 1;
+        boolean passed = json.path("wrong_answers").asInt() == 0
+                && json.findValues("errors").stream().allMatch(errors -> errors.asInt() == 0);
+        System.out.println(json.put("passed", passed));
+        return passed ? 0 : 1;
     }
 }
