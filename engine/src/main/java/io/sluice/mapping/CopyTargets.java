@@ -17,7 +17,7 @@ final class CopyTargets {
         List<String> faults = new ArrayList<>();
         for (MappedField field : fields) {
             for (String target : field.copyTo()) {
-                String fault = fault(root, target);
+                String fault = fault(root, field, target);
                 if (fault != null)
                     faults.add("[copy_to] of field [" + field.name() + "] names [" + MappingSize.shown(target)
                             + "], which " + fault);
@@ -26,7 +26,7 @@ final class CopyTargets {
         return faults;
     }
 
-    private static @Nullable String fault(MappedObject root, String target) {
+    private static @Nullable String fault(MappedObject root, MappedField from, String target) {
         List<String> path = List.of(target.split("\\.", -1));
         if (path.stream().anyMatch(String::isBlank)) return "is empty or has an empty part";
         if (Schema.isReserved(path.getFirst())) return "is a metadata field";
@@ -34,7 +34,8 @@ final class CopyTargets {
         for (String name : path) {
             if (!(reached instanceof MappedObject object)) return "lies inside another field";
             if (!object.enabled()) return "lies inside an object that is not enabled";
-            reached = object.children().get(name);
+            if (object.nesting() != null && !from.name().startsWith(object.prefix())) return "lies inside a nested object that the field is not in";
+reached = object.children().get(name);
             if (reached == null) return MappingSize.faultOf("", target);
         }
         return reached instanceof MappedObject ? "is an object" : null;

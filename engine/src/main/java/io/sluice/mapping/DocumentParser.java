@@ -40,6 +40,7 @@ public final class DocumentParser {
     private static final int BYTES_FOR_A_FIELD = 72;
 
     private static final int BYTES_FOR_A_NODE = 80;
+private static final int BYTES_FOR_A_NESTED_DOCUMENT = 200;
     /** Values that make no field, as under {@code ignore_above}, are not limited by {@link #MAX_VALUES}. */
     private static final int STEPS_FOR_A_VALUE = 2;
 
@@ -52,11 +53,12 @@ public final class DocumentParser {
     private final Schema schema;
     private final String id;
     private final JsonParser json;
-    private final List<IndexableField> fields = new ArrayList<>(48);
+    private final DocumentBlock block = new DocumentBlock();
     private final Map<String, JsonNode> additions = new LinkedHashMap<>();
     private final boolean lenient;
     private final Meter meter = Meter.current();
     private long addedCharacters;
+private int values;
     private boolean copying;
 
     private DocumentParser(Schema schema, String id, JsonParser json, boolean lenient) {
@@ -68,7 +70,7 @@ public final class DocumentParser {
 
     public static ParsedDocument parse(Schema schema, String id, byte[] source) {
         DocumentParser pass = read(schema, id, source, false);
-        if (pass.additions.isEmpty()) return new ParsedDocument.Fields(pass.fields);
+        if (pass.additions.isEmpty()) return new ParsedDocument.Fields(pass.fields());
         ObjectNode addition = Json.object();
         Schema extended = schema;
         // A document that its own additions would not accept must leave the mapping alone. What a template maps may
@@ -90,7 +92,7 @@ public final class DocumentParser {
 
     /** For a source that an older schema accepted, as in a log: it leaves out whatever this schema would refuse. */
     public static List<IndexableField> parseLenient(Schema schema, String id, byte[] source) {
-        return read(schema, id, source, true).fields;
+        return read(schema, id, source, true).fields();
     }
 
     private static DocumentParser read(Schema schema, String id, byte[] source, boolean lenient) {
@@ -106,7 +108,7 @@ public final class DocumentParser {
             });
             if (json.nextToken() != null)
                 throw SluiceException.mapping("failed to parse: there is text after the document");
-            schema.rules().order().addKeyTo(pass.fields);
+            
             return pass;
         } catch (IOException e) {
 
@@ -114,13 +116,28 @@ public final class DocumentParser {
         }
     }
 
-    /** For a caller that only asks whether a document fits. The primary that indexes it measures its plain texts. */
+    private List<IndexableField> fields() { return block.finish(schema.rules().order()); }
+
+/** For a caller that only asks whether a document fits. The primary that indexes it measures its plain texts. */
     private static Meter meterOfItsOwn() {
         MemoryClaim alone = MemoryLedger.forWholeHeap().requests().open();
         return Meter.forNewDocument(new Meter.Shared(Long.MAX_VALUE), made -> alone.add(made - alone.bytes()));
     }
 
-    private void object(MappedObject object) throws IOException {
+    private void nested(MappedObject object, MappedObject.Nesting nesting) throws IOException {
+ block.begin(object, nesting, schema.rules().maxNestedObjects());
+ object(object);
+ int added = block.end(nesting);
+ values += added;
+ meter.addBytes(BYTES_FOR_A_NESTED_DOCUMENT + (long) added * BYTES_FOR_A_FIELD);
+ if (values > MAX_VALUES && !lenient) throw tooManyValues();
+}
+
+private static SluiceException tooManyValues() {
+ return SluiceException.mapping("a document may index at most " + MAX_VALUES + " values");
+}
+
+private void object(MappedObject object) throws IOException {
         if (!object.enabled()) {
             json.skipChildren();
             return;
@@ -158,7 +175,10 @@ public final class DocumentParser {
                 throw SluiceException.mapping(
                         "Could not add [" + parent.prefix() + name + "]: " + field + " is not an object");
         };
-        if (object != null && object.enabled()) property(object, name.substring(dot + 1));
+        if (object != null && object.nesting() != null && object.enabled() && !copying) {
+ throw SluiceException.mapping("Cannot add a value for field [" + parent.prefix() + name + "] since one of the intermediate objects is mapped as a nested object: [" + object.path() + "]");
+}
+if (object != null && object.enabled()) property(object, name.substring(dot + 1));
         else json.skipChildren();
     }
 
@@ -182,8 +202,9 @@ public final class DocumentParser {
             field(field, token);
         } else if (token == JsonToken.START_OBJECT) {
             MappedObject object = mapped instanceof MappedObject known ? known : newObject(parent, name);
-            if (object != null) object(object);
-            else json.skipChildren();
+            if (object == null) json.skipChildren();
+ else if (object.nesting() != null && object.enabled()) nested(object, object.nesting());
+ else object(object);
         } else if (token == JsonToken.VALUE_NULL) {
             return;
         } else if (mapped == null) {
@@ -230,10 +251,11 @@ public final class DocumentParser {
     private void index(MappedField field, JsonToken token, String text) throws IOException {
         meter.addSteps(STEPS_FOR_A_VALUE);
         try {
-            if (fields.size() >= MAX_VALUES)
-                throw SluiceException.mapping("a document may index at most " + MAX_VALUES + " values");
+            if (values >= MAX_VALUES) throw tooManyValues();
+List<IndexableField> fields = block.fieldsFor(field);
             int before = fields.size();
             field.index(token, text, fields);
+values += fields.size() - before;
             for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {
             meter.addSteps(STEPS_FOR_A_FAILURE + text.length());
@@ -302,7 +324,7 @@ public final class DocumentParser {
             throw MappingMerger.tooDeep(maxDepth, prefix);
         ObjectNode definition = DynamicFields.typed("object");
         return addNew(parent, name, definition)
-                ? new MappedObject(prefix, Dynamic.TRUE, true, Map.of(), definition)
+                ? new MappedObject(prefix, Dynamic.TRUE, true, null, Map.of(), definition)
                 : null;
     }
 

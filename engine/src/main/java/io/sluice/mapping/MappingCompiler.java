@@ -1,5 +1,6 @@
 package io.sluice.mapping;
 
+import io.sluice.index.document.MetadataFields;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -36,7 +37,7 @@ final class MappingCompiler {
             "_index",
             "_header",
             "_ignored",
-            "_nested_path",
+            MetadataFields.NESTED_PATH,
             "_doc_count",
             "_data_stream_timestamp",
             MappedField.FIELD_NAMES);
@@ -47,7 +48,8 @@ final class MappingCompiler {
     private final IndexRules rules;
     private final List<DynamicTemplate> templates = new ArrayList<>();
     private final Map<String, MappedField> fields = new LinkedHashMap<>();
-    private int count;
+    private final Map<String, MappedObject> nested = new LinkedHashMap<>();
+private int count;
 
     MappingCompiler(IndexRules rules) {
         this.rules = rules;
@@ -67,7 +69,10 @@ final class MappingCompiler {
         return count;
     }
 
-    List<DynamicTemplate> templates() {
+    /** The nested objects by path, once {@link #root} has run. */
+Map<String, MappedObject> nested() { return nested; }
+
+List<DynamicTemplate> templates() {
         return templates;
     }
 
@@ -95,7 +100,7 @@ final class MappingCompiler {
             templates.add(DynamicTemplate.parse(entry, rules));
             options.changed().withArrayProperty("dynamic_templates").add(entry);
         }
-        MappedObject root = object("", options, Dynamic.TRUE);
+        MappedObject root = object("", options, Dynamic.TRUE, null);
         for (String name : root.children().keySet()) {
             if (RESERVED.contains(name))
                 throw SluiceException.mapping("Field [" + name + "] is a metadata field and cannot be mapped");
@@ -103,7 +108,7 @@ final class MappingCompiler {
         return root;
     }
 
-    private MappedObject object(String prefix, JsonOptions options, Dynamic inherited) {
+    private MappedObject object(String prefix, JsonOptions options, Dynamic inherited, MappedObject.@Nullable Nesting nesting) {
         ObjectNode definition = options.changed();
         Dynamic dynamic = options.choice("dynamic", inherited);
         if (options.get("dynamic") != null)
@@ -118,15 +123,24 @@ final class MappingCompiler {
             definition.withObjectProperty("properties").set(name, mapped.definition());
         });
         options.finish();
-        return new MappedObject(prefix, dynamic, enabled, children, definition);
+        return new MappedObject(prefix, dynamic, enabled, nesting, children, definition);
     }
 
     private MappedObject childObject(String name, JsonNode definition, Dynamic inherited) {
         count();
         var options = new JsonOptions(definition, "object [" + name + "]", SluiceException::mapping);
         options.get("type");
-        if (!definition.has("properties")) options.changed().put("type", "object");
-        return object(name + ".", options, inherited);
+        if (!MappingMerger.isNested(definition)) {
+ if (!definition.has("properties")) options.changed().put("type", "object");
+ return object(name + ".", options, inherited, null);
+ }
+ options.changed().put("type", "nested");
+ var nesting = new MappedObject.Nesting(options.flag("include_in_parent", false), options.flag("include_in_root", false));
+ MappedObject object = object(name + ".", options, inherited, nesting);
+ nested.put(name, object);
+ if (nested.size() > rules.maxNestedFields())
+   throw SluiceException.illegalArgument("Limit of nested fields [" + rules.maxNestedFields() + "] has been exceeded");
+ return object;
     }
 
     private MappedField field(String name, JsonNode definition, boolean isSubfield) {

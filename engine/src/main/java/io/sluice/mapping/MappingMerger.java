@@ -1,5 +1,6 @@
 package io.sluice.mapping;
 
+import io.sluice.mapping.field.MappedObject.Nesting;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -39,12 +40,15 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
     }
 
     static boolean isObject(JsonNode definition) {
-        return definition.path("type").asText("object").equals("object");
-    }
+        return definition.path("type").asText("object").equals("object") || isNested(definition);
+}
+
+static boolean isNested(JsonNode definition) { return definition.path("type").asText().equals("nested"); }
 
     static void requireCompatible(Mapped before, @Nullable Mapped after, String name) {
         if (before instanceof MappedObject object && after instanceof MappedObject next) {
-            if (object.enabled() != next.enabled()) throw conflict(name, "enabled", object.enabled(), next.enabled());
+            requireSameNesting(object.nesting(), next.nesting(), name);
+if (object.enabled() != next.enabled()) throw conflict(name, "enabled", object.enabled(), next.enabled());
             object.children()
                     .forEach((key, child) ->
                             requireCompatible(child, next.children().get(key), object.prefix() + key));
@@ -65,7 +69,14 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
         }
     }
 
-    /** Null if it is not set. Only for an analyzer does that mean the one named "default". */
+    private static void requireSameNesting(@Nullable Nesting was, @Nullable Nesting is, String name) {
+ if (Objects.equals(was, is)) return;
+ if (was == null || is == null)
+   throw SluiceException.illegalArgument("cannot change object mapping [" + name + "] from " + (was == null ? "non-nested to nested" : "nested to non-nested"));
+ throw was.inParent() != is.inParent() ? conflict(name, "include_in_parent", was.inParent(), is.inParent()) : conflict(name, "include_in_root", was.inRoot(), is.inRoot());
+}
+
+/** Null if it is not set. Only for an analyzer does that mean the one named "default". */
     private static @Nullable String valueOf(MappedField field, String parameter) {
         JsonNode value = field.definition().get(parameter);
         if (value == null) return parameter.equals("analyzer") ? "default" : null;
@@ -104,7 +115,9 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
         if (isObject(definition) && (existing == null || isObject(existing))) {
             if (existing == null && definition.isEmpty())
                 throw SluiceException.mapping("No type specified for field [" + prefix + name + "]");
-            mergeObject(siblings.withObjectProperty(name), definition, prefix + name + ".", depth + 1);
+            boolean keepsNesting = keepExisting && existing != null && (isNested(existing) || isNested(definition));
+ JsonNode added = keepsNesting ? definition.<ObjectNode>deepCopy().retain("properties") : definition;
+ mergeObject(siblings.withObjectProperty(name), added, prefix + name + ".", depth + 1);
         } else if (existing == null || !keepExisting) {
             siblings.set(name, mergeField(existing, definition, prefix + name));
         }

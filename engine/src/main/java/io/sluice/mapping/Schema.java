@@ -1,5 +1,7 @@
 package io.sluice.mapping;
 
+import io.sluice.mapping.field.Mapped;
+import io.sluice.mapping.field.IndexOrder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -31,7 +33,8 @@ public final class Schema {
     private final MappedObject root;
     private final List<DynamicTemplate> templates;
     private final Map<String, MappedField> fields;
-    private final int roomForFields;
+    private final Map<String, MappedObject> nested;
+private final int roomForFields;
     private final Map<String, MappedField> metadataFields;
     private final Map<String, List<String>> copySources = new HashMap<>();
     private final Shapes shapes = new Shapes(this);
@@ -42,6 +45,7 @@ public final class Schema {
         this.rules = rules;
         root = compiler.root(expanded);
         fields = compiler.fields();
+nested = compiler.nested();
         roomForFields = rules.maxFields() - compiler.counted();
         for (MappedField field : fields.values()) {
             for (String target : field.copyTo())
@@ -71,6 +75,10 @@ public final class Schema {
         Schema schema = new Schema(rules, merged(rules, Json.object(), mappings, false));
         schema.refuseCopyFaultsBeyond(List.of());
         rules.order().requireFieldsOf(schema.fields::get);
+ for (IndexOrder.Level level : rules.order().levels()) {
+   if (!schema.levelOf(level.field()).isEmpty())
+     throw SluiceException.illegalArgument("index sorting on nested fields is not supported: found nested sort field [" + level.field() + "]");
+ }
         return schema;
     }
 
@@ -101,7 +109,26 @@ public final class Schema {
         return field != null ? field : metadataFields.get(name);
     }
 
-    /** The fields whose full names match, where {@code *} stands for any text. A wildcard skips metadata fields. */
+    /** Whether the path is that of an object of the type {@code nested}. */
+public boolean isNested(String path) { return nested.containsKey(path); }
+
+/** Whether the path is that of an object of any type. */
+public boolean isObject(String path) {
+  Mapped reached = root;
+  for (String name : path.split("\\.", -1)) reached = reached instanceof MappedObject object ? object.children().get(name) : null;
+  return reached instanceof MappedObject;
+}
+
+/** The path of the innermost nested object around a field or object. It is empty if there is none. */
+public String levelOf(String name) {
+  if (nested.isEmpty()) return "";
+  for (int dot = name.lastIndexOf('.'); dot > 0; dot = name.lastIndexOf('.', dot - 1)) {
+    if (isNested(name.substring(0, dot))) return name.substring(0, dot);
+  }
+  return "";
+}
+
+/** The fields whose full names match, where {@code *} stands for any text. A wildcard skips metadata fields. */
     public List<MappedField> fieldsMatching(String pattern) {
         if (!pattern.contains("*")) return Stream.ofNullable(field(pattern)).toList();
         return fields.values().stream()

@@ -17,17 +17,30 @@ public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> e
      * @param value as the field's doc values hold it
      * @param json as the client wrote it
      * @param compacts whether the objects around it lose their white space, as they do in a partial update
+     * @param child for a field of a nested object, that object's place in its list, and else {@link #OF_THE_ROOT}
      */
-    public record Edit(String field, long value, String json, boolean compacts) {}
+public record Edit(String field, long value, String json, boolean compacts, int child) {
+  public static final int OF_THE_ROOT = -1;
+
+  public Edit(String field, long value, String json, boolean compacts) { this(field, value, json, compacts, OF_THE_ROOT); }
+
+  public boolean isNested() { return child != OF_THE_ROOT; }
+
+  private boolean hasTargetOf(Edit other) { return child == other.child && field.equals(other.field); }
+
+  private Edit compacting(boolean now) { return new Edit(field, value, json, now, child); }
+}
+
+public Amendment with(List<Edit> others) { return new Amendment(version, seqNo, primaryTerm, others); }
 
     /** One amendment that does what this one and then the later one do. */
     public Amendment then(Amendment later) {
         List<Edit> all = new ArrayList<>(edits);
         for (Edit edit : later.edits) {
             int at = 0;
-            while (at < all.size() && !all.get(at).field.equals(edit.field)) at++;
+            while (at < all.size() && !all.get(at).hasTargetOf(edit)) at++;
             if (at == all.size()) all.add(edit);
-            else all.set(at, new Edit(edit.field, edit.value, edit.json, edit.compacts || all.get(at).compacts));
+            else all.set(at, edit.compacting(edit.compacts || all.get(at).compacts));
         }
         return new Amendment(later.version, later.seqNo, later.primaryTerm, all);
     }
@@ -76,6 +89,17 @@ public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> e
             if (within == null) within = new ArrayList<>();
             within.add(edit);
         }
-        return within == null || !old.isObject() ? null : edited(old, prefix + name + '.', within);
-    }
+        if (within == null) return null;
+ if (old.isArray()) return editedList(old, prefix + name + '.', within);
+ return old.isObject() ? edited(old, prefix + name + '.', within) : null;
+}
+
+/** An update replaces a list whole, so nothing in it loses its white space. */
+private static RawJson editedList(RawJson list, String prefix, List<Edit> edits) {
+ return list.withElements((old, place) -> {
+   List<Edit> own = new ArrayList<>(0);
+   for (Edit edit : edits) { if (edit.child == place) own.add(edit.compacting(false)); }
+   return own.isEmpty() ? null : edited(old, prefix, own);
+ });
+}
 }

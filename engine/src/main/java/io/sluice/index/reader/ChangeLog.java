@@ -1,5 +1,7 @@
 package io.sluice.index.reader;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.sluice.index.amendment.Amendments;
 import io.sluice.index.amendment.Row;
 import io.sluice.index.document.MetadataFields;
@@ -44,9 +46,10 @@ public final class ChangeLog {
     /**
      * @param docs ascending
      * @param rows what each had before, or null if it had no amendment
+     * @param nestedRows those that their nested documents had, by root
      */
     private record Step(
-            Mark from, Mark to, int[] docs, @Nullable Row[] rows, long bytes) {}
+            Mark from, Mark to, int[] docs, @Nullable Row[] rows, Map<Integer, List<Row>> nestedRows, long bytes) {}
 
     private final long maxBytes;
     private final Deque<Step> newestFirst = new ArrayDeque<>();
@@ -66,14 +69,19 @@ public final class ChangeLog {
                 .filter(latest::isLive)
                 .toArray();
         @Nullable Row[] rows = new Row[docs.length];
-        long stepBytes = BYTES_PER_STEP;
+        Map<Integer, List<Row>> nestedRows = new HashMap<>(0);
+long stepBytes = BYTES_PER_STEP;
         // A step that passes the limit is dropped below, with all before it.
         for (int i = 0; i < docs.length && stepBytes <= maxBytes; i++) {
             Row row = latest.amendments().row(docs[i]);
             rows[i] = row;
             stepBytes += BYTES_PER_CHANGE + (row == null ? 0 : ROW_BYTES + row.bytes().length);
+ if (row == null || position.families() == null) continue;
+ List<Row> nested = latest.amendments().rowsNestedIn(row);
+ if (!nested.isEmpty()) nestedRows.put(docs[i], nested);
+ for (Row one : nested) stepBytes += 2 * ROW_BYTES + one.bytes().length;
         }
-        newestFirst.addFirst(new Step(Mark.of(latest), mark, docs, rows, stepBytes));
+        newestFirst.addFirst(new Step(Mark.of(latest), mark, docs, rows, nestedRows, stepBytes));
         latest = position;
         bytes += stepBytes;
         while (bytes > maxBytes) bytes -= newestFirst.removeLast().bytes();
@@ -142,7 +150,8 @@ public final class ChangeLog {
                 while (docOf(changes[at]) != doc) at++;
                 Step step = oldestFirst.get((int) changes[at]);
                 Row was = step.rows()[Arrays.binarySearch(step.docs(), doc)];
-                if (was != null) rows.add(was);
+                rows.addAll(step.nestedRows().getOrDefault(doc, List.of()));
+if (was != null) rows.add(was);
                 Row row = now.amendments().row(doc);
                 sameValues &= row == null || (was != null && was.seqNo() == row.seqNo());
             }
@@ -150,8 +159,7 @@ public final class ChangeLog {
                     gone,
                     sameValues
                             ? view
-                            : view.at(new Position(
-                                    now.deletes(), Amendments.none(view.core()).with(rows))),
+                            : view.at(now.with(now.removed(), Amendments.none(view.core()).with(rows))),
                     IntStream.of(gone).filter(now::isLive).toArray());
         }
     }

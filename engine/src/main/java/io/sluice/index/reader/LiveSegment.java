@@ -1,5 +1,7 @@
 package io.sluice.index.reader;
 
+import org.apache.lucene.index.IndexReader;
+import java.io.UncheckedIOException;
 import io.sluice.index.amendment.AmendedReader;
 import io.sluice.index.amendment.Amendments;
 import java.io.IOException;
@@ -34,14 +36,14 @@ public final class LiveSegment extends AmendedReader {
         SegmentReader core = (SegmentReader) leaf;
         Deletes deletes = Deletes.none(core.maxDoc());
         if (core.hasDeletions()) deletes = deletes.with(DocIdGaps.newlyDeleted(null, core.getLiveDocs()));
-        return outsideACheckpoint(core, deletes);
+        try { return outsideACheckpoint(core, deletes); } catch (IOException e) { throw new UncheckedIOException(e); }
     }
 
-    static LiveSegment outsideACheckpoint(SegmentReader core, Deletes deletes) {
+    static LiveSegment outsideACheckpoint(SegmentReader core, Deletes deletes) throws IOException {
         return new LiveSegment(
                 core,
                 ReaderState.Segment.asWritten(core.getSegmentName()),
-                new Position(deletes, Amendments.none(core)),
+                Position.unamended(core, deletes),
                 null);
     }
 
@@ -58,7 +60,7 @@ public final class LiveSegment extends AmendedReader {
         try {
             Position from = previous != null
                     ? previous.position
-                    : new Position(Deletes.none(core.maxDoc()), Amendments.none(core));
+                    : Position.unamended(core, Deletes.none(core.maxDoc()));
             ReaderState.Segment was = previous != null ? previous.state : ReaderState.Segment.asWritten(state.name());
             return new LiveSegment(
                     core, state, new Positions(cores.directory()).advance(from, was, state), cores.recipes());
@@ -68,7 +70,12 @@ public final class LiveSegment extends AmendedReader {
         }
     }
 
-    private SegmentReader shareCore() {
+    /** How many of a checkpoint's documents have been deleted. Unlike the reader's own count, it leaves out the live nested ones. */
+public static int removedFrom(IndexReader shard) {
+  return shard.leaves().stream().mapToInt(leaf -> of(leaf.reader()).position.removedCount()).sum();
+}
+
+private SegmentReader shareCore() {
         core.incRef();
         return core;
     }

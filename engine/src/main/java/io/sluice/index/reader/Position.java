@@ -1,5 +1,10 @@
 package io.sluice.index.reader;
 
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.index.SegmentReader;
+import io.sluice.index.document.Families;
 import io.sluice.index.amendment.AmendedValues;
 import io.sluice.index.amendment.Amendments;
 import java.util.Arrays;
@@ -11,19 +16,53 @@ import java.util.stream.IntStream;
  * What has happened to a segment by some checkpoint: its deletes and its amendments. Whoever derives something costly from
  * a segment notes the position that it reflects, and corrects it for the documents {@link #changedSince changed since}.
  * It is immutable, holds no file open, and shares most of its memory with the positions near it.
+ *
+ * <p>A nested document counts as deleted here, so that no search has to know of them. Only what starts from a root reaches them.
  */
 public final class Position {
-    private final Deletes deletes;
-    private final Amendments amendments;
+    /** The {@link #removed} documents and the nested ones. */
+private final Deletes deletes;
 
-    Position(Deletes deletes, Amendments amendments) {
-        this.deletes = deletes;
-        this.amendments = amendments;
-    }
+private final Deletes removed;
+private final Amendments amendments;
+private final @Nullable Families families;
+
+private Position(Deletes deletes, Deletes removed, Amendments amendments, @Nullable Families families) {
+  this.deletes = deletes;
+  this.removed = removed;
+  this.amendments = amendments;
+  this.families = families;
+}
+
+static Position unamended(SegmentReader core, Deletes removed) throws IOException {
+  return of(removed, Amendments.none(core), Families.of(core));
+}
+
+private static Position of(Deletes removed, Amendments amendments, @Nullable Families families) {
+  return new Position(families == null ? removed : removed.hidingAllBut(families.roots(), null, null), removed, amendments, families);
+}
+
+/** Another position of the same segment. */
+@SuppressWarnings("ReferenceEquality")
+Position with(Deletes nowRemoved, Amendments nowAmended) {
+  Deletes hidden = nowRemoved == removed ? deletes : families == null ? nowRemoved : nowRemoved.hidingAllBut(families.roots(), removed, deletes);
+  return new Position(hidden, nowRemoved, nowAmended, families);
+}
+
+/** Null if the segment has no nested document. */
+public @Nullable Families families() { return families; }
+
+/** How many documents the writer has deleted, nested ones included. */
+public int removedCount() { return removed.count(); }
+
+/** The writer's live documents, nested ones included. Null if that is all. */
+public @Nullable Bits unremoved() { return removed.count() == 0 ? null : removed.liveDocs().asReadOnlyBits(); }
+
+Deletes removed() { return removed; }
 
     /** The same segment as it was written, with nothing deleted or amended. */
     public Position original() {
-        return new Position(Deletes.none(deletes.maxDoc()), amendments.none());
+        return of(Deletes.none(deletes.maxDoc()), amendments.none(), families);
     }
 
     public boolean isLive(int doc) {
@@ -53,12 +92,12 @@ public final class Position {
 
     /** At most. Deletes are a bit for each document, in the pages that have any. */
     long heapBytes() {
-        return amendments.heapBytes() + (deletedCount() == 0 ? 0 : deletes.maxDoc() / Byte.SIZE);
+        return amendments.heapBytes() + (removedCount() == 0 ? 0 : deletes.maxDoc() / Byte.SIZE) + (families == null ? 0 : families.heapBytes() + deletes.maxDoc() / Byte.SIZE);
     }
 
     /** The heap that keeping this position takes beside keeping the other, which is of the same segment. */
     public long bytesNotSharedWith(Position other) {
-        return deletes.bytesNotSharedWith(other.deletes) + amendments.bytesNotSharedWith(other.amendments);
+        return deletes.bytesNotSharedWith(other.deletes) + (families == null ? 0 : removed.bytesNotSharedWith(other.removed)) + amendments.bytesNotSharedWith(other.amendments);
     }
 
     Deletes deletes() {

@@ -12,7 +12,7 @@ import org.apache.lucene.store.IndexInput;
 /** Reaches the position that a checkpoint describes from another of the same segment, reading only what is new. */
 record Positions(Directory directory) {
     Position advance(Position from, ReaderState.Segment was, ReaderState.Segment next) throws IOException {
-        return new Position(deletes(from.deletes(), was, next), amendments(from, next));
+        return from.with(deletes(from.removed(), was, next), amendments(from, next));
     }
 
     /** The old deletes and the delta can add up to the stated count only if the old ones are all still deleted. */

@@ -1,5 +1,6 @@
 package io.sluice.index.writer;
 
+import io.sluice.index.document.Families;
 import io.sluice.index.amendment.AmendedReader;
 import io.sluice.index.amendment.Amendments;
 import io.sluice.index.document.Amendment;
@@ -40,7 +41,10 @@ final class Amender {
     /** The last sequence number that each segment's latest merge folds in. */
     private final Map<String, Long> folded = new ConcurrentHashMap<>();
 
-    /** @param place where its document was, if it had been flushed */
+    /** Of the segments whose nested documents have been amended. Only flushes use it. */
+private final Map<String, Families> families = new HashMap<>();
+
+/** @param place where its document was, if it had been flushed */
     record Waiting(String id, @Nullable Place place, Amendment amendment) {}
 
     Amender(List<LiveSegment> base) {
@@ -112,6 +116,7 @@ final class Amender {
         targets.forEach((name, target) -> updated.put(name, target.pack()));
         publish(updated);
         folded.keySet().retainAll(updated.keySet());
+families.keySet().retainAll(updated.keySet());
     }
 
     /** The segment may have been merged more than once since the last flush. Only the first merge saw its amendments. */
@@ -120,7 +125,7 @@ final class Amender {
         if (amendments == null || amendments.isEmpty()) return;
         StoredDocuments documents = new StoredDocuments(gone);
         for (int doc : amendments.docsAfter(folded.getOrDefault(gone.getSegmentName(), -1L))) {
-            if (!isLive(gone, doc)) continue;
+            if (!isLive(gone, doc) || Objects.requireNonNull(amendments.row(doc)).isNested()) continue;
             Place place = fresh.find(new BytesRef(documents.read(doc, false).id()));
             amend(place, Objects.requireNonNull(amendments.find(doc)), targets);
         }
@@ -139,7 +144,7 @@ final class Amender {
         return live == null || live.get(doc);
     }
 
-    private static final class Target {
+    private final class Target {
         /** A long merge can leave millions to carry over, and unpacked they take ten times the heap. */
         private static final int MAX_UNPACKED = 1 << 14;
 
@@ -164,9 +169,23 @@ final class Amender {
             return documents.read(doc, false).seqNo() < seqNo;
         }
 
-        void amend(int doc, Amendment amendment) {
-            if (isLive(segment, doc)) unpacked.merge(doc, amendment, Amendment::then);
-            if (unpacked.size() == MAX_UNPACKED) pack();
-        }
+        void amend(int doc, Amendment amendment) throws IOException {
+  if (!isLive(segment, doc)) return;
+  List<Amendment.Edit> own = new ArrayList<>(amendment.edits().size());
+  for (Amendment.Edit edit : amendment.edits()) {
+    if (edit.isNested()) unpacked.merge(families().childOf(doc, edit, segment), amendment.with(List.of(edit)), Amendment::then);
+    else own.add(edit);
+  }
+  unpacked.merge(doc, amendment.with(own), Amendment::then);
+  if (unpacked.size() >= MAX_UNPACKED) pack();
+}
+
+private Families families() throws IOException {
+  Families known = families.get(segment.getSegmentName());
+  if (known != null) return known;
+  Families read = Objects.requireNonNull(Families.of(segment), "an amended document has no nested objects");
+  families.put(segment.getSegmentName(), read);
+  return read;
+}
     }
 }

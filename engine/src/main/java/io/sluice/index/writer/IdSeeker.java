@@ -56,10 +56,12 @@ final class IdSeeker {
             PostingsEnum docs = cursor.ids.postings(cursor.postings, PostingsEnum.NONE);
             cursor.postings = docs;
             Bits live = leaf.segment().getLiveDocs();
-            for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
-                if (live == null || live.get(doc))
-                    return new Place(leaf.segment().getSegmentName(), doc);
-            }
+            // Nested documents have the id too, and come before their root.
+int last = -1;
+for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
+                if (live == null || live.get(doc)) last = doc;
+}
+if (last >= 0) return new Place(leaf.segment().getSegmentName(), last);
         }
         return null;
     }

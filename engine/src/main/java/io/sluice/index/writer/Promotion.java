@@ -1,5 +1,6 @@
 package io.sluice.index.writer;
 
+import org.apache.lucene.util.Bits;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.ReaderState;
@@ -48,11 +49,12 @@ final class Promotion {
     private static SegmentCommitInfo withDeletes(SegmentInfo info, LiveSegment segment) throws IOException {
         byte[] id = StringHelper.randomId();
         SegmentCommitInfo intact = new SegmentCommitInfo(info, 0, 0, -1, -1, -1, id);
-        if (!segment.hasDeletions()) return intact;
-        int deleted = segment.numDeletedDocs();
+        Bits live = segment.position().unremoved();
+if (live == null) return intact;
+int deleted = segment.position().removedCount();
         info.getCodec()
                 .liveDocsFormat()
-                .writeLiveDocs(segment.getLiveDocs(), info.dir, intact, deleted, IOContext.DEFAULT);
+                .writeLiveDocs(live, info.dir, intact, deleted, IOContext.DEFAULT);
         return new SegmentCommitInfo(info, deleted, 0, intact.getNextDelGen(), -1, -1, id);
     }
 }

@@ -112,7 +112,11 @@ public final class ShardWriter implements Closeable {
     public void put(StoredDocument document, List<? extends IndexableField> fields, boolean knownNew)
             throws IOException {
         Term replaced = knownNew ? null : new Term(MetadataFields.ID, document.id());
-        lucene.change(() -> writer.updateDocument(replaced, MetadataFields.withMetadata(document, fields)));
+        List<List<IndexableField>> block = MetadataFields.blockOf(document, fields);
+lucene.change(() -> {
+ if (block.size() == 1) writer.updateDocument(replaced, block.getFirst());
+ else writer.updateDocuments(replaced, block);
+});
         unflushed.add(fields);
     }
 

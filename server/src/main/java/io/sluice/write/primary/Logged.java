@@ -23,6 +23,9 @@ record Logged(Document document, @Nullable List<Edit> edits, long editedSeqNo) {
     private static final int WHOLE = 1;
     private static final int AMENDED = 2;
 
+/** Each edit then ends with the place of its nested object. */
+private static final int AMENDED_NESTED = 3;
+
     static Logged whole(Document document) {
         return new Logged(document, null, UNKNOWN);
     }
@@ -35,15 +38,16 @@ record Logged(Document document, @Nullable List<Edit> edits, long editedSeqNo) {
         String id = in.string();
         Revision revision = Revision.readFrom(in);
         String routing = in.optionalString();
-        return switch (in.count()) {
+        int kind = in.count();
+return switch (kind) {
             case DELETED -> whole(new Document(id, revision, routing, null));
             case WHOLE -> whole(new Document(id, revision, routing, in.bytes()));
-            case AMENDED -> {
+            case AMENDED, AMENDED_NESTED -> {
                 Decoder change = new Decoder(in.bytes());
                 yield amended(
                         id,
                         revision,
-                        change.list(Logged::readEdit),
+                        change.list(edit -> readEdit(edit, kind == AMENDED_NESTED)),
                         change.remaining() == 0 ? UNKNOWN : change.number() - 1);
             }
             default -> throw new CorruptDataException("unknown kind of write in a log record");
@@ -54,21 +58,22 @@ record Logged(Document document, @Nullable List<Edit> edits, long editedSeqNo) {
         document.revision().writeTo(out.string(document.id()));
         out.optionalString(document.routing());
         byte[] source = document.source();
-        if (edits != null)
-            out.number(AMENDED)
+        boolean nested = edits != null && edits.stream().anyMatch(Edit::isNested);
+if (edits != null) out.number(nested ? AMENDED_NESTED : AMENDED)
                     .bytes(new Encoder()
-                            .list(edits, Logged::writeEdit)
+                            .list(edits, (edit, to) -> writeEdit(edit, to, nested))
                             .number(editedSeqNo + 1)
                             .toBytes());
         else if (source != null) out.number(WHOLE).bytes(source);
         else out.number(DELETED);
     }
 
-    private static Edit readEdit(Decoder in) {
-        return new Edit(in.string(), in.number(), in.string(), in.flag());
+    private static Edit readEdit(Decoder in, boolean nested) {
+        return new Edit(in.string(), in.number(), in.string(), in.flag(), nested ? in.count() - 1 : Edit.OF_THE_ROOT);
     }
 
-    private static void writeEdit(Edit edit, Encoder out) {
+    private static void writeEdit(Edit edit, Encoder out, boolean nested) {
         out.string(edit.field()).number(edit.value()).string(edit.json()).flag(edit.compacts());
+if (nested) out.number(edit.child() + 1L);
     }
 }

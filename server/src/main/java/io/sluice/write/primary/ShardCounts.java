@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.ShardView;
 import io.sluice.write.Outcome;
 import io.sluice.write.ShardStats;
@@ -32,9 +33,8 @@ final class ShardCounts {
     synchronized ShardStats stats(@Nullable ShardView published, long mergesRunning) {
         if (published == null) return new ShardStats(0, 0, 0, mergesRunning, indexed, deleted, noops, gets);
         DirectoryReader reader = published.reader();
-        return new ShardStats(
-                reader.numDocs(),
-                reader.numDeletedDocs(),
+        int removed = LiveSegment.removedFrom(reader);
+return new ShardStats(reader.maxDoc() - removed, removed,
                 reader.leaves().size(),
                 mergesRunning,
                 indexed,

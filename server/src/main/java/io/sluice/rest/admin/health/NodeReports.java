@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.health;
 
+import io.sluice.index.reader.LiveSegment;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.cluster.ClusterView;
@@ -113,9 +114,8 @@ public final class NodeReports {
             LocalCopies.ProvenView proven = copies.acquire(shard);
             if (proven == null) continue;
             try (ShardView view = proven.view()) {
-                docs.putArray(shard.toString())
-                        .add(view.reader().numDocs())
-                        .add(view.reader().numDeletedDocs())
+                int removed = LiveSegment.removedFrom(view.reader());
+docs.putArray(shard.toString()).add(view.reader().maxDoc() - removed).add(removed)
                         .add(view.reader().leaves().size());
             }
         }

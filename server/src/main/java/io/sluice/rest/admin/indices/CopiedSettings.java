@@ -68,7 +68,7 @@ final class CopiedSettings {
     private static final List<String> NUMBERS = List.of(
             "priority",
             "number_of_search_replicas",
-            "max_inner_result_window",
+            
             "max_rescore_window",
             "max_docvalue_fields_search",
             "max_script_fields",
@@ -80,9 +80,7 @@ final class CopiedSettings {
             "analyze.max_token_count",
             "highlight.max_analyzed_offset",
             "query.max_nested_depth",
-            "mapping.field_name_length.limit",
-            "mapping.nested_fields.limit",
-            "mapping.nested_objects.limit");
+            "mapping.field_name_length.limit");
 
     private CopiedSettings() {}
 
