@@ -53,7 +53,18 @@ public final class Families {
         return bits;
     }
 
-    /** Whether the objects of one level lie inside those of another. */
+    /** The level that a document is at. */
+public String levelOf(int doc, LeafReader segment) throws IOException {
+  if (roots.get(doc)) return ROOT;
+  TermsEnum paths = segment.terms(MetadataFields.NESTED_PATH).iterator();
+  while (paths.next() != null) {
+    String path = paths.term().utf8ToString();
+    if (at(path, segment).get(doc)) return path;
+  }
+  throw new IllegalStateException("document " + doc + " is at no level");
+}
+
+/** Whether the objects of one level lie inside those of another. */
     public static boolean isInside(String inner, String outer) {
         return outer.isEmpty() ? !inner.isEmpty() : inner.startsWith(outer + '.');
     }

@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -54,11 +55,10 @@ final class NumberSort {
         return field.docValues() == MappedField.DocValues.UNSIGNED;
     }
 
-    SortColumn column(String name) {
+    SortColumn column(String name, NestedValues.@Nullable Choice nested) {
         long atTheEnd = key.missingFirst() == key.descending() ? Long.MAX_VALUE : Long.MIN_VALUE;
         long missing = key.missing() == null ? atTheEnd : parse(asSortValue(key.missing()));
-        SortField sortField = combined
-                ? new SortField(name, combining(missing), key.descending())
+        SortField sortField = combined || nested != null ? new SortField(name, combining(missing, nested), key.descending())
                 : new SortedNumericSortField(
                         name,
                         SortField.Type.LONG,
@@ -113,7 +113,11 @@ final class NumberSort {
 
     private long combine(SortedNumericDocValues values) throws IOException {
         int count = values.docValueCount();
-        int used = key.mode() == Mode.MEDIAN ? 2 - count % 2 : count;
+        if (!combined) {
+ for (int skip = key.mode() == Mode.MAX ? count - 1 : 0; skip > 0; skip--) values.nextValue();
+ return values.nextValue();
+}
+int used = key.mode() == Mode.MEDIAN ? 2 - count % 2 : count;
         for (int skip = (count - used) / 2; skip > 0; skip--) values.nextValue();
         if (whole) return key.mode() == Mode.SUM ? wholeSum(values, used) : wholeMean(values, used);
         double sum = 0;
@@ -149,18 +153,19 @@ final class NumberSort {
         return quotients + (2 * remainders + count) / (2L * count);
     }
 
-    private FieldComparatorSource combining(long missing) {
+    private FieldComparatorSource combining(long missing, NestedValues.@Nullable Choice nested) {
         return new FieldComparatorSource() {
             @Override
             public FieldComparator<?> newComparator(String name, int slots, Pruning pruning, boolean reversed) {
-                return new LongComparator(slots, name, missing, reversed, Pruning.NONE) {
+                NestedValues inner = nested == null ? null : new NestedValues(nested);
+return new LongComparator(slots, name, missing, reversed, Pruning.NONE) {
                     @Override
                     public LeafFieldComparator getLeafComparator(LeafReaderContext segment) throws IOException {
                         return new LongLeafComparator(segment) {
                             @Override
                             protected NumericDocValues getNumericDocValues(LeafReaderContext context, String fieldName)
                                     throws IOException {
-                                return combinedValues(DocValues.getSortedNumeric(context.reader(), fieldName));
+                                return combinedValues(inner != null ? inner.numbers(context, fieldName) : DocValues.getSortedNumeric(context.reader(), fieldName));
                             }
                         };
                     }

@@ -1,0 +1,79 @@
+package io.sluice.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import io.sluice.error.SluiceException;
+import io.sluice.index.document.Families;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.Schema;
+import io.sluice.query.limit.QueryScope;
+import io.sluice.query.nested.NestedQuery;
+import java.util.Locale;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+
+/** Compiles {@code nested} queries, and keeps track of the level whose documents the query at hand is about. */
+public final class NestedQueries {
+    private record Within(String level, JsonNode query) {}
+
+    private final QueryCompiler compiler;
+    private final Schema schema;
+    private String level = Families.ROOT;
+
+    NestedQueries(QueryCompiler compiler, Schema schema) {
+        this.compiler = compiler;
+        this.schema = schema;
+    }
+
+    /** A query about the documents of a nested level, as the filter of a sort or of an aggregation may be. No request can spell it. */
+    public static JsonNode within(String level, JsonNode query) {
+        return new POJONode(new Within(level, query));
+    }
+
+    /** Whether the path is that of a nested object. It is a 400 if it is that of another object. */
+    public static boolean isMapped(String path, Schema schema) {
+        if (schema.isObject(path) && !schema.isNested(path))
+            throw QueryScope.failure("[nested] nested object under path [" + path + "] is not of nested type");
+        return schema.isNested(path);
+    }
+
+    public static SluiceException unmapped(String path) {
+        return QueryScope.failure("[nested] failed to find nested object under path [" + path + "]");
+    }
+
+    /** For what {@link #within} made. */
+    Query within(POJONode json) {
+        Within within = (Within) json.getPojo();
+        return at(within.level(), within.query());
+    }
+
+    private Query at(String inner, JsonNode query) {
+        String outer = level;
+        level = inner;
+        Query compiled = compiler.query(query);
+        level = outer;
+        return compiled;
+    }
+
+    Query nested(JsonOptions options) {
+        String path = options.requireText("path");
+        JsonNode query = options.require("query");
+        NestedQuery.Fold fold = fold(options.text("score_mode", "avg"));
+        JsonNode shown = options.get("inner_hits");
+        boolean optional = options.flag("ignore_unmapped", false);
+        if (!isMapped(path, schema)) {
+            if (optional) return MatchNoDocsQuery.INSTANCE;
+            throw unmapped(path);
+        }
+        if (!Families.isInside(path, level))
+            throw QueryScope.failure("[nested] path [" + path + "] is not inside [" + level + "], whose objects the query is about");
+        return new NestedQuery(level, path, at(path, query), fold, shown == null ? null : new NestedQuery.Shown(shown, within(path, query)));
+    }
+
+    private static NestedQuery.Fold fold(String mode) {
+        for (NestedQuery.Fold fold : NestedQuery.Fold.values()) {
+            if (fold.name().toLowerCase(Locale.ROOT).equals(mode)) return fold;
+        }
+        throw SluiceException.illegalArgument("No score mode for child query [" + mode + "] found");
+    }
+}

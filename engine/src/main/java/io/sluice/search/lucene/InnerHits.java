@@ -1,0 +1,147 @@
+package io.sluice.search.lucene;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.sluice.index.document.StoredDocuments;
+import io.sluice.json.Json;
+import io.sluice.json.RawJson;
+import io.sluice.query.nested.Descent;
+import io.sluice.query.nested.NestedQuery;
+import io.sluice.query.nested.Probe;
+import io.sluice.search.hit.Hit;
+import io.sluice.search.hit.Matches;
+import io.sluice.search.request.InnerRequest;
+import io.sluice.search.request.SearchRequest;
+import io.sluice.search.syntax.JsonOutput;
+import java.io.IOException;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.internal.hppc.FloatArrayList;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+
+/** The nested objects that each hit shows, for one version of one index. Threads share it. */
+final class InnerHits {
+    private record Entry(String name, NestedQuery query, Plan plan, InnerHits inner) {}
+
+    private final Map<String, Entry> entries = new LinkedHashMap<>();
+
+    /** As in OpenSearch, a {@code nested} query that is excluded, or is inside one without {@code inner_hits}, shows none. */
+    InnerHits(Query query, Plan search) {
+        query.visit(new QueryVisitor() {
+            @Override
+            public QueryVisitor getSubVisitor(BooleanClause.Occur occur, Query parent) {
+                if (!(parent instanceof NestedQuery nested)) return super.getSubVisitor(occur, parent);
+                if (nested.shown() != null) add(nested, nested.shown(), search);
+                return EMPTY_VISITOR;
+            }
+
+            @Override
+            public boolean acceptField(String field) {
+                return false;
+            }
+        });
+    }
+
+    private void add(NestedQuery query, NestedQuery.Shown shown, Plan search) {
+        InnerRequest wanted = InnerRequest.parse(shown.options(), shown.query());
+        wanted.requireWindowWithin(search.schema.rules().maxInnerWindow());
+        String name = Objects.requireNonNullElse(wanted.name(), query.path());
+        Entry entry = new Entry(name, query, new Plan(wanted.request(), search), new InnerHits(query.children(), search));
+        if (entries.put(name, entry) != null) throw InnerRequest.namedTwice(name);
+    }
+
+    long memoryBytes() {
+        return entries.values().stream().mapToLong(entry -> entry.plan().memoryBytes() + entry.inner().memoryBytes()).sum();
+    }
+
+    boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
+    /** Finds them in one shard, for one search. */
+    static final class Finder {
+        private final ShardScanner shard;
+        private final StoredDocuments documents;
+        private final Pulse pulse;
+        private final Map<Entry, Weight> weights = new IdentityHashMap<>();
+
+        Finder(ShardScanner shard, StoredDocuments documents, Pulse pulse) {
+            this.shard = shard;
+            this.documents = documents;
+            this.pulse = pulse;
+        }
+
+        /** A rendered hit, with its {@code inner_hits} as a last member. */
+        byte[] added(InnerHits wanted, byte[] hit, int doc) throws IOException {
+            if (wanted.isEmpty()) return hit;
+            JsonOutput out = new JsonOutput(1 << 10);
+            out.json().writeStartObject();
+            for (Entry entry : wanted.entries.values()) {
+                out.json().writeObjectFieldStart(entry.name());
+                write(entry, doc, out);
+                out.json().writeEndObject();
+            }
+            out.json().writeEndObject();
+            Map<String, RawJson> members = RawJson.of(hit).members();
+            members.put("inner_hits", RawJson.of(out.finish()));
+            return RawJson.object(members).toBytes();
+        }
+
+        private void write(Entry entry, int doc, JsonOutput out) throws IOException {
+            pulse.beat();
+            Matches found = find(entry, doc);
+            JsonGenerator json = out.json();
+            json.writeObjectFieldStart("hits");
+            json.writeObjectField("total", Json.object().put("value", found.total()).put("relation", "eq"));
+            out.score("max_score", found.maxScore());
+            json.writeArrayFieldStart("hits");
+            SearchRequest request = entry.plan().request;
+            for (int i = request.from(); i < found.hits().size(); i++) {
+                Hit hit = found.hits().get(i);
+                Explanation why = request.contents().explain() ? shard.explain(entry.query().children(), hit.doc()) : null;
+                byte[] rendered = entry.plan().renderer.render(hit, shard.getIndexReader(), documents, why, pulse);
+                pulse.hold(2L * rendered.length);
+                out.raw(added(entry.inner(), rendered, hit.doc()));
+            }
+            json.writeEndArray();
+            json.writeEndObject();
+        }
+
+        private Matches find(Entry entry, int doc) throws IOException {
+            LeafReaderContext segment = shard.getLeafContexts().get(ReaderUtil.subIndex(doc, shard.getLeafContexts()));
+            Descent descent = Descent.of(segment.reader(), entry.query().level(), entry.query().path());
+            if (descent == null) return Matches.NONE;
+            Probe matches = Probe.of(weightOf(entry), segment);
+            IntArrayList docs = new IntArrayList();
+            FloatArrayList scores = new FloatArrayList();
+            int parent = doc - segment.docBase;
+            for (int child = descent.firstChildOf(parent); child < parent; child = descent.childFrom(child + 1)) {
+                if (!matches.matches(child)) continue;
+                docs.add(segment.docBase + child);
+                scores.add(entry.plan().needsScores() ? matches.score() : Float.NaN);
+            }
+            return docs.isEmpty() || entry.plan().request.size() == 0
+                    ? new Matches(docs.size(), Float.NaN, List.of())
+                    : BucketHits.rank(entry.plan(), shard, docs.toArray(), scores.toArray());
+        }
+
+        private Weight weightOf(Entry entry) throws IOException {
+            Weight known = weights.get(entry);
+            if (known != null) return known;
+            ScoreMode mode = entry.plan().needsScores() ? ScoreMode.COMPLETE : ScoreMode.COMPLETE_NO_SCORES;
+            Weight weight = shard.createWeight(shard.rewrite(entry.query().children()), mode, 1);
+            weights.put(entry, weight);
+            return weight;
+        }
+    }
+}
