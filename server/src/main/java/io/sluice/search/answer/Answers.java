@@ -1,5 +1,6 @@
 package io.sluice.search.answer;
 
+import io.sluice.search.message.IndexRef;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
@@ -49,7 +50,7 @@ public final class Answers {
         Freshness readAt = fixed ? () -> 0 : catalog.freshness();
         Catalog resolvedBy = catalog.current();
         CompletableFuture<Gathered> found =
-                Cancellable.then(gatherer.gather(search), parts -> Renewal.of(search, parts, gatherer));
+                Cancellable.then(gather(search, style), parts -> Renewal.of(search, parts, gatherer));
         return Cancellable.then(Cancellable.then(found, parts -> withSchemasCompiled(search, parts)), gathered -> {
             Freshness catalogAge = renewed(readAt, resolvedBy, search);
             Function<Gathered, Answer> made =
@@ -65,10 +66,26 @@ public final class Answers {
         });
     }
 
-    /** This node may hold none of the shards, and so have compiled nothing. */
+    private CompletableFuture<Gathered> gather(Search search, AnswerStyle style) {
+  CompletableFuture<Gathered> found = gatherer.gather(search);
+  if (search.task().body().request().groupHits().isEmpty()) return found;
+  GroupExpansion expansion = new GroupExpansion(search, gatherer, style.totalAsInt(), ref -> schemas.ofEach(List.of(indexOf(ref, catalog.current()))).getFirst());
+  return Cancellable.then(Cancellable.then(found, parts -> withSchemas(search, parts)), expansion::of);
+}
+
+private static IndexMetadata indexOf(IndexRef ref, Catalog known) {
+  IndexMetadata index = known.byUuid(ref.uuid());
+  if (index == null) throw SluiceException.indexNotFound(ref.name());
+  return index;
+}
+
+/** This node may hold none of the shards, and so have compiled nothing. */
     private CompletableFuture<Gathered> withSchemasCompiled(Search search, Gathered gathered) {
-        if (gathered.aggregations().isEmpty()) return CompletableFuture.completedFuture(gathered);
-        return after(
+        return gathered.aggregations().isEmpty() ? CompletableFuture.completedFuture(gathered) : withSchemas(search, gathered);
+}
+
+private CompletableFuture<Gathered> withSchemas(Search search, Gathered gathered) {
+return after(
                 schemas.prepare(
                         gathered.sources(), source -> source.shard().index().uuid()),
                 search,
@@ -118,11 +135,7 @@ public final class Answers {
         schemas.requireRoom(gathered.sources(), source -> source.shard().index().uuid());
         Catalog known = catalog.current();
         return schemas.ofEach(gathered.unmappedByIndex().keySet().stream()
-                .map(ref -> {
-                    IndexMetadata index = known.byUuid(ref.uuid());
-                    if (index == null) throw SluiceException.indexNotFound(ref.name());
-                    return index;
-                })
+                .map(ref -> indexOf(ref, known))
                 .toList());
     }
 }

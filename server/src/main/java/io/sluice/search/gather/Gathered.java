@@ -65,7 +65,7 @@ public record Gathered(
         return new Gathered(total, maxScore, page, aggregations, renewed, missing, timedOut);
     }
 
-    Gathered withPage(List<Hit> fetched) {
+    public Gathered withPage(List<Hit> fetched) {
         return new Gathered(total, maxScore, fetched, aggregations, sources, missing, timedOut);
     }
 
