@@ -1,5 +1,6 @@
 package io.sluice.query;
 
+import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
@@ -40,10 +41,12 @@ public final class QueryCompiler {
     static final int MAX_DEPTH = 30;
 
     private final QueryScope scope;
-    private int depth;
+    private final NestedQueries nested;
+private int depth;
 
     private QueryCompiler(QueryScope scope) {
         this.scope = scope;
+this.nested = new NestedQueries(this, scope.schema());
     }
 
     /** Whatever is wrong with the query is a 400. The same JSON and schema give equal queries. */
@@ -75,6 +78,7 @@ public final class QueryCompiler {
     }
 
     public Query query(JsonNode json) {
+if (json instanceof POJONode within) return nested.within(within);
         if (!json.isObject() || json.size() != 1) {
             throw SluiceException.parsing("query malformed: expected an object with one key, the query's type");
         }
@@ -85,7 +89,8 @@ public final class QueryCompiler {
             case "bool" -> boosted(type, body, this::bool);
             case "constant_score" ->
                 boosted(type, body, options -> new ConstantScoreQuery(query(options.require("filter"))));
-            case "dis_max" -> boosted(type, body, this::disMax);
+            case "nested" -> boosted(type, body, nested::nested);
+case "dis_max" -> boosted(type, body, this::disMax);
             case "boosting" -> boosted(type, body, this::boosting);
             case "function_score" -> boosted(type, body, new ScoreFunctionParser(this, scope)::functionScore);
             case "script_score" -> new ScoreFunctionParser(this, scope).scriptScore(QueryScope.options(body, type));

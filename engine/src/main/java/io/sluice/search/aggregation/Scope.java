@@ -1,5 +1,6 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.query.NestedQueries;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.Schema;
 import io.sluice.query.CompiledQuery;
@@ -50,7 +51,12 @@ public record Scope(
         return candidates == Long.MAX_VALUE ? conditions.columns().patient() : conditions.columns();
     }
 
-    Scope withBlankConditions() {
+    /** For aggregations about the documents of a level of nesting. */
+Scope within(String level) {
+  return new Scope(indexName, schema, query, conditions, candidates, json -> queries.apply(NestedQueries.within(level, json)), nowMillis, workspace, pulse, pickers);
+}
+
+Scope withBlankConditions() {
         return with(conditions.blank(), candidates, nowMillis);
     }
 

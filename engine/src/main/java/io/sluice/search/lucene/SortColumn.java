@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import org.apache.lucene.search.Query;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schema;
@@ -34,7 +35,7 @@ record SortColumn(
         this(field, shown, parsed, null);
     }
 
-    static SortColumn of(SortKey key, Schema schema, LongSupplier nowMillis) {
+    static SortColumn of(SortKey key, Schema schema, LongSupplier nowMillis, Function<JsonNode, Query> compiler) {
         return switch (key.field()) {
             case SortKey.SCORE ->
                 new SortColumn(
@@ -48,7 +49,7 @@ record SortColumn(
                         value -> (int) number(value));
             case SortKey.DISTANCE -> DistanceSort.column(key, schema);
             case SortKey.SCRIPT -> ScriptSort.column(key, schema, nowMillis);
-            default -> ofField(key, schema, nowMillis);
+            default -> ofField(key, schema, nowMillis, compiler);
         };
     }
 
@@ -62,16 +63,17 @@ record SortColumn(
         };
     }
 
-    private static SortColumn ofField(SortKey key, Schema schema, LongSupplier nowMillis) {
+    private static SortColumn ofField(SortKey key, Schema schema, LongSupplier nowMillis, Function<JsonNode, Query> compiler) {
         schema.refuseOtherMetadata(key.field(), "[sort]");
         MappedField mapped = schema.field(key.field());
         MappedField field = mapped != null ? mapped : standIn(key);
         if (field instanceof MappedAddress)
             throw SluiceException.illegalArgument("sorting by " + field + " is not supported");
         String name = mapped != null ? mapped.name() : ABSENT_FIELD;
-        return field.requireDocValues() == MappedField.DocValues.KEYWORD
-                ? TextSorts.byKeyword(key, name)
-                : new NumberSort(key, field, nowMillis).column(name);
+        NestedValues.Choice nested = key.nested() == null || mapped == null ? null : NestedValues.Choice.of(key.nested(), schema, compiler);
+return field.requireDocValues() == MappedField.DocValues.KEYWORD
+                ? TextSorts.byKeyword(key, name, nested)
+                : new NumberSort(key, field, nowMillis).column(name, nested);
     }
 
     private static MappedField standIn(SortKey key) {

@@ -1,5 +1,10 @@
 package io.sluice.search.lucene;
 
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.Objects;
 import io.sluice.error.SluiceException;
 import io.sluice.search.request.SortKey;
 import java.io.IOException;
@@ -21,12 +26,12 @@ import org.apache.lucene.util.BytesRef;
 final class TextSorts {
     @FunctionalInterface
     private interface Texts {
-        BytesRef of(int doc) throws IOException;
+        @Nullable BytesRef of(int doc) throws IOException;
     }
 
     @FunctionalInterface
     private interface Source {
-        Texts open(LeafReader segment) throws IOException;
+        Texts open(LeafReaderContext segment) throws IOException;
     }
 
     private TextSorts() {}
@@ -37,24 +42,42 @@ final class TextSorts {
                 || (column.field().getComparatorSource() instanceof ScriptSort script && script.isText);
     }
 
-    static SortColumn byKeyword(SortKey key, String name) {
+    static SortColumn byKeyword(SortKey key, String name, NestedValues.@Nullable Choice nested) {
         SortedSetSelector.Type selector = switch (key.mode()) {
             case MIN -> SortedSetSelector.Type.MIN;
             case MAX -> SortedSetSelector.Type.MAX;
             default ->
                 throw SluiceException.illegalArgument("we only support AVG, MEDIAN and SUM on number based fields");
         };
-        if (key.missing() == null) {
+        if (nested != null) return byNestedKeyword(key, name, nested);
+if (key.missing() == null) {
             Object place = key.missingFirst() == key.descending() ? SortField.STRING_LAST : SortField.STRING_FIRST;
             return column(new SortedSetSortField(name, key.descending(), selector, place));
         }
         BytesRef missing = new BytesRef(key.missing().asText());
         Source source = segment -> {
-            SortedDocValues values = SortedSetSelector.wrap(DocValues.getSortedSet(segment, name), selector);
+            SortedDocValues values = SortedSetSelector.wrap(DocValues.getSortedSet(segment.reader(), name), selector);
             return doc -> values.advanceExact(doc) ? values.lookupOrd(values.ordValue()) : missing;
         };
-        return column(new SortField(name, new ByValue(source), key.descending()));
-    }
+        return column(new SortField(name, new ByValue(() -> source, false), key.descending()));
+}
+
+private static SortColumn byNestedKeyword(SortKey key, String name, NestedValues.Choice nested) {
+  BytesRef missing = key.missing() == null ? null : new BytesRef(key.missing().asText());
+  Supplier<Source> sources = () -> {
+    NestedValues inner = new NestedValues(nested);
+    return segment -> {
+      SortedSetDocValues keywords = DocValues.getSortedSet(segment.reader(), name);
+      SortedNumericDocValues ordinals = inner.ordinals(segment, keywords);
+      return doc -> {
+        if (!ordinals.advanceExact(doc)) return missing;
+        for (int skip = key.mode() == SortKey.Mode.MAX ? ordinals.docValueCount() - 1 : 0; skip > 0; skip--) ordinals.nextValue();
+        return keywords.lookupOrd(ordinals.nextValue());
+      };
+    };
+  };
+  return column(new SortField(name, new ByValue(sources, key.missingFirst() == key.descending()), key.descending()));
+}
 
     static SortColumn column(SortField field) {
         return new SortColumn(field, text -> ((BytesRef) text).utf8ToString(), value -> new BytesRef(value.asText()));
@@ -62,19 +85,20 @@ final class TextSorts {
 
     /** Compares the texts themselves, where there are no ordinals to compare. */
     private static final class ByValue extends FieldComparatorSource {
-        private final Source source;
+        private final Supplier<Source> sources;
+private final boolean missingLast;
 
-        ByValue(Source source) {
-            this.source = source;
-        }
+/** Each comparator gets a source of its own. */
+ByValue(Supplier<Source> sources, boolean missingLast) { this.sources = sources; this.missingLast = missingLast; }
 
         @Override
         public FieldComparator<?> newComparator(String name, int slots, Pruning pruning, boolean reversed) {
-            return new FieldComparator.TermValComparator(slots, name, false) {
+            Source source = sources.get();
+return new FieldComparator.TermValComparator(slots, name, missingLast) {
                 @Override
                 protected BinaryDocValues getBinaryDocValues(LeafReaderContext segment, String field)
                         throws IOException {
-                    return asDocValues(source.open(segment.reader()));
+                    return asDocValues(source.open(segment));
                 }
             };
         }
@@ -82,19 +106,18 @@ final class TextSorts {
         private static BinaryDocValues asDocValues(Texts texts) {
             return new FilterBinaryDocValues(DocValues.emptyBinary()) {
                 private int current = -1;
-                private BytesRef text = new BytesRef();
+                private @Nullable BytesRef text;
 
                 @Override
                 public boolean advanceExact(int doc) throws IOException {
                     if (doc != current) text = texts.of(doc);
                     current = doc;
-                    return true;
+                    return text != null;
                 }
 
                 @Override
                 public BytesRef binaryValue() {
-                    return text;
-                }
+                    return Objects.requireNonNull(text); }
             };
         }
     }
