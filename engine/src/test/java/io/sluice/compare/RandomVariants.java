@@ -152,7 +152,17 @@ public final class RandomVariants {
                 "aggs", dice.oneIn(3) ? null : aggregations("", dice.between(1, 4)));
     }
 
-    /** One with options that only OpenSearch can judge. Its scores hold only while nothing has been deleted. */
+    /** A bulk's item, which mostly gives an offer another price. */
+String write(ObjectNode listing) {
+  ObjectNode target = object("_id", "d" + listing.get("n"));
+  if (dice.oneIn(8)) return object("delete", target).toString();
+  if (listing.at("/offers/0") instanceof ObjectNode offer) offer.put("price", price());
+  return dice.oneIn(2) ? object("index", target) + "\n" + listing : object("update", target) + "\n" + object("doc", listing);
+}
+
+ObjectNode rareQuery() { return clause("nested", "path", OFFERS, "query", clause("term", "offers.price", price())); }
+
+/** One with options that only OpenSearch can judge. Its scores hold only while nothing has been deleted. */
     ObjectNode richSearch() {
         ObjectNode depots = nested(DEPOTS, 0);
         depots.withObjectProperty("nested").set("inner_hits", object("name", dice.maybe("d"), "docvalue_fields", dice.maybe(List.of("offers.depots.days"))));

@@ -1,5 +1,6 @@
 package io.sluice.index.reader;
 
+import io.sluice.index.document.Families;
 import org.apache.lucene.index.IndexReader;
 import java.io.UncheckedIOException;
 import io.sluice.index.amendment.AmendedReader;
@@ -73,6 +74,11 @@ public final class LiveSegment extends AmendedReader {
     /** How many of a checkpoint's documents have been deleted. Unlike the reader's own count, it leaves out the live nested ones. */
 public static int removedFrom(IndexReader shard) {
   return shard.leaves().stream().mapToInt(leaf -> of(leaf.reader()).position.removedCount()).sum();
+}
+
+/** Null if the segment has no nested document. */
+public static @Nullable Families familiesOf(LeafReader segment) throws IOException {
+  return segment instanceof LiveSegment live ? live.position.families() : Families.of(segment);
 }
 
 private SegmentReader shareCore() {

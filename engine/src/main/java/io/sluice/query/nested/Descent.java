@@ -23,7 +23,7 @@ public record Descent(FixedBitSet parents, FixedBitSet children) {
 
     /** Null if the segment has no nested document. */
     public static @Nullable Families familiesOf(LeafReader segment) throws IOException {
-        return segment instanceof LiveSegment live ? live.position().families() : Families.of(segment);
+        return LiveSegment.familiesOf(segment);
     }
 
     /** The first child of a parent. If it has none, some later document. */

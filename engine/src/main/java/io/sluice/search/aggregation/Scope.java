@@ -53,7 +53,7 @@ public record Scope(
 
     /** For aggregations about the documents of a level of nesting. */
 Scope within(String level) {
-  return new Scope(indexName, schema, query, conditions, candidates, json -> queries.apply(NestedQueries.within(level, json)), nowMillis, workspace, pulse, pickers);
+  return new Scope(indexName, schema, query, conditions, candidates, json -> queries.apply(NestedQueries.within(level, json)), nowMillis, terms, workspace, pulse, pickers);
 }
 
 Scope withBlankConditions() {
