@@ -1,5 +1,6 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.index.document.Families;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
@@ -77,10 +78,11 @@ public final class Aggregations {
 
     /** Takes the {@code aggs} or {@code aggregations} of a search body. */
     public static Aggregations parse(JsonOptions body) {
-        return parse(body, true);
+        return parse(body, true, Families.ROOT);
     }
 
-    private static Aggregations parse(JsonOptions parent, boolean topLevel) {
+    /** @param level of nesting, of the documents that they are shown */
+private static Aggregations parse(JsonOptions parent, boolean topLevel, String level) {
         JsonNode brief = parent.get("aggs");
         JsonNode full = parent.get("aggregations");
         if (brief != null && full != null) throw SluiceException.parsing("give [aggs] or [aggregations], not both");
@@ -92,18 +94,18 @@ public final class Aggregations {
         return new Aggregations(
                 definitions
                         .propertyStream()
-                        .map(entry -> named(entry.getKey(), entry.getValue(), topLevel))
+                        .map(entry -> named(entry.getKey(), entry.getValue(), topLevel, level))
                         .toList(),
                 definitions);
     }
 
-    private static Named named(String name, JsonNode definition, boolean topLevel) {
+    private static Named named(String name, JsonNode definition, boolean topLevel, String level) {
         if (name.isEmpty() || name.chars().anyMatch(c -> c == '[' || c == ']' || c == '>')) {
             throw SluiceException.parsing("Invalid aggregation name [" + name
                     + "]. Aggregation names can contain any character except '[', ']', and '>'");
         }
         JsonOptions options = Options.of(name, definition);
-        Aggregations children = parse(options, false);
+        
         List<String> types = definition
                 .propertyStream()
                 .map(Map.Entry::getKey)
@@ -116,8 +118,21 @@ public final class Aggregations {
             throw SluiceException.illegalArgument(
                     "Aggregation [" + name + "] is global, so it can only be defined as a top level aggregation");
         }
-        return new Named(name, create(type, options.require(type), children), options.get("meta"));
-    }
+        JsonNode body = options.require(type);
+ Aggregation aggregation = type.equals("nested") || type.equals("reverse_nested")
+    ? atAnotherLevel(name, type, options, level)
+    : create(type, body, parse(options, false, level));
+ return new Named(name, aggregation, options.get("meta"));
+}
+
+private static Aggregation atAnotherLevel(String name, String type, JsonOptions definition, String level) {
+  JsonOptions options = Options.of(type, definition.require(type));
+  String path = type.equals("nested") ? options.requireText("path") : options.text("path", Families.ROOT);
+  options.finish();
+  if (type.equals("nested") && path.isEmpty()) throw options.invalid("path", "must not be empty");
+  Aggregations children = parse(definition, false, path);
+  return type.equals("nested") ? new Nested(level, path, children) : new ReverseNested(name, level, path, children);
+}
 
     private static Aggregation create(String type, JsonNode body, Aggregations children) {
         if (type.equals("filter")) return SingleBucket.filter(body, children);

@@ -63,12 +63,7 @@ final class SingleBucket implements Aggregation {
 
     @Override
     public Tally newTally(Workspace workspace) {
-        return new FixedBuckets(1, children, workspace) {
-            @Override
-            public void render(Output output) throws IOException {
-                bucket(0).render(output);
-            }
-        };
+        return new LevelBucket.One(children, workspace);
     }
 
     /** Whether both are filters, and by the same query. */
@@ -134,7 +129,9 @@ final class SingleBucket implements Aggregation {
     }
 
     @Override
-    public @Nullable ToDoubleFunction<Tally> metric(String path) {
+    public @Nullable ToDoubleFunction<Tally> metric(String path) { return metric(children, path); }
+
+static @Nullable ToDoubleFunction<Tally> metric(Aggregations children, String path) {
         if (path.isEmpty() || path.equals(".doc_count"))
             return tally -> (double) ((FixedBuckets) tally).bucket(0).count;
         ToDoubleFunction<TallyBucket> inner = path.startsWith(">") ? children.metric(path.substring(1)) : null;
