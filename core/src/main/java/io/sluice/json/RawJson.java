@@ -129,22 +129,22 @@ public final class RawJson {
     }
 
     /** This array with other values for some of its elements. {@code replace} is given each with its place, and returns null to keep it. */
-public RawJson withElements(BiFunction<RawJson, Integer, @Nullable RawJson> replace) {
-  ByteArrayOutputStream out = new ByteArrayOutputStream(length() + 32);
-  int copied = start;
-  int place = 0;
-  for (RawJson old : elements()) {
-    RawJson value = replace.apply(old, place++);
-    if (value == null) continue;
-    out.write(bytes, copied, old.start - copied);
-    out.write(value.bytes, value.start, value.length());
-    copied = old.end;
-  }
-  out.write(bytes, copied, end - copied);
-  return of(out.toByteArray());
-}
+    public RawJson withElements(BiFunction<RawJson, Integer, @Nullable RawJson> replace) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream(length() + 32);
+        int copied = start;
+        int place = 0;
+        for (RawJson old : elements()) {
+            RawJson value = replace.apply(old, place++);
+            if (value == null) continue;
+            out.write(bytes, copied, old.start - copied);
+            out.write(value.bytes, value.start, value.length());
+            copied = old.end;
+        }
+        out.write(bytes, copied, end - copied);
+        return of(out.toByteArray());
+    }
 
-private static void writeName(String name, ByteArrayOutputStream out) {
+    private static void writeName(String name, ByteArrayOutputStream out) {
         out.write('"');
         out.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(name));
         out.write('"');

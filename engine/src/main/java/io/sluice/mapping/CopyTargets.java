@@ -34,8 +34,9 @@ final class CopyTargets {
         for (String name : path) {
             if (!(reached instanceof MappedObject object)) return "lies inside another field";
             if (!object.enabled()) return "lies inside an object that is not enabled";
-            if (object.nesting() != null && !from.name().startsWith(object.prefix())) return "lies inside a nested object that the field is not in";
-reached = object.children().get(name);
+            if (object.nesting() != null && !from.name().startsWith(object.prefix()))
+                return "lies inside a nested object that the field is not in";
+            reached = object.children().get(name);
             if (reached == null) return MappingSize.faultOf("", target);
         }
         return reached instanceof MappedObject ? "is an object" : null;

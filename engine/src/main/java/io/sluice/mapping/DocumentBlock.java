@@ -30,15 +30,17 @@ final class DocumentBlock {
     /** Where a field's values go. That is further out than the open object only for {@code copy_to}. */
     List<IndexableField> fieldsFor(MappedField field) {
         for (int i = open.size() - 1; i >= 0; i--) {
-            if (field.name().startsWith(open.get(i).object().prefix())) return open.get(i).fields();
+            if (field.name().startsWith(open.get(i).object().prefix()))
+                return open.get(i).fields();
         }
         return root;
     }
 
     void begin(MappedObject object, MappedObject.Nesting nesting, int maxChildren) {
         if (++children > maxChildren)
-            throw SluiceException.mapping("The number of nested documents has exceeded the allowed limit of [" + maxChildren
-                    + "]. This limit can be set by changing the [index.mapping.nested_objects.limit] index level setting.");
+            throw SluiceException.mapping(
+                    "The number of nested documents has exceeded the allowed limit of [" + maxChildren
+                            + "]. This limit can be set by changing the [index.mapping.nested_objects.limit] index level setting.");
         open.add(new Open(object, new ArrayList<>(), nesting.inRoot() || reachesRootThroughParent(nesting)));
     }
 

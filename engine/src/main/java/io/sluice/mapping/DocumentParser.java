@@ -21,7 +21,6 @@ import io.sluice.mapping.field.MappedObject.Dynamic;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -40,7 +39,7 @@ public final class DocumentParser {
     private static final int BYTES_FOR_A_FIELD = 72;
 
     private static final int BYTES_FOR_A_NODE = 80;
-private static final int BYTES_FOR_A_NESTED_DOCUMENT = 200;
+    private static final int BYTES_FOR_A_NESTED_DOCUMENT = 200;
     /** Values that make no field, as under {@code ignore_above}, are not limited by {@link #MAX_VALUES}. */
     private static final int STEPS_FOR_A_VALUE = 2;
 
@@ -58,7 +57,7 @@ private static final int BYTES_FOR_A_NESTED_DOCUMENT = 200;
     private final boolean lenient;
     private final Meter meter = Meter.current();
     private long addedCharacters;
-private int values;
+    private int values;
     private boolean copying;
 
     private DocumentParser(Schema schema, String id, JsonParser json, boolean lenient) {
@@ -108,7 +107,7 @@ private int values;
             });
             if (json.nextToken() != null)
                 throw SluiceException.mapping("failed to parse: there is text after the document");
-            
+
             return pass;
         } catch (IOException e) {
 
@@ -116,28 +115,30 @@ private int values;
         }
     }
 
-    private List<IndexableField> fields() { return block.finish(schema.rules().order()); }
+    private List<IndexableField> fields() {
+        return block.finish(schema.rules().order());
+    }
 
-/** For a caller that only asks whether a document fits. The primary that indexes it measures its plain texts. */
+    /** For a caller that only asks whether a document fits. The primary that indexes it measures its plain texts. */
     private static Meter meterOfItsOwn() {
         MemoryClaim alone = MemoryLedger.forWholeHeap().requests().open();
         return Meter.forNewDocument(new Meter.Shared(Long.MAX_VALUE), made -> alone.add(made - alone.bytes()));
     }
 
     private void nested(MappedObject object, MappedObject.Nesting nesting) throws IOException {
- block.begin(object, nesting, schema.rules().maxNestedObjects());
- object(object);
- int added = block.end(nesting);
- values += added;
- meter.addBytes(BYTES_FOR_A_NESTED_DOCUMENT + (long) added * BYTES_FOR_A_FIELD);
- if (values > MAX_VALUES && !lenient) throw tooManyValues();
-}
+        block.begin(object, nesting, schema.rules().maxNestedObjects());
+        object(object);
+        int added = block.end(nesting);
+        values += added;
+        meter.addBytes(BYTES_FOR_A_NESTED_DOCUMENT + (long) added * BYTES_FOR_A_FIELD);
+        if (values > MAX_VALUES && !lenient) throw tooManyValues();
+    }
 
-private static SluiceException tooManyValues() {
- return SluiceException.mapping("a document may index at most " + MAX_VALUES + " values");
-}
+    private static SluiceException tooManyValues() {
+        return SluiceException.mapping("a document may index at most " + MAX_VALUES + " values");
+    }
 
-private void object(MappedObject object) throws IOException {
+    private void object(MappedObject object) throws IOException {
         if (!object.enabled()) {
             json.skipChildren();
             return;
@@ -176,9 +177,10 @@ private void object(MappedObject object) throws IOException {
                         "Could not add [" + parent.prefix() + name + "]: " + field + " is not an object");
         };
         if (object != null && object.nesting() != null && object.enabled() && !copying) {
- throw SluiceException.mapping("Cannot add a value for field [" + parent.prefix() + name + "] since one of the intermediate objects is mapped as a nested object: [" + object.path() + "]");
-}
-if (object != null && object.enabled()) property(object, name.substring(dot + 1));
+            throw SluiceException.mapping("Cannot add a value for field [" + parent.prefix() + name
+                    + "] since one of the intermediate objects is mapped as a nested object: [" + object.path() + "]");
+        }
+        if (object != null && object.enabled()) property(object, name.substring(dot + 1));
         else json.skipChildren();
     }
 
@@ -203,8 +205,8 @@ if (object != null && object.enabled()) property(object, name.substring(dot + 1)
         } else if (token == JsonToken.START_OBJECT) {
             MappedObject object = mapped instanceof MappedObject known ? known : newObject(parent, name);
             if (object == null) json.skipChildren();
- else if (object.nesting() != null && object.enabled()) nested(object, object.nesting());
- else object(object);
+            else if (object.nesting() != null && object.enabled()) nested(object, object.nesting());
+            else object(object);
         } else if (token == JsonToken.VALUE_NULL) {
             return;
         } else if (mapped == null) {
@@ -252,10 +254,10 @@ if (object != null && object.enabled()) property(object, name.substring(dot + 1)
         meter.addSteps(STEPS_FOR_A_VALUE);
         try {
             if (values >= MAX_VALUES) throw tooManyValues();
-List<IndexableField> fields = block.fieldsFor(field);
+            List<IndexableField> fields = block.fieldsFor(field);
             int before = fields.size();
             field.index(token, text, fields);
-values += fields.size() - before;
+            values += fields.size() - before;
             for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {
             meter.addSteps(STEPS_FOR_A_FAILURE + text.length());

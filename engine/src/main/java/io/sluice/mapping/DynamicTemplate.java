@@ -98,7 +98,8 @@ record DynamicTemplate(String kind, Predicate<String> names, Predicate<String> p
         for (String candidate : kind.equals("*") ? KINDS : List.of(kind)) {
             // Any mapping with no type passes as an object's, since the rest of it is dropped there.
             if (kind.equals("*")
-                    && candidate.equals("object") && !MappingMerger.isNested(mapping)
+                    && candidate.equals("object")
+                    && !MappingMerger.isNested(mapping)
                     && !mapping.propertyStream().map(Map.Entry::getKey).allMatch(OBJECT_OPTIONS::contains)) continue;
             ObjectNode sample = Json.object();
             sample.putObject("properties").set("sample", apply("sample", DynamicFields.typed(typeOf(candidate))));
@@ -137,7 +138,8 @@ record DynamicTemplate(String kind, Predicate<String> names, Predicate<String> p
         // A template that leaves the type open is meant for the values, and still meets the objects that hold them.
         if (type.equals("object")
                 && !mapping.path("type").asText().equals("object")
-                && !MappingMerger.isNested(definition) && MappingMerger.isObject(definition)) definition.retain(OBJECT_OPTIONS);
+                && !MappingMerger.isNested(definition)
+                && MappingMerger.isObject(definition)) definition.retain(OBJECT_OPTIONS);
         if (usual.has("format")
                 && !definition.has("format")
                 && definition.path("type").asText().equals("date")) definition.setAll(usual);

@@ -1,10 +1,10 @@
 package io.sluice.mapping;
 
-import io.sluice.index.document.MetadataFields;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
+import io.sluice.index.document.MetadataFields;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.FieldSpec;
@@ -49,7 +49,7 @@ final class MappingCompiler {
     private final List<DynamicTemplate> templates = new ArrayList<>();
     private final Map<String, MappedField> fields = new LinkedHashMap<>();
     private final Map<String, MappedObject> nested = new LinkedHashMap<>();
-private int count;
+    private int count;
 
     MappingCompiler(IndexRules rules) {
         this.rules = rules;
@@ -70,9 +70,11 @@ private int count;
     }
 
     /** The nested objects by path, once {@link #root} has run. */
-Map<String, MappedObject> nested() { return nested; }
+    Map<String, MappedObject> nested() {
+        return nested;
+    }
 
-List<DynamicTemplate> templates() {
+    List<DynamicTemplate> templates() {
         return templates;
     }
 
@@ -108,7 +110,8 @@ List<DynamicTemplate> templates() {
         return root;
     }
 
-    private MappedObject object(String prefix, JsonOptions options, Dynamic inherited, MappedObject.@Nullable Nesting nesting) {
+    private MappedObject object(
+            String prefix, JsonOptions options, Dynamic inherited, MappedObject.@Nullable Nesting nesting) {
         ObjectNode definition = options.changed();
         Dynamic dynamic = options.choice("dynamic", inherited);
         if (options.get("dynamic") != null)
@@ -131,16 +134,18 @@ List<DynamicTemplate> templates() {
         var options = new JsonOptions(definition, "object [" + name + "]", SluiceException::mapping);
         options.get("type");
         if (!MappingMerger.isNested(definition)) {
- if (!definition.has("properties")) options.changed().put("type", "object");
- return object(name + ".", options, inherited, null);
- }
- options.changed().put("type", "nested");
- var nesting = new MappedObject.Nesting(options.flag("include_in_parent", false), options.flag("include_in_root", false));
- MappedObject object = object(name + ".", options, inherited, nesting);
- nested.put(name, object);
- if (nested.size() > rules.maxNestedFields())
-   throw SluiceException.illegalArgument("Limit of nested fields [" + rules.maxNestedFields() + "] has been exceeded");
- return object;
+            if (!definition.has("properties")) options.changed().put("type", "object");
+            return object(name + ".", options, inherited, null);
+        }
+        options.changed().put("type", "nested");
+        var nesting = new MappedObject.Nesting(
+                options.flag("include_in_parent", false), options.flag("include_in_root", false));
+        MappedObject object = object(name + ".", options, inherited, nesting);
+        nested.put(name, object);
+        if (nested.size() > rules.maxNestedFields())
+            throw SluiceException.illegalArgument(
+                    "Limit of nested fields [" + rules.maxNestedFields() + "] has been exceeded");
+        return object;
     }
 
     private MappedField field(String name, JsonNode definition, boolean isSubfield) {

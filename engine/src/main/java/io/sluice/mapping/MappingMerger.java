@@ -1,6 +1,5 @@
 package io.sluice.mapping;
 
-import io.sluice.mapping.field.MappedObject.Nesting;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -8,6 +7,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.field.Mapped;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedObject;
+import io.sluice.mapping.field.MappedObject.Nesting;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -41,14 +41,16 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
 
     static boolean isObject(JsonNode definition) {
         return definition.path("type").asText("object").equals("object") || isNested(definition);
-}
+    }
 
-static boolean isNested(JsonNode definition) { return definition.path("type").asText().equals("nested"); }
+    static boolean isNested(JsonNode definition) {
+        return definition.path("type").asText().equals("nested");
+    }
 
     static void requireCompatible(Mapped before, @Nullable Mapped after, String name) {
         if (before instanceof MappedObject object && after instanceof MappedObject next) {
             requireSameNesting(object.nesting(), next.nesting(), name);
-if (object.enabled() != next.enabled()) throw conflict(name, "enabled", object.enabled(), next.enabled());
+            if (object.enabled() != next.enabled()) throw conflict(name, "enabled", object.enabled(), next.enabled());
             object.children()
                     .forEach((key, child) ->
                             requireCompatible(child, next.children().get(key), object.prefix() + key));
@@ -70,13 +72,16 @@ if (object.enabled() != next.enabled()) throw conflict(name, "enabled", object.e
     }
 
     private static void requireSameNesting(@Nullable Nesting was, @Nullable Nesting is, String name) {
- if (Objects.equals(was, is)) return;
- if (was == null || is == null)
-   throw SluiceException.illegalArgument("cannot change object mapping [" + name + "] from " + (was == null ? "non-nested to nested" : "nested to non-nested"));
- throw was.inParent() != is.inParent() ? conflict(name, "include_in_parent", was.inParent(), is.inParent()) : conflict(name, "include_in_root", was.inRoot(), is.inRoot());
-}
+        if (Objects.equals(was, is)) return;
+        if (was == null || is == null)
+            throw SluiceException.illegalArgument("cannot change object mapping [" + name + "] from "
+                    + (was == null ? "non-nested to nested" : "nested to non-nested"));
+        throw was.inParent() != is.inParent()
+                ? conflict(name, "include_in_parent", was.inParent(), is.inParent())
+                : conflict(name, "include_in_root", was.inRoot(), is.inRoot());
+    }
 
-/** Null if it is not set. Only for an analyzer does that mean the one named "default". */
+    /** Null if it is not set. Only for an analyzer does that mean the one named "default". */
     private static @Nullable String valueOf(MappedField field, String parameter) {
         JsonNode value = field.definition().get(parameter);
         if (value == null) return parameter.equals("analyzer") ? "default" : null;
@@ -116,8 +121,8 @@ if (object.enabled() != next.enabled()) throw conflict(name, "enabled", object.e
             if (existing == null && definition.isEmpty())
                 throw SluiceException.mapping("No type specified for field [" + prefix + name + "]");
             boolean keepsNesting = keepExisting && existing != null && (isNested(existing) || isNested(definition));
- JsonNode added = keepsNesting ? definition.<ObjectNode>deepCopy().retain("properties") : definition;
- mergeObject(siblings.withObjectProperty(name), added, prefix + name + ".", depth + 1);
+            JsonNode added = keepsNesting ? definition.<ObjectNode>deepCopy().retain("properties") : definition;
+            mergeObject(siblings.withObjectProperty(name), added, prefix + name + ".", depth + 1);
         } else if (existing == null || !keepExisting) {
             siblings.set(name, mergeField(existing, definition, prefix + name));
         }

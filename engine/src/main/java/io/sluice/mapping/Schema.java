@@ -1,7 +1,5 @@
 package io.sluice.mapping;
 
-import io.sluice.mapping.field.Mapped;
-import io.sluice.mapping.field.IndexOrder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -9,7 +7,9 @@ import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.field.FieldSpec;
+import io.sluice.mapping.field.IndexOrder;
 import io.sluice.mapping.field.IndexRules;
+import io.sluice.mapping.field.Mapped;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedObject;
@@ -34,7 +34,7 @@ public final class Schema {
     private final List<DynamicTemplate> templates;
     private final Map<String, MappedField> fields;
     private final Map<String, MappedObject> nested;
-private final int roomForFields;
+    private final int roomForFields;
     private final Map<String, MappedField> metadataFields;
     private final Map<String, List<String>> copySources = new HashMap<>();
     private final Shapes shapes = new Shapes(this);
@@ -45,7 +45,7 @@ private final int roomForFields;
         this.rules = rules;
         root = compiler.root(expanded);
         fields = compiler.fields();
-nested = compiler.nested();
+        nested = compiler.nested();
         roomForFields = rules.maxFields() - compiler.counted();
         for (MappedField field : fields.values()) {
             for (String target : field.copyTo())
@@ -75,10 +75,12 @@ nested = compiler.nested();
         Schema schema = new Schema(rules, merged(rules, Json.object(), mappings, false));
         schema.refuseCopyFaultsBeyond(List.of());
         rules.order().requireFieldsOf(schema.fields::get);
- for (IndexOrder.Level level : rules.order().levels()) {
-   if (!schema.levelOf(level.field()).isEmpty())
-     throw SluiceException.illegalArgument("index sorting on nested fields is not supported: found nested sort field [" + level.field() + "]");
- }
+        for (IndexOrder.Level level : rules.order().levels()) {
+            if (!schema.levelOf(level.field()).isEmpty())
+                throw SluiceException.illegalArgument(
+                        "index sorting on nested fields is not supported: found nested sort field [" + level.field()
+                                + "]");
+        }
         return schema;
     }
 
@@ -110,25 +112,28 @@ nested = compiler.nested();
     }
 
     /** Whether the path is that of an object of the type {@code nested}. */
-public boolean isNested(String path) { return nested.containsKey(path); }
+    public boolean isNested(String path) {
+        return nested.containsKey(path);
+    }
 
-/** Whether the path is that of an object of any type. */
-public boolean isObject(String path) {
-  Mapped reached = root;
-  for (String name : path.split("\\.", -1)) reached = reached instanceof MappedObject object ? object.children().get(name) : null;
-  return reached instanceof MappedObject;
-}
+    /** Whether the path is that of an object of any type. */
+    public boolean isObject(String path) {
+        Mapped reached = root;
+        for (String name : path.split("\\.", -1))
+            reached = reached instanceof MappedObject object ? object.children().get(name) : null;
+        return reached instanceof MappedObject;
+    }
 
-/** The path of the innermost nested object around a field or object. It is empty if there is none. */
-public String levelOf(String name) {
-  if (nested.isEmpty()) return "";
-  for (int dot = name.lastIndexOf('.'); dot > 0; dot = name.lastIndexOf('.', dot - 1)) {
-    if (isNested(name.substring(0, dot))) return name.substring(0, dot);
-  }
-  return "";
-}
+    /** The path of the innermost nested object around a field or object. It is empty if there is none. */
+    public String levelOf(String name) {
+        if (nested.isEmpty()) return "";
+        for (int dot = name.lastIndexOf('.'); dot > 0; dot = name.lastIndexOf('.', dot - 1)) {
+            if (isNested(name.substring(0, dot))) return name.substring(0, dot);
+        }
+        return "";
+    }
 
-/** The fields whose full names match, where {@code *} stands for any text. A wildcard skips metadata fields. */
+    /** The fields whose full names match, where {@code *} stands for any text. A wildcard skips metadata fields. */
     public List<MappedField> fieldsMatching(String pattern) {
         if (!pattern.contains("*")) return Stream.ofNullable(field(pattern)).toList();
         return fields.values().stream()

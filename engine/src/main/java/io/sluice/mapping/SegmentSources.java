@@ -1,28 +1,29 @@
 package io.sluice.mapping;
 
 import io.sluice.error.SluiceException;
-import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.document.Families;
-import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 import io.sluice.index.document.StoredDocuments;
+import io.sluice.index.reader.LiveSegment;
 import io.sluice.json.RawJson;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /** The sources of one segment's documents, for queries, which know nothing of how they are stored. One thread at a time may use it. */
 public final class SegmentSources {
     private final StoredDocuments documents;
-private final @Nullable FixedBitSet roots;
+    private final @Nullable FixedBitSet roots;
 
     public SegmentSources(LeafReader segment) throws IOException {
         this.documents = new StoredDocuments(segment);
-Families families = LiveSegment.familiesOf(segment);
-this.roots = families == null ? null : families.roots();
+        Families families = LiveSegment.familiesOf(segment);
+        this.roots = families == null ? null : families.roots();
     }
 
     public RawJson of(int doc) throws IOException {
-        if (roots != null && !roots.get(doc)) throw SluiceException.illegalArgument("[params._source] is not supported for a nested object. Use [doc]");
-return RawJson.of(documents.read(doc, true).source());
+        if (roots != null && !roots.get(doc))
+            throw SluiceException.illegalArgument("[params._source] is not supported for a nested object. Use [doc]");
+        return RawJson.of(documents.read(doc, true).source());
     }
 }

@@ -26,14 +26,14 @@ public final class SourceEdits {
     private static final int MAX_CHANGES_BYTES = 1024;
 
     /** Past this, edits take longer to apply to each hit than indexing the document again takes once. */
-private static final int MAX_EDITED_PLACE = 1_000;
+    private static final int MAX_EDITED_PLACE = 1_000;
 
-private final Schema schema;
+    private final Schema schema;
     private final boolean compacts;
     private final List<Edit> edits = new ArrayList<>(4);
 
-/** The place of the nested object that is being compared. */
-private int child = Edit.OF_THE_ROOT;
+    /** The place of the nested object that is being compared. */
+    private int child = Edit.OF_THE_ROOT;
 
     private SourceEdits(Schema schema, boolean compacts) {
         this.schema = schema;
@@ -75,7 +75,8 @@ private int child = Edit.OF_THE_ROOT;
                 case MappedField field -> edit(field, is) && docValue(field, was) != null;
                 // A dotted name beside the object could give one of its fields a second value.
                 case MappedObject inner ->
-                    old.keySet().stream().noneMatch(other -> other.startsWith(name + '.')) && (inner.nesting() == null ? compare(inner, was, is) : compareNested(inner, was, is));
+                    old.keySet().stream().noneMatch(other -> other.startsWith(name + '.'))
+                            && (inner.nesting() == null ? compare(inner, was, is) : compareNested(inner, was, is));
                 case null -> false;
             };
             if (!amendable) return false;
@@ -84,27 +85,28 @@ private int child = Edit.OF_THE_ROOT;
     }
 
     private boolean compare(MappedObject object, RawJson was, RawJson is) {
-  return was.isObject() && is.isObject() && compare(object, was.members(), is.members());
-}
+        return was.isObject() && is.isObject() && compare(object, was.members(), is.members());
+    }
 
-/** Only at the first level, in a list of nothing but objects, is an object's place in the list its place among the documents. */
-private boolean compareNested(MappedObject object, RawJson was, RawJson is) {
-  if (child != Edit.OF_THE_ROOT || !new MappedObject.Nesting(false, false).equals(object.nesting())) return false;
-  if (was.isArray() != is.isArray()) return false;
-  List<RawJson> old = was.isArray() ? was.elements() : List.of(was);
-  List<RawJson> next = is.isArray() ? is.elements() : List.of(is);
-  if (old.size() != next.size()) return false;
-  for (child = 0; child < old.size(); child++) {
-    RawJson before = old.get(child);
-    RawJson after = next.get(child);
-    if (!before.isObject()) return false;
-    if (!before.sameBytes(after) && (child >= MAX_EDITED_PLACE || !compare(object, before, after))) return false;
-  }
-  child = Edit.OF_THE_ROOT;
-  return true;
-}
+    /** Only at the first level, in a list of nothing but objects, is an object's place in the list its place among the documents. */
+    private boolean compareNested(MappedObject object, RawJson was, RawJson is) {
+        if (child != Edit.OF_THE_ROOT || !new MappedObject.Nesting(false, false).equals(object.nesting())) return false;
+        if (was.isArray() != is.isArray()) return false;
+        List<RawJson> old = was.isArray() ? was.elements() : List.of(was);
+        List<RawJson> next = is.isArray() ? is.elements() : List.of(is);
+        if (old.size() != next.size()) return false;
+        for (child = 0; child < old.size(); child++) {
+            RawJson before = old.get(child);
+            RawJson after = next.get(child);
+            if (!before.isObject()) return false;
+            if (!before.sameBytes(after) && (child >= MAX_EDITED_PLACE || !compare(object, before, after)))
+                return false;
+        }
+        child = Edit.OF_THE_ROOT;
+        return true;
+    }
 
-private boolean edit(MappedField field, RawJson is) {
+    private boolean edit(MappedField field, RawJson is) {
         boolean alone = field.subfields().isEmpty() && field.copyTo().isEmpty() && !schema.isCopiedTo(field);
         if (!alone || !field.isNumeric() || field.docValues() == MappedField.DocValues.NONE) return false;
         Long value = docValue(field, is);

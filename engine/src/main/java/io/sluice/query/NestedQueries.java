@@ -66,8 +66,14 @@ public final class NestedQueries {
             throw unmapped(path);
         }
         if (!Families.isInside(path, level))
-            throw QueryScope.failure("[nested] path [" + path + "] is not inside [" + level + "], whose objects the query is about");
-        return new NestedQuery(level, path, at(path, query), fold, shown == null ? null : new NestedQuery.Shown(shown, within(path, query)));
+            throw QueryScope.failure(
+                    "[nested] path [" + path + "] is not inside [" + level + "], whose objects the query is about");
+        return new NestedQuery(
+                level,
+                path,
+                at(path, query),
+                fold,
+                shown == null ? null : new NestedQuery.Shown(shown, within(path, query)));
     }
 
     private static NestedQuery.Fold fold(String mode) {

@@ -1,7 +1,7 @@
 package io.sluice.query;
 
-import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
@@ -42,11 +42,11 @@ public final class QueryCompiler {
 
     private final QueryScope scope;
     private final NestedQueries nested;
-private int depth;
+    private int depth;
 
     private QueryCompiler(QueryScope scope) {
         this.scope = scope;
-this.nested = new NestedQueries(this, scope.schema());
+        this.nested = new NestedQueries(this, scope.schema());
     }
 
     /** Whatever is wrong with the query is a 400. The same JSON and schema give equal queries. */
@@ -78,7 +78,7 @@ this.nested = new NestedQueries(this, scope.schema());
     }
 
     public Query query(JsonNode json) {
-if (json instanceof POJONode within) return nested.within(within);
+        if (json instanceof POJONode within) return nested.within(within);
         if (!json.isObject() || json.size() != 1) {
             throw SluiceException.parsing("query malformed: expected an object with one key, the query's type");
         }
@@ -90,7 +90,7 @@ if (json instanceof POJONode within) return nested.within(within);
             case "constant_score" ->
                 boosted(type, body, options -> new ConstantScoreQuery(query(options.require("filter"))));
             case "nested" -> boosted(type, body, nested::nested);
-case "dis_max" -> boosted(type, body, this::disMax);
+            case "dis_max" -> boosted(type, body, this::disMax);
             case "boosting" -> boosted(type, body, this::boosting);
             case "function_score" -> boosted(type, body, new ScoreFunctionParser(this, scope)::functionScore);
             case "script_score" -> new ScoreFunctionParser(this, scope).scriptScore(QueryScope.options(body, type));

@@ -57,7 +57,7 @@ public final class Comparison {
             for (long seed = first; seed < first + Long.parseLong(arguments[3]); seed++) {
                 var comparison = new Comparison(http, arguments[0], arguments[1], seed);
                 comparison.run();
-comparison.runVariants();
+                comparison.runVariants();
                 comparison.differences.forEach(System.out::println);
                 requests += comparison.requests;
                 refused += comparison.refusedByBoth;
@@ -106,24 +106,30 @@ comparison.runVariants();
     }
 
     private void runVariants() throws Exception {
-  ObjectNode settings = object("number_of_shards", dice.between(1, 3), "number_of_replicas", 0);
-  compare("PUT", "", object("settings", settings, "mappings", Dice.json(RandomVariants.MAPPINGS)));
-  try {
-    var variants = new RandomVariants(dice);
-    List<ObjectNode> listings = IntStream.range(0, DOCUMENTS).mapToObj(variants::listing).toList();
-    bulk(listings.stream().map(listing -> object("index", object("_id", "d" + listing.get("n"))) + "\n" + listing).toList());
-    compare("GET", "/_mapping", null);
-    for (int i = 0; i < 60; i++) compare("POST", SEARCH, variants.richSearch());
-    bulk(dice.some(40, 60, () -> variants.write(dice.among(listings))));
-    compare("POST", "/_delete_by_query?refresh=true&filter_path=deleted", object("query", variants.rareQuery()));
-    for (int i = 0; i < 100; i++) compare("POST", SEARCH, variants.search());
-    compare("GET", "/_count", null);
-  } finally {
-    compare("DELETE", "", null);
-  }
-}
+        ObjectNode settings = object("number_of_shards", dice.between(1, 3), "number_of_replicas", 0);
+        compare("PUT", "", object("settings", settings, "mappings", Dice.json(RandomVariants.MAPPINGS)));
+        try {
+            var variants = new RandomVariants(dice);
+            List<ObjectNode> listings =
+                    IntStream.range(0, DOCUMENTS).mapToObj(variants::listing).toList();
+            bulk(listings.stream()
+                    .map(listing -> object("index", object("_id", "d" + listing.get("n"))) + "\n" + listing)
+                    .toList());
+            compare("GET", "/_mapping", null);
+            for (int i = 0; i < 60; i++) compare("POST", SEARCH, variants.richSearch());
+            bulk(dice.some(40, 60, () -> variants.write(dice.among(listings))));
+            compare(
+                    "POST",
+                    "/_delete_by_query?refresh=true&filter_path=deleted",
+                    object("query", variants.rareQuery()));
+            for (int i = 0; i < 100; i++) compare("POST", SEARCH, variants.search());
+            compare("GET", "/_count", null);
+        } finally {
+            compare("DELETE", "", null);
+        }
+    }
 
-private String write() {
+    private String write() {
         int n = dice.between(0, DOCUMENTS - 1);
         ObjectNode target = object("_id", "d" + n);
         ObjectNode versioned = object(

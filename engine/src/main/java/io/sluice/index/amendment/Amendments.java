@@ -120,25 +120,25 @@ public final class Amendments {
     }
 
     /** With the edits of its nested objects. */
-public @Nullable Amendment find(int doc) {
- Row row = row(doc);
- if (row == null) return null;
- Amendment own = decode(row);
- if (row.reach() == 0) return own;
- List<Amendment.Edit> edits = new ArrayList<>(own.edits());
- for (Row nested : rowsNestedIn(row)) edits.addAll(decode(nested).edits());
- return own.with(edits);
-}
+    public @Nullable Amendment find(int doc) {
+        Row row = row(doc);
+        if (row == null) return null;
+        Amendment own = decode(row);
+        if (row.reach() == 0) return own;
+        List<Amendment.Edit> edits = new ArrayList<>(own.edits());
+        for (Row nested : rowsNestedIn(row)) edits.addAll(decode(nested).edits());
+        return own.with(edits);
+    }
 
-/** In the order of their documents. */
-public List<Row> rowsNestedIn(Row root) {
- List<Row> rows = new ArrayList<>(0);
- for (int doc = root.doc() - root.reach(); doc < root.doc(); doc++) {
-   Row row = row(doc);
-   if (row != null) rows.add(row);
- }
- return rows;
-}
+    /** In the order of their documents. */
+    public List<Row> rowsNestedIn(Row root) {
+        List<Row> rows = new ArrayList<>(0);
+        for (int doc = root.doc() - root.reach(); doc < root.doc(); doc++) {
+            Row row = row(doc);
+            if (row != null) rows.add(row);
+        }
+        return rows;
+    }
 
     private Amendment decode(Row row) {
         return row.decode(segment.fields);
@@ -189,14 +189,18 @@ public List<Row> rowsNestedIn(Row root) {
     public Amendments then(SortedMap<Integer, Amendment> later) {
         List<Row> rows = new ArrayList<>(later.size());
         int firstNested = Integer.MAX_VALUE;
-for (Map.Entry<Integer, Amendment> next : later.entrySet()) {
-  int doc = next.getKey();
-  Row earlier = row(doc);
-  int reach = Math.max(earlier == null ? 0 : earlier.reach(), doc - firstNested);
-  Row row = Row.of(doc, earlier == null ? next.getValue() : decode(earlier).then(next.getValue()), reach, segment.fields);
-  firstNested = row.isNested() ? Math.min(firstNested, doc) : Integer.MAX_VALUE;
-  rows.add(row);
-}
+        for (Map.Entry<Integer, Amendment> next : later.entrySet()) {
+            int doc = next.getKey();
+            Row earlier = row(doc);
+            int reach = Math.max(earlier == null ? 0 : earlier.reach(), doc - firstNested);
+            Row row = Row.of(
+                    doc,
+                    earlier == null ? next.getValue() : decode(earlier).then(next.getValue()),
+                    reach,
+                    segment.fields);
+            firstNested = row.isNested() ? Math.min(firstNested, doc) : Integer.MAX_VALUE;
+            rows.add(row);
+        }
         return with(rows);
     }
 

@@ -21,8 +21,8 @@ public record Row(int doc, long seqNo, byte[] bytes) {
 
     private static final int FLAG_BITS = 2;
 
-/** In the place of the primary term, it says that the row's link and then the term follow. */
-private static final int LINKED = 0;
+    /** In the place of the primary term, it says that the row's link and then the term follow. */
+    private static final int LINKED = 0;
 
     /** Hears of a row's values without the cost of their texts. */
     interface Values {
@@ -30,12 +30,14 @@ private static final int LINKED = 0;
     }
 
     /** @param reach for a root, how many documents before it may have rows of its nested objects */
-static Row of(int doc, Amendment amendment, int reach, FieldInfos fields) {
- int child = amendment.edits().isEmpty() ? Amendment.Edit.OF_THE_ROOT : amendment.edits().getFirst().child();
- long link = child >= 0 ? 2L * child + 1 : 2L * reach;
- Encoder out = new Encoder().number(amendment.version());
- if (link != 0 || amendment.primaryTerm() == LINKED) out.number(LINKED).number(link);
- out.number(amendment.primaryTerm());
+    static Row of(int doc, Amendment amendment, int reach, FieldInfos fields) {
+        int child = amendment.edits().isEmpty()
+                ? Amendment.Edit.OF_THE_ROOT
+                : amendment.edits().getFirst().child();
+        long link = child >= 0 ? 2L * child + 1 : 2L * reach;
+        Encoder out = new Encoder().number(amendment.version());
+        if (link != 0 || amendment.primaryTerm() == LINKED) out.number(LINKED).number(link);
+        out.number(amendment.primaryTerm());
         for (Amendment.Edit edit : amendment.edits()) {
             FieldInfo field = fields.fieldInfo(edit.field());
             if (field == null) throw new IllegalStateException("an amended document has no [" + edit.field() + "]");
@@ -48,23 +50,28 @@ static Row of(int doc, Amendment amendment, int reach, FieldInfos fields) {
     }
 
     /** A nested object's place in its list, doubled and one more, or a root's reach, doubled. */
-private long link() {
- Decoder in = new Decoder(bytes);
- in.number();
- return in.number() == LINKED ? in.number() : 0;
-}
+    private long link() {
+        Decoder in = new Decoder(bytes);
+        in.number();
+        return in.number() == LINKED ? in.number() : 0;
+    }
 
-public boolean isNested() { return link() % 2 == 1; }
+    public boolean isNested() {
+        return link() % 2 == 1;
+    }
 
-int reach() { long link = link(); return link % 2 == 0 ? (int) (link / 2) : 0; }
+    int reach() {
+        long link = link();
+        return link % 2 == 0 ? (int) (link / 2) : 0;
+    }
 
-Amendment decode(FieldInfos fields) {
+    Amendment decode(FieldInfos fields) {
         Decoder in = new Decoder(bytes);
         long version = in.number();
         long term = in.number();
-long link = term == LINKED ? in.number() : 0;
-if (term == LINKED) term = in.number();
-int child = link % 2 == 1 ? (int) (link / 2) : Amendment.Edit.OF_THE_ROOT;
+        long link = term == LINKED ? in.number() : 0;
+        if (term == LINKED) term = in.number();
+        int child = link % 2 == 1 ? (int) (link / 2) : Amendment.Edit.OF_THE_ROOT;
         List<Amendment.Edit> edits = new ArrayList<>(4);
         while (in.remaining() > 0) {
             int tag = in.count();
@@ -83,7 +90,10 @@ int child = link % 2 == 1 ? (int) (link / 2) : Amendment.Edit.OF_THE_ROOT;
 
     static void readValues(Decoder row, Values values) {
         row.number();
-if (row.number() == LINKED) { row.number(); row.number(); }
+        if (row.number() == LINKED) {
+            row.number();
+            row.number();
+        }
         while (row.remaining() > 0) {
             int tag = row.count();
             values.accept(tag >>> FLAG_BITS, row.number());

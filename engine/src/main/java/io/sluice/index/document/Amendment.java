@@ -19,19 +19,29 @@ public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> e
      * @param compacts whether the objects around it lose their white space, as they do in a partial update
      * @param child for a field of a nested object, that object's place in its list, and else {@link #OF_THE_ROOT}
      */
-public record Edit(String field, long value, String json, boolean compacts, int child) {
-  public static final int OF_THE_ROOT = -1;
+    public record Edit(String field, long value, String json, boolean compacts, int child) {
+        public static final int OF_THE_ROOT = -1;
 
-  public Edit(String field, long value, String json, boolean compacts) { this(field, value, json, compacts, OF_THE_ROOT); }
+        public Edit(String field, long value, String json, boolean compacts) {
+            this(field, value, json, compacts, OF_THE_ROOT);
+        }
 
-  public boolean isNested() { return child != OF_THE_ROOT; }
+        public boolean isNested() {
+            return child != OF_THE_ROOT;
+        }
 
-  private boolean hasTargetOf(Edit other) { return child == other.child && field.equals(other.field); }
+        private boolean hasTargetOf(Edit other) {
+            return child == other.child && field.equals(other.field);
+        }
 
-  private Edit compacting(boolean now) { return new Edit(field, value, json, now, child); }
-}
+        private Edit compacting(boolean now) {
+            return new Edit(field, value, json, now, child);
+        }
+    }
 
-public Amendment with(List<Edit> others) { return new Amendment(version, seqNo, primaryTerm, others); }
+    public Amendment with(List<Edit> others) {
+        return new Amendment(version, seqNo, primaryTerm, others);
+    }
 
     /** One amendment that does what this one and then the later one do. */
     public Amendment then(Amendment later) {
@@ -90,16 +100,18 @@ public Amendment with(List<Edit> others) { return new Amendment(version, seqNo, 
             within.add(edit);
         }
         if (within == null) return null;
- if (old.isArray()) return editedList(old, prefix + name + '.', within);
- return old.isObject() ? edited(old, prefix + name + '.', within) : null;
-}
+        if (old.isArray()) return editedList(old, prefix + name + '.', within);
+        return old.isObject() ? edited(old, prefix + name + '.', within) : null;
+    }
 
-/** An update replaces a list whole, so nothing in it loses its white space. */
-private static RawJson editedList(RawJson list, String prefix, List<Edit> edits) {
- return list.withElements((old, place) -> {
-   List<Edit> own = new ArrayList<>(0);
-   for (Edit edit : edits) { if (edit.child == place) own.add(edit.compacting(false)); }
-   return own.isEmpty() ? null : edited(old, prefix, own);
- });
-}
+    /** An update replaces a list whole, so nothing in it loses its white space. */
+    private static RawJson editedList(RawJson list, String prefix, List<Edit> edits) {
+        return list.withElements((old, place) -> {
+            List<Edit> own = new ArrayList<>(0);
+            for (Edit edit : edits) {
+                if (edit.child == place) own.add(edit.compacting(false));
+            }
+            return own.isEmpty() ? null : edited(old, prefix, own);
+        });
+    }
 }

@@ -54,17 +54,17 @@ public final class Families {
     }
 
     /** The level that a document is at. */
-public String levelOf(int doc, LeafReader segment) throws IOException {
-  if (roots.get(doc)) return ROOT;
-  TermsEnum paths = segment.terms(MetadataFields.NESTED_PATH).iterator();
-  while (paths.next() != null) {
-    String path = paths.term().utf8ToString();
-    if (at(path, segment).get(doc)) return path;
-  }
-  throw new IllegalStateException("document " + doc + " is at no level");
-}
+    public String levelOf(int doc, LeafReader segment) throws IOException {
+        if (roots.get(doc)) return ROOT;
+        TermsEnum paths = segment.terms(MetadataFields.NESTED_PATH).iterator();
+        while (paths.next() != null) {
+            String path = paths.term().utf8ToString();
+            if (at(path, segment).get(doc)) return path;
+        }
+        throw new IllegalStateException("document " + doc + " is at no level");
+    }
 
-/** Whether the objects of one level lie inside those of another. */
+    /** Whether the objects of one level lie inside those of another. */
     public static boolean isInside(String inner, String outer) {
         return outer.isEmpty() ? !inner.isEmpty() : inner.startsWith(outer + '.');
     }

@@ -33,9 +33,9 @@ public final class MetadataFields {
     public static final String PARENT = ".parent";
 
     /** One term on each nested document: the path of its object. It also has its root's {@link #ID} term, and so is deleted with it. */
-public static final String NESTED_PATH = "_nested_path";
+    public static final String NESTED_PATH = "_nested_path";
 
-/** Sorted doc values, in an index with {@code index.sort.*}: the document's place in that order when it was last indexed whole. */
+    /** Sorted doc values, in an index with {@code index.sort.*}: the document's place in that order when it was last indexed whole. */
     public static final String ORDER_KEY = ".order";
 
     /**
@@ -48,22 +48,22 @@ public static final String NESTED_PATH = "_nested_path";
     private MetadataFields() {}
 
     /** The Lucene documents of one source, the root last. Among the mapped fields, a {@link #NESTED_PATH} ends each nested one. */
-public static List<List<IndexableField>> blockOf(StoredDocument document, List<? extends IndexableField> mapped) {
-  List<List<IndexableField>> block = new ArrayList<>(1);
-  int start = 0;
-  for (int i = 0; i < mapped.size(); i++) {
-    if (!mapped.get(i).name().equals(NESTED_PATH)) continue;
-    List<IndexableField> child = new ArrayList<>(i + 2 - start);
-    child.add(new StringField(ID, document.id(), Field.Store.NO));
-    child.addAll(mapped.subList(start, i + 1));
-    block.add(child);
-    start = i + 1;
-  }
-  block.add(withMetadata(document, start == 0 ? mapped : mapped.subList(start, mapped.size())));
-  return block;
-}
+    public static List<List<IndexableField>> blockOf(StoredDocument document, List<? extends IndexableField> mapped) {
+        List<List<IndexableField>> block = new ArrayList<>(1);
+        int start = 0;
+        for (int i = 0; i < mapped.size(); i++) {
+            if (!mapped.get(i).name().equals(NESTED_PATH)) continue;
+            List<IndexableField> child = new ArrayList<>(i + 2 - start);
+            child.add(new StringField(ID, document.id(), Field.Store.NO));
+            child.addAll(mapped.subList(start, i + 1));
+            block.add(child);
+            start = i + 1;
+        }
+        block.add(withMetadata(document, start == 0 ? mapped : mapped.subList(start, mapped.size())));
+        return block;
+    }
 
-public static List<IndexableField> withMetadata(StoredDocument document, List<? extends IndexableField> mapped) {
+    public static List<IndexableField> withMetadata(StoredDocument document, List<? extends IndexableField> mapped) {
         List<IndexableField> fields = new ArrayList<>(mapped.size() + 7);
         BytesRef id = new BytesRef(document.id());
         fields.add(new StringField(ID, id, Field.Store.NO));

@@ -1,7 +1,5 @@
 package io.sluice.index.reader;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.sluice.index.amendment.Amendments;
 import io.sluice.index.amendment.Row;
 import io.sluice.index.document.MetadataFields;
@@ -9,7 +7,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,16 +70,16 @@ public final class ChangeLog {
                 .toArray();
         @Nullable Row[] rows = new Row[docs.length];
         Map<Integer, List<Row>> nestedRows = new HashMap<>(0);
-long stepBytes = BYTES_PER_STEP;
+        long stepBytes = BYTES_PER_STEP;
         // A step that passes the limit is dropped below, with all before it.
         for (int i = 0; i < docs.length && stepBytes <= maxBytes; i++) {
             Row row = latest.amendments().row(docs[i]);
             rows[i] = row;
             stepBytes += BYTES_PER_CHANGE + (row == null ? 0 : ROW_BYTES + row.bytes().length);
- if (row == null || position.families() == null) continue;
- List<Row> nested = latest.amendments().rowsNestedIn(row);
- if (!nested.isEmpty()) nestedRows.put(docs[i], nested);
- for (Row one : nested) stepBytes += 2 * ROW_BYTES + one.bytes().length;
+            if (row == null || position.families() == null) continue;
+            List<Row> nested = latest.amendments().rowsNestedIn(row);
+            if (!nested.isEmpty()) nestedRows.put(docs[i], nested);
+            for (Row one : nested) stepBytes += 2 * ROW_BYTES + one.bytes().length;
         }
         newestFirst.addFirst(new Step(Mark.of(latest), mark, docs, rows, nestedRows, stepBytes));
         latest = position;
@@ -151,7 +151,7 @@ long stepBytes = BYTES_PER_STEP;
                 Step step = oldestFirst.get((int) changes[at]);
                 Row was = step.rows()[Arrays.binarySearch(step.docs(), doc)];
                 rows.addAll(step.nestedRows().getOrDefault(doc, List.of()));
-if (was != null) rows.add(was);
+                if (was != null) rows.add(was);
                 Row row = now.amendments().row(doc);
                 sameValues &= row == null || (was != null && was.seqNo() == row.seqNo());
             }
@@ -159,7 +159,8 @@ if (was != null) rows.add(was);
                     gone,
                     sameValues
                             ? view
-                            : view.at(now.with(now.removed(), Amendments.none(view.core()).with(rows))),
+                            : view.at(now.with(
+                                    now.removed(), Amendments.none(view.core()).with(rows))),
                     IntStream.of(gone).filter(now::isLive).toArray());
         }
     }

@@ -1,9 +1,9 @@
 package io.sluice.index.reader;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /** A segment's deleted documents, in pages that one checkpoint shares with the next. Immutable. */
 @SuppressWarnings("ReferenceEquality")
@@ -66,27 +66,28 @@ final class Deletes {
     }
 
     /** With every document that is not a root. A page that these share with {@code was} is taken from {@code wasHidden}. */
-Deletes hidingAllBut(FixedBitSet roots, @Nullable Deletes was, @Nullable Deletes wasHidden) {
-  long[][] next = new long[pages.length][];
-  int hidden = wasHidden == null ? 0 : wasHidden.count;
-  for (int page = 0; page < next.length; page++) {
-    if (was != null && wasHidden != null && pages[page] == was.pages[page]) {
-      next[page] = wasHidden.pages[page];
-      continue;
+    Deletes hidingAllBut(FixedBitSet roots, @Nullable Deletes was, @Nullable Deletes wasHidden) {
+        long[][] next = new long[pages.length][];
+        int hidden = wasHidden == null ? 0 : wasHidden.count;
+        for (int page = 0; page < next.length; page++) {
+            if (was != null && wasHidden != null && pages[page] == was.pages[page]) {
+                next[page] = wasHidden.pages[page];
+                continue;
+            }
+            next[page] = pages[page].clone();
+            for (int word = 0; word < PAGE_WORDS; word++) {
+                long left = maxDoc - ((long) page * PAGE_WORDS + word) * Long.SIZE;
+                if (left <= 0) break;
+                long inSegment = left >= Long.SIZE ? -1 : (1L << left) - 1;
+                next[page][word] |= ~roots.getBits()[page * PAGE_WORDS + word] & inSegment;
+                hidden += Long.bitCount(next[page][word])
+                        - (wasHidden == null ? 0 : Long.bitCount(wasHidden.pages[page][word]));
+            }
+        }
+        return new Deletes(maxDoc, next, hidden);
     }
-    next[page] = pages[page].clone();
-    for (int word = 0; word < PAGE_WORDS; word++) {
-      long left = maxDoc - ((long) page * PAGE_WORDS + word) * Long.SIZE;
-      if (left <= 0) break;
-      long inSegment = left >= Long.SIZE ? -1 : (1L << left) - 1;
-      next[page][word] |= ~roots.getBits()[page * PAGE_WORDS + word] & inSegment;
-      hidden += Long.bitCount(next[page][word]) - (wasHidden == null ? 0 : Long.bitCount(wasHidden.pages[page][word]));
-    }
-  }
-  return new Deletes(maxDoc, next, hidden);
-}
 
-long bytesNotSharedWith(Deletes other) {
+    long bytesNotSharedWith(Deletes other) {
         if (pages == other.pages) return 0;
         long bytes = (long) Long.BYTES * pages.length;
         for (int page = 0; page < pages.length; page++) {

@@ -1,12 +1,11 @@
 package io.sluice.index.reader;
 
-import io.sluice.index.document.Families;
-import org.apache.lucene.index.IndexReader;
-import java.io.UncheckedIOException;
 import io.sluice.index.amendment.AmendedReader;
-import io.sluice.index.amendment.Amendments;
+import io.sluice.index.document.Families;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.util.Bits;
@@ -37,15 +36,16 @@ public final class LiveSegment extends AmendedReader {
         SegmentReader core = (SegmentReader) leaf;
         Deletes deletes = Deletes.none(core.maxDoc());
         if (core.hasDeletions()) deletes = deletes.with(DocIdGaps.newlyDeleted(null, core.getLiveDocs()));
-        try { return outsideACheckpoint(core, deletes); } catch (IOException e) { throw new UncheckedIOException(e); }
+        try {
+            return outsideACheckpoint(core, deletes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     static LiveSegment outsideACheckpoint(SegmentReader core, Deletes deletes) throws IOException {
         return new LiveSegment(
-                core,
-                ReaderState.Segment.asWritten(core.getSegmentName()),
-                Position.unamended(core, deletes),
-                null);
+                core, ReaderState.Segment.asWritten(core.getSegmentName()), Position.unamended(core, deletes), null);
     }
 
     /** Returns a new reference, to {@code previous} itself if nothing has happened to the segment since. */
@@ -59,9 +59,8 @@ public final class LiveSegment extends AmendedReader {
         }
         SegmentReader core = previous == null ? cores.acquire(state.name(), merged) : previous.shareCore();
         try {
-            Position from = previous != null
-                    ? previous.position
-                    : Position.unamended(core, Deletes.none(core.maxDoc()));
+            Position from =
+                    previous != null ? previous.position : Position.unamended(core, Deletes.none(core.maxDoc()));
             ReaderState.Segment was = previous != null ? previous.state : ReaderState.Segment.asWritten(state.name());
             return new LiveSegment(
                     core, state, new Positions(cores.directory()).advance(from, was, state), cores.recipes());
@@ -72,16 +71,18 @@ public final class LiveSegment extends AmendedReader {
     }
 
     /** How many of a checkpoint's documents have been deleted. Unlike the reader's own count, it leaves out the live nested ones. */
-public static int removedFrom(IndexReader shard) {
-  return shard.leaves().stream().mapToInt(leaf -> of(leaf.reader()).position.removedCount()).sum();
-}
+    public static int removedFrom(IndexReader shard) {
+        return shard.leaves().stream()
+                .mapToInt(leaf -> of(leaf.reader()).position.removedCount())
+                .sum();
+    }
 
-/** Null if the segment has no nested document. */
-public static @Nullable Families familiesOf(LeafReader segment) throws IOException {
-  return segment instanceof LiveSegment live ? live.position.families() : Families.of(segment);
-}
+    /** Null if the segment has no nested document. */
+    public static @Nullable Families familiesOf(LeafReader segment) throws IOException {
+        return segment instanceof LiveSegment live ? live.position.families() : Families.of(segment);
+    }
 
-private SegmentReader shareCore() {
+    private SegmentReader shareCore() {
         core.incRef();
         return core;
     }

@@ -1,16 +1,16 @@
 package io.sluice.index.reader;
 
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import org.apache.lucene.util.Bits;
-import org.apache.lucene.index.SegmentReader;
-import io.sluice.index.document.Families;
 import io.sluice.index.amendment.AmendedValues;
 import io.sluice.index.amendment.Amendments;
+import io.sluice.index.document.Families;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.util.Bits;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has happened to a segment by some checkpoint: its deletes and its amendments. Whoever derives something costly from
@@ -21,44 +21,58 @@ import java.util.stream.IntStream;
  */
 public final class Position {
     /** The {@link #removed} documents and the nested ones. */
-private final Deletes deletes;
+    private final Deletes deletes;
 
-private final Deletes removed;
-private final Amendments amendments;
-private final @Nullable Families families;
+    private final Deletes removed;
+    private final Amendments amendments;
+    private final @Nullable Families families;
 
-private Position(Deletes deletes, Deletes removed, Amendments amendments, @Nullable Families families) {
-  this.deletes = deletes;
-  this.removed = removed;
-  this.amendments = amendments;
-  this.families = families;
-}
+    private Position(Deletes deletes, Deletes removed, Amendments amendments, @Nullable Families families) {
+        this.deletes = deletes;
+        this.removed = removed;
+        this.amendments = amendments;
+        this.families = families;
+    }
 
-static Position unamended(SegmentReader core, Deletes removed) throws IOException {
-  return of(removed, Amendments.none(core), Families.of(core));
-}
+    static Position unamended(SegmentReader core, Deletes removed) throws IOException {
+        return of(removed, Amendments.none(core), Families.of(core));
+    }
 
-private static Position of(Deletes removed, Amendments amendments, @Nullable Families families) {
-  return new Position(families == null ? removed : removed.hidingAllBut(families.roots(), null, null), removed, amendments, families);
-}
+    private static Position of(Deletes removed, Amendments amendments, @Nullable Families families) {
+        return new Position(
+                families == null ? removed : removed.hidingAllBut(families.roots(), null, null),
+                removed,
+                amendments,
+                families);
+    }
 
-/** Another position of the same segment. */
-@SuppressWarnings("ReferenceEquality")
-Position with(Deletes nowRemoved, Amendments nowAmended) {
-  Deletes hidden = nowRemoved == removed ? deletes : families == null ? nowRemoved : nowRemoved.hidingAllBut(families.roots(), removed, deletes);
-  return new Position(hidden, nowRemoved, nowAmended, families);
-}
+    /** Another position of the same segment. */
+    @SuppressWarnings("ReferenceEquality")
+    Position with(Deletes nowRemoved, Amendments nowAmended) {
+        Deletes hidden = nowRemoved == removed
+                ? deletes
+                : families == null ? nowRemoved : nowRemoved.hidingAllBut(families.roots(), removed, deletes);
+        return new Position(hidden, nowRemoved, nowAmended, families);
+    }
 
-/** Null if the segment has no nested document. */
-public @Nullable Families families() { return families; }
+    /** Null if the segment has no nested document. */
+    public @Nullable Families families() {
+        return families;
+    }
 
-/** How many documents the writer has deleted, nested ones included. */
-public int removedCount() { return removed.count(); }
+    /** How many documents the writer has deleted, nested ones included. */
+    public int removedCount() {
+        return removed.count();
+    }
 
-/** The writer's live documents, nested ones included. Null if that is all. */
-public @Nullable Bits unremoved() { return removed.count() == 0 ? null : removed.liveDocs().asReadOnlyBits(); }
+    /** The writer's live documents, nested ones included. Null if that is all. */
+    public @Nullable Bits unremoved() {
+        return removed.count() == 0 ? null : removed.liveDocs().asReadOnlyBits();
+    }
 
-Deletes removed() { return removed; }
+    Deletes removed() {
+        return removed;
+    }
 
     /** The same segment as it was written, with nothing deleted or amended. */
     public Position original() {
@@ -92,12 +106,16 @@ Deletes removed() { return removed; }
 
     /** At most. Deletes are a bit for each document, in the pages that have any. */
     long heapBytes() {
-        return amendments.heapBytes() + (removedCount() == 0 ? 0 : deletes.maxDoc() / Byte.SIZE) + (families == null ? 0 : families.heapBytes() + deletes.maxDoc() / Byte.SIZE);
+        return amendments.heapBytes()
+                + (removedCount() == 0 ? 0 : deletes.maxDoc() / Byte.SIZE)
+                + (families == null ? 0 : families.heapBytes() + deletes.maxDoc() / Byte.SIZE);
     }
 
     /** The heap that keeping this position takes beside keeping the other, which is of the same segment. */
     public long bytesNotSharedWith(Position other) {
-        return deletes.bytesNotSharedWith(other.deletes) + (families == null ? 0 : removed.bytesNotSharedWith(other.removed)) + amendments.bytesNotSharedWith(other.amendments);
+        return deletes.bytesNotSharedWith(other.deletes)
+                + (families == null ? 0 : removed.bytesNotSharedWith(other.removed))
+                + amendments.bytesNotSharedWith(other.amendments);
     }
 
     Deletes deletes() {

@@ -1,9 +1,9 @@
 package io.sluice.index.writer;
 
-import io.sluice.index.document.Families;
 import io.sluice.index.amendment.AmendedReader;
 import io.sluice.index.amendment.Amendments;
 import io.sluice.index.document.Amendment;
+import io.sluice.index.document.Families;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.index.reader.LiveSegment;
 import java.io.IOException;
@@ -42,9 +42,9 @@ final class Amender {
     private final Map<String, Long> folded = new ConcurrentHashMap<>();
 
     /** Of the segments whose nested documents have been amended. Only flushes use it. */
-private final Map<String, Families> families = new HashMap<>();
+    private final Map<String, Families> families = new HashMap<>();
 
-/** @param place where its document was, if it had been flushed */
+    /** @param place where its document was, if it had been flushed */
     record Waiting(String id, @Nullable Place place, Amendment amendment) {}
 
     Amender(List<LiveSegment> base) {
@@ -116,7 +116,7 @@ private final Map<String, Families> families = new HashMap<>();
         targets.forEach((name, target) -> updated.put(name, target.pack()));
         publish(updated);
         folded.keySet().retainAll(updated.keySet());
-families.keySet().retainAll(updated.keySet());
+        families.keySet().retainAll(updated.keySet());
     }
 
     /** The segment may have been merged more than once since the last flush. Only the first merge saw its amendments. */
@@ -125,7 +125,8 @@ families.keySet().retainAll(updated.keySet());
         if (amendments == null || amendments.isEmpty()) return;
         StoredDocuments documents = new StoredDocuments(gone);
         for (int doc : amendments.docsAfter(folded.getOrDefault(gone.getSegmentName(), -1L))) {
-            if (!isLive(gone, doc) || Objects.requireNonNull(amendments.row(doc)).isNested()) continue;
+            if (!isLive(gone, doc)
+                    || Objects.requireNonNull(amendments.row(doc)).isNested()) continue;
             Place place = fresh.find(new BytesRef(documents.read(doc, false).id()));
             amend(place, Objects.requireNonNull(amendments.find(doc)), targets);
         }
@@ -170,22 +171,24 @@ families.keySet().retainAll(updated.keySet());
         }
 
         void amend(int doc, Amendment amendment) throws IOException {
-  if (!isLive(segment, doc)) return;
-  List<Amendment.Edit> own = new ArrayList<>(amendment.edits().size());
-  for (Amendment.Edit edit : amendment.edits()) {
-    if (edit.isNested()) unpacked.merge(families().childOf(doc, edit, segment), amendment.with(List.of(edit)), Amendment::then);
-    else own.add(edit);
-  }
-  unpacked.merge(doc, amendment.with(own), Amendment::then);
-  if (unpacked.size() >= MAX_UNPACKED) pack();
-}
+            if (!isLive(segment, doc)) return;
+            List<Amendment.Edit> own = new ArrayList<>(amendment.edits().size());
+            for (Amendment.Edit edit : amendment.edits()) {
+                if (edit.isNested())
+                    unpacked.merge(
+                            families().childOf(doc, edit, segment), amendment.with(List.of(edit)), Amendment::then);
+                else own.add(edit);
+            }
+            unpacked.merge(doc, amendment.with(own), Amendment::then);
+            if (unpacked.size() >= MAX_UNPACKED) pack();
+        }
 
-private Families families() throws IOException {
-  Families known = families.get(segment.getSegmentName());
-  if (known != null) return known;
-  Families read = Objects.requireNonNull(Families.of(segment), "an amended document has no nested objects");
-  families.put(segment.getSegmentName(), read);
-  return read;
-}
+        private Families families() throws IOException {
+            Families known = families.get(segment.getSegmentName());
+            if (known != null) return known;
+            Families read = Objects.requireNonNull(Families.of(segment), "an amended document has no nested objects");
+            families.put(segment.getSegmentName(), read);
+            return read;
+        }
     }
 }

@@ -41,7 +41,9 @@ final class DeleteTracker {
         this.directory = directory;
         this.nextBitmapNumber = SegmentFiles.firstNumber(term);
         for (LiveSegment segment : base) {
-            tracked.put(segment.state().name(), new Tracked(segment.state(), segment.position().unremoved(), 0));
+            tracked.put(
+                    segment.state().name(),
+                    new Tracked(segment.state(), segment.position().unremoved(), 0));
         }
     }
 

@@ -57,11 +57,11 @@ final class IdSeeker {
             cursor.postings = docs;
             Bits live = leaf.segment().getLiveDocs();
             // Nested documents have the id too, and come before their root.
-int last = -1;
-for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
+            int last = -1;
+            for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
                 if (live == null || live.get(doc)) last = doc;
-}
-if (last >= 0) return new Place(leaf.segment().getSegmentName(), last);
+            }
+            if (last >= 0) return new Place(leaf.segment().getSegmentName(), last);
         }
         return null;
     }

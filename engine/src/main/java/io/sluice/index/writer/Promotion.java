@@ -1,6 +1,5 @@
 package io.sluice.index.writer;
 
-import org.apache.lucene.util.Bits;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.ReaderState;
@@ -13,6 +12,7 @@ import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.store.IOContext;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.StringHelper;
 
 /**
@@ -50,11 +50,9 @@ final class Promotion {
         byte[] id = StringHelper.randomId();
         SegmentCommitInfo intact = new SegmentCommitInfo(info, 0, 0, -1, -1, -1, id);
         Bits live = segment.position().unremoved();
-if (live == null) return intact;
-int deleted = segment.position().removedCount();
-        info.getCodec()
-                .liveDocsFormat()
-                .writeLiveDocs(live, info.dir, intact, deleted, IOContext.DEFAULT);
+        if (live == null) return intact;
+        int deleted = segment.position().removedCount();
+        info.getCodec().liveDocsFormat().writeLiveDocs(live, info.dir, intact, deleted, IOContext.DEFAULT);
         return new SegmentCommitInfo(info, deleted, 0, intact.getNextDelGen(), -1, -1, id);
     }
 }

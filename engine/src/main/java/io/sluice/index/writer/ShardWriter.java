@@ -113,10 +113,10 @@ public final class ShardWriter implements Closeable {
             throws IOException {
         Term replaced = knownNew ? null : new Term(MetadataFields.ID, document.id());
         List<List<IndexableField>> block = MetadataFields.blockOf(document, fields);
-lucene.change(() -> {
- if (block.size() == 1) writer.updateDocument(replaced, block.getFirst());
- else writer.updateDocuments(replaced, block);
-});
+        lucene.change(() -> {
+            if (block.size() == 1) writer.updateDocument(replaced, block.getFirst());
+            else writer.updateDocuments(replaced, block);
+        });
         unflushed.add(fields);
     }
 

@@ -1,8 +1,8 @@
 package io.sluice.mapping.field;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An object and its children.
@@ -12,7 +12,12 @@ import java.util.Map;
  * @param nesting null unless it is of the type {@code nested}, so that each such object is a Lucene document of its own
  */
 public record MappedObject(
-        String prefix, Dynamic dynamic, boolean enabled, @Nullable Nesting nesting, Map<String, Mapped> children, ObjectNode definition)
+        String prefix,
+        Dynamic dynamic,
+        boolean enabled,
+        @Nullable Nesting nesting,
+        Map<String, Mapped> children,
+        ObjectNode definition)
         implements Mapped {
     /** Where else the fields of a nested object are indexed. */
     public record Nesting(boolean inParent, boolean inRoot) {}

@@ -88,7 +88,8 @@ public final class NestedQuery extends Query {
     @Override
     public Weight createWeight(IndexSearcher searcher, ScoreMode mode, float boost) throws IOException {
         Fold used = mode.needsScores() ? fold : Fold.NONE;
-        Weight inner = searcher.createWeight(children, used == Fold.NONE ? ScoreMode.COMPLETE_NO_SCORES : ScoreMode.COMPLETE, boost);
+        Weight inner = searcher.createWeight(
+                children, used == Fold.NONE ? ScoreMode.COMPLETE_NO_SCORES : ScoreMode.COMPLETE, boost);
         return new Weight(this) {
             @Override
             public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext segment) throws IOException {
@@ -112,7 +113,8 @@ public final class NestedQuery extends Query {
             public Explanation explain(LeafReaderContext segment, int doc) throws IOException {
                 Probe parents = Probe.of(this, segment);
                 Descent descent = Descent.of(segment.reader(), level, path);
-                if (descent == null || !parents.matches(doc)) return Explanation.noMatch("no object of [" + path + "] matches");
+                if (descent == null || !parents.matches(doc))
+                    return Explanation.noMatch("no object of [" + path + "] matches");
                 List<Explanation> matching = new ArrayList<>();
                 for (int child = descent.firstChildOf(doc); child < doc; child = descent.childFrom(child + 1)) {
                     Explanation one = inner.explain(segment, child);
@@ -120,8 +122,11 @@ public final class NestedQuery extends Query {
                 }
                 return Explanation.match(
                         parents.score(),
-                        "score mode [" + fold.name().toLowerCase(Locale.ROOT) + "] of " + matching.size() + " objects of [" + path + "], of which the best is:",
-                        Collections.max(matching, Comparator.comparingDouble(one -> one.getValue().doubleValue())));
+                        "score mode [" + fold.name().toLowerCase(Locale.ROOT) + "] of " + matching.size()
+                                + " objects of [" + path + "], of which the best is:",
+                        Collections.max(
+                                matching,
+                                Comparator.comparingDouble(one -> one.getValue().doubleValue())));
             }
 
             @Override
@@ -143,7 +148,11 @@ public final class NestedQuery extends Query {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof NestedQuery that && level.equals(that.level) && path.equals(that.path) && fold == that.fold && children.equals(that.children);
+        return other instanceof NestedQuery that
+                && level.equals(that.level)
+                && path.equals(that.path)
+                && fold == that.fold
+                && children.equals(that.children);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.index.document.Families;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
+import io.sluice.index.document.Families;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.search.aggregation.Aggregation.Binding;
@@ -82,7 +82,7 @@ public final class Aggregations {
     }
 
     /** @param level of nesting, of the documents that they are shown */
-private static Aggregations parse(JsonOptions parent, boolean topLevel, String level) {
+    private static Aggregations parse(JsonOptions parent, boolean topLevel, String level) {
         JsonNode brief = parent.get("aggs");
         JsonNode full = parent.get("aggregations");
         if (brief != null && full != null) throw SluiceException.parsing("give [aggs] or [aggregations], not both");
@@ -105,7 +105,7 @@ private static Aggregations parse(JsonOptions parent, boolean topLevel, String l
                     + "]. Aggregation names can contain any character except '[', ']', and '>'");
         }
         JsonOptions options = Options.of(name, definition);
-        
+
         List<String> types = definition
                 .propertyStream()
                 .map(Map.Entry::getKey)
@@ -119,20 +119,22 @@ private static Aggregations parse(JsonOptions parent, boolean topLevel, String l
                     "Aggregation [" + name + "] is global, so it can only be defined as a top level aggregation");
         }
         JsonNode body = options.require(type);
- Aggregation aggregation = type.equals("nested") || type.equals("reverse_nested")
-    ? atAnotherLevel(name, type, options, level)
-    : create(type, body, parse(options, false, level));
- return new Named(name, aggregation, options.get("meta"));
-}
+        Aggregation aggregation = type.equals("nested") || type.equals("reverse_nested")
+                ? atAnotherLevel(name, type, options, level)
+                : create(type, body, parse(options, false, level));
+        return new Named(name, aggregation, options.get("meta"));
+    }
 
-private static Aggregation atAnotherLevel(String name, String type, JsonOptions definition, String level) {
-  JsonOptions options = Options.of(type, definition.require(type));
-  String path = type.equals("nested") ? options.requireText("path") : options.text("path", Families.ROOT);
-  options.finish();
-  if (type.equals("nested") && path.isEmpty()) throw options.invalid("path", "must not be empty");
-  Aggregations children = parse(definition, false, path);
-  return type.equals("nested") ? new Nested(level, path, children) : new ReverseNested(name, level, path, children);
-}
+    private static Aggregation atAnotherLevel(String name, String type, JsonOptions definition, String level) {
+        JsonOptions options = Options.of(type, definition.require(type));
+        String path = type.equals("nested") ? options.requireText("path") : options.text("path", Families.ROOT);
+        options.finish();
+        if (type.equals("nested") && path.isEmpty()) throw options.invalid("path", "must not be empty");
+        Aggregations children = parse(definition, false, path);
+        return type.equals("nested")
+                ? new Nested(level, path, children)
+                : new ReverseNested(name, level, path, children);
+    }
 
     private static Aggregation create(String type, JsonNode body, Aggregations children) {
         if (type.equals("filter")) return SingleBucket.filter(body, children);

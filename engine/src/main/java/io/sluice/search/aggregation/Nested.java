@@ -19,7 +19,8 @@ final class Nested extends LevelBucket {
     Nested(String level, String path, Aggregations children) {
         super("nested", level, path, children);
         if (!path.equals(level) && !Families.isInside(path, level))
-            throw SluiceException.illegalArgument("[nested] path [" + path + "] is not inside [" + level + "]. Leave that with [reverse_nested] first");
+            throw SluiceException.illegalArgument("[nested] path [" + path + "] is not inside [" + level
+                    + "]. Leave that with [reverse_nested] first");
     }
 
     @Override
@@ -72,7 +73,9 @@ final class Nested extends LevelBucket {
             int[] parents = batch.docs();
             found.clear();
             for (int i = 0; i < batch.size(); i++) {
-                for (int child = descent.firstChildOf(parents[i]); child < parents[i]; child = descent.childFrom(child + 1)) found.add(child);
+                for (int child = descent.firstChildOf(parents[i]);
+                        child < parents[i];
+                        child = descent.childFrom(child + 1)) found.add(child);
                 if (found.isFull() || (i == batch.size() - 1 && found.size() > 0)) {
                     filler(0).collect(found, ((FixedBuckets) tally).bucket(0), scope.pulse());
                     found.clear();

@@ -19,7 +19,8 @@ final class ReverseNested extends LevelBucket {
     ReverseNested(String name, String level, String path, Aggregations children) {
         super("reverse_nested", level, path, children);
         if (level.isEmpty())
-            throw SluiceException.illegalArgument("Reverse nested aggregation [" + name + "] can only be used inside a [nested] aggregation");
+            throw SluiceException.illegalArgument(
+                    "Reverse nested aggregation [" + name + "] can only be used inside a [nested] aggregation");
         if (!path.equals(level) && !Families.isInside(level, path))
             throw SluiceException.illegalArgument("[reverse_nested] path [" + path + "] does not hold [" + level + "]");
     }

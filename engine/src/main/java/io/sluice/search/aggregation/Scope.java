@@ -1,9 +1,9 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.query.NestedQueries;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.Schema;
 import io.sluice.query.CompiledQuery;
+import io.sluice.query.NestedQueries;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
@@ -52,11 +52,22 @@ public record Scope(
     }
 
     /** For aggregations about the documents of a level of nesting. */
-Scope within(String level) {
-  return new Scope(indexName, schema, query, conditions, candidates, json -> queries.apply(NestedQueries.within(level, json)), nowMillis, terms, workspace, pulse, pickers);
-}
+    Scope within(String level) {
+        return new Scope(
+                indexName,
+                schema,
+                query,
+                conditions,
+                candidates,
+                json -> queries.apply(NestedQueries.within(level, json)),
+                nowMillis,
+                terms,
+                workspace,
+                pulse,
+                pickers);
+    }
 
-Scope withBlankConditions() {
+    Scope withBlankConditions() {
         return with(conditions.blank(), candidates, nowMillis);
     }
 

@@ -1,7 +1,7 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.document.Families;
+import io.sluice.index.reader.LiveSegment;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.query.script.SearchScript;
 import io.sluice.query.script.SegmentScript;
@@ -72,13 +72,13 @@ final class ScriptedValues {
         private final SegmentScript values;
         private final Column.@Nullable Cursor inputs;
         private final @Nullable Scorer scorer;
-private final @Nullable Families families;
+        private final @Nullable Families families;
 
         Results(LeafReaderContext segment) throws IOException {
             this.values = script.open(segment.reader(), listener);
             this.inputs = field == null ? null : field.open(segment);
             this.scorer = scores == null ? null : scores.scorer(segment);
-this.families = LiveSegment.familiesOf(segment.reader());
+            this.families = LiveSegment.familiesOf(segment.reader());
         }
 
         abstract void add(Object value, Run run);
@@ -86,9 +86,9 @@ this.families = LiveSegment.familiesOf(segment.reader());
         final void runOn(int doc) throws IOException {
             if (scorer != null) {
                 // A nested object has the score of its root.
-int root = families == null ? doc : families.roots().nextSetBit(doc);
-int at = scorer.docID() < root ? scorer.iterator().advance(root) : scorer.docID();
-values.setScore(at == root ? scorer.score() : 0);
+                int root = families == null ? doc : families.roots().nextSetBit(doc);
+                int at = scorer.docID() < root ? scorer.iterator().advance(root) : scorer.docID();
+                values.setScore(at == root ? scorer.score() : 0);
             }
             if (inputs == null) values.value(doc, this);
             for (int left = inputs == null ? 0 : inputs.advance(doc); left > 0; left--) {

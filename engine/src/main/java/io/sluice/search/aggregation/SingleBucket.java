@@ -129,9 +129,11 @@ final class SingleBucket implements Aggregation {
     }
 
     @Override
-    public @Nullable ToDoubleFunction<Tally> metric(String path) { return metric(children, path); }
+    public @Nullable ToDoubleFunction<Tally> metric(String path) {
+        return metric(children, path);
+    }
 
-static @Nullable ToDoubleFunction<Tally> metric(Aggregations children, String path) {
+    static @Nullable ToDoubleFunction<Tally> metric(Aggregations children, String path) {
         if (path.isEmpty() || path.equals(".doc_count"))
             return tally -> (double) ((FixedBuckets) tally).bucket(0).count;
         ToDoubleFunction<TallyBucket> inner = path.startsWith(">") ? children.metric(path.substring(1)) : null;

@@ -1,8 +1,8 @@
 package io.sluice.search.lucene;
 
 import io.sluice.index.document.Families;
-import io.sluice.query.nested.Descent;
 import io.sluice.index.document.StoredDocuments;
+import io.sluice.query.nested.Descent;
 import io.sluice.search.aggregation.HitPicker;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
@@ -38,31 +38,37 @@ final class BucketHits implements HitPicker {
     public Matches best(int[] docs) throws IOException {
         pulse.beat();
         float[] scores = new float[docs.length];
-Arrays.fill(scores, Float.NaN);
-if (plan.needsScores()) bySegment(shard, docs, (segment, from, to) -> score(segment, docs, scores, from, to));
-return rank(plan, shard, docs, scores);
-}
+        Arrays.fill(scores, Float.NaN);
+        if (plan.needsScores()) bySegment(shard, docs, (segment, from, to) -> score(segment, docs, scores, from, to));
+        return rank(plan, shard, docs, scores);
+    }
 
-@FunctionalInterface
-private interface Run { void accept(LeafReaderContext segment, int from, int to) throws IOException; }
+    @FunctionalInterface
+    private interface Run {
+        void accept(LeafReaderContext segment, int from, int to) throws IOException;
+    }
 
-private static void bySegment(ShardScanner shard, int[] docs, Run action) throws IOException {
-            int from = 0;
-            for (LeafReaderContext segment : shard.getLeafContexts()) {
-                int to = from;
-                while (to < docs.length
-                        && docs[to] < segment.docBase + segment.reader().maxDoc()) to++;
-                if (to > from) action.accept(segment, from, to);
-from = to;
-}
-}
+    private static void bySegment(ShardScanner shard, int[] docs, Run action) throws IOException {
+        int from = 0;
+        for (LeafReaderContext segment : shard.getLeafContexts()) {
+            int to = from;
+            while (to < docs.length
+                    && docs[to] < segment.docBase + segment.reader().maxDoc()) to++;
+            if (to > from) action.accept(segment, from, to);
+            from = to;
+        }
+    }
 
-/** The best of some ascending documents, of which there is at least one. */
-static Matches rank(Plan plan, ShardScanner shard, int[] docs, float[] scores) throws IOException {
-try (ShardGroup group = new ShardGroup(List.of(shard))) {
-HitFinder finder = new HitFinder(plan, group, null, false);
-TopDocsCollector<?> collector = finder.collector(Integer.MAX_VALUE);
-bySegment(shard, docs, (segment, from, to) -> new Showing(collector, segment).show(docs, scores, from, to, segment.docBase));
+    /** The best of some ascending documents, of which there is at least one. */
+    static Matches rank(Plan plan, ShardScanner shard, int[] docs, float[] scores) throws IOException {
+        try (ShardGroup group = new ShardGroup(List.of(shard))) {
+            HitFinder finder = new HitFinder(plan, group, null, false);
+            TopDocsCollector<?> collector = finder.collector(Integer.MAX_VALUE);
+            bySegment(
+                    shard,
+                    docs,
+                    (segment, from, to) ->
+                            new Showing(collector, segment).show(docs, scores, from, to, segment.docBase));
             float maxScore = scores[0];
             for (float score : scores) maxScore = Math.max(maxScore, score);
             return new Matches(
@@ -79,12 +85,12 @@ bySegment(shard, docs, (segment, from, to) -> new Showing(collector, segment).sh
         if (weight == null) weight = shard.createWeight(shard.rewrite(query), ScoreMode.COMPLETE, 1);
         Scorer scorer = Objects.requireNonNull(weight.scorer(segment));
         var matches = scorer.iterator();
-Families families = Descent.familiesOf(segment.reader());
+        Families families = Descent.familiesOf(segment.reader());
         for (int i = from; i < to; i++) {
             int doc = docs[i] - segment.docBase;
-// A nested object has the score of its root.
-int root = families == null ? doc : families.roots().nextSetBit(doc);
-if (matches.docID() < root) matches.advance(root);
+            // A nested object has the score of its root.
+            int root = families == null ? doc : families.roots().nextSetBit(doc);
+            if (matches.docID() < root) matches.advance(root);
             scores[i] = scorer.score();
         }
     }

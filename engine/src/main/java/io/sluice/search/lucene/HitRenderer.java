@@ -32,7 +32,7 @@ final class HitRenderer {
     private static final int LARGE_SOURCE_BYTES = 64 << 10;
 
     private final IndexRef index;
-private final Schema schema;
+    private final Schema schema;
     private final HitContents contents;
     private final HitFields fields;
     private final ScriptFields scriptFields;
@@ -46,7 +46,7 @@ private final Schema schema;
             Function<@Nullable JsonNode, Query> compiler,
             LongSupplier nowMillis) {
         this.index = index;
-this.schema = schema;
+        this.schema = schema;
         this.contents = request.contents();
         this.fields = new HitFields(contents, schema, collapse);
         this.scriptFields = new ScriptFields(contents, schema, nowMillis);
@@ -62,26 +62,29 @@ this.schema = schema;
             Hit hit, IndexReader reader, StoredDocuments documents, @Nullable Explanation explanation, Pulse pulse)
             throws IOException {
         LeafReaderContext segment = reader.leaves().get(ReaderUtil.subIndex(hit.doc(), reader.leaves()));
-NestedPlace nested = NestedPlace.of(segment.reader(), hit.doc() - segment.docBase, schema);
-StoredDocument document = documents.read(nested == null ? hit.doc() : segment.docBase + nested.root(), contents.source().enabled() || fields.needsSource() || highlighter != null);
+        NestedPlace nested = NestedPlace.of(segment.reader(), hit.doc() - segment.docBase, schema);
+        StoredDocument document = documents.read(
+                nested == null ? hit.doc() : segment.docBase + nested.root(),
+                contents.source().enabled() || fields.needsSource() || highlighter != null);
         GrowingHold memory = new GrowingHold(pulse);
         if (document.source().length > LARGE_SOURCE_BYTES) memory.add(memoryFor(document.source()));
         byte[] whole = nested == null ? document.source() : nested.alone(document.source());
-byte[] source = contents.source().enabled() ? contents.source().apply(whole) : Hit.NOT_FETCHED;
-if (nested != null && contents.source().enabled()) source = nested.unwrapped(source);
+        byte[] source = contents.source().enabled() ? contents.source().apply(whole) : Hit.NOT_FETCHED;
+        if (nested != null && contents.source().enabled()) source = nested.unwrapped(source);
         JsonOutput out = new JsonOutput(source.length + 160);
         JsonGenerator json = out.json();
         json.writeStartObject();
         json.writeStringField("_index", index.name());
         if (contents.stored()) json.writeStringField("_id", document.id());
         if (nested != null) nested.writeTo(json);
-if (contents.version()) json.writeNumberField("_version", document.version());
+        if (contents.version()) json.writeNumberField("_version", document.version());
         if (contents.seqNoAndTerm()) {
             json.writeNumberField("_seq_no", document.seqNo());
             json.writeNumberField("_primary_term", document.primaryTerm());
         }
         out.score("_score", hit.score());
-        if (contents.stored() && document.routing() != null && nested == null) json.writeStringField("_routing", document.routing());
+        if (contents.stored() && document.routing() != null && nested == null)
+            json.writeStringField("_routing", document.routing());
         if (contents.source().enabled()) {
             json.writeFieldName("_source");
             out.raw(source);

@@ -56,12 +56,15 @@ final class InnerHits {
         InnerRequest wanted = InnerRequest.parse(shown.options(), shown.query());
         wanted.requireWindowWithin(search.schema.rules().maxInnerWindow());
         String name = Objects.requireNonNullElse(wanted.name(), query.path());
-        Entry entry = new Entry(name, query, new Plan(wanted.request(), search), new InnerHits(query.children(), search));
+        Entry entry =
+                new Entry(name, query, new Plan(wanted.request(), search), new InnerHits(query.children(), search));
         if (entries.put(name, entry) != null) throw InnerRequest.namedTwice(name);
     }
 
     long memoryBytes() {
-        return entries.values().stream().mapToLong(entry -> entry.plan().memoryBytes() + entry.inner().memoryBytes()).sum();
+        return entries.values().stream()
+                .mapToLong(entry -> entry.plan().memoryBytes() + entry.inner().memoryBytes())
+                .sum();
     }
 
     boolean isEmpty() {
@@ -102,13 +105,16 @@ final class InnerHits {
             Matches found = find(entry, doc);
             JsonGenerator json = out.json();
             json.writeObjectFieldStart("hits");
-            json.writeObjectField("total", Json.object().put("value", found.total()).put("relation", "eq"));
+            json.writeObjectField(
+                    "total", Json.object().put("value", found.total()).put("relation", "eq"));
             out.score("max_score", found.maxScore());
             json.writeArrayFieldStart("hits");
             SearchRequest request = entry.plan().request;
             for (int i = request.from(); i < found.hits().size(); i++) {
                 Hit hit = found.hits().get(i);
-                Explanation why = request.contents().explain() ? shard.explain(entry.query().children(), hit.doc()) : null;
+                Explanation why = request.contents().explain()
+                        ? shard.explain(entry.query().children(), hit.doc())
+                        : null;
                 byte[] rendered = entry.plan().renderer.render(hit, shard.getIndexReader(), documents, why, pulse);
                 pulse.hold(2L * rendered.length);
                 out.raw(added(entry.inner(), rendered, hit.doc()));
@@ -119,7 +125,8 @@ final class InnerHits {
 
         private Matches find(Entry entry, int doc) throws IOException {
             LeafReaderContext segment = shard.getLeafContexts().get(ReaderUtil.subIndex(doc, shard.getLeafContexts()));
-            Descent descent = Descent.of(segment.reader(), entry.query().level(), entry.query().path());
+            Descent descent = Descent.of(
+                    segment.reader(), entry.query().level(), entry.query().path());
             if (descent == null) return Matches.NONE;
             Probe matches = Probe.of(weightOf(entry), segment);
             IntArrayList docs = new IntArrayList();

@@ -62,7 +62,9 @@ record NestedPlace(int root, List<Step> steps) {
     }
 
     private List<String> names() {
-        return steps.stream().flatMap(step -> Stream.of(step.field().split("\\.", -1))).toList();
+        return steps.stream()
+                .flatMap(step -> Stream.of(step.field().split("\\.", -1)))
+                .toList();
     }
 
     /** Adds the objects at a path, in the order in which they were indexed. */

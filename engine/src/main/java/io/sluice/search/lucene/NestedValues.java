@@ -38,9 +38,11 @@ final class NestedValues {
             Map<String, Query> filters = new HashMap<>();
             for (NestedOrder.Step step : order.steps()) {
                 if (!NestedQueries.isMapped(step.path(), schema)) throw NestedQueries.unmapped(step.path());
-                if (step.filter() != null) filters.put(step.path(), compiler.apply(NestedQueries.within(step.path(), step.filter())));
+                if (step.filter() != null)
+                    filters.put(step.path(), compiler.apply(NestedQueries.within(step.path(), step.filter())));
             }
-            return new Choice(order.steps().stream().map(NestedOrder.Step::path).toList(), filters, order.maxChildren());
+            return new Choice(
+                    order.steps().stream().map(NestedOrder.Step::path).toList(), filters, order.maxChildren());
         }
     }
 
@@ -85,11 +87,14 @@ final class NestedValues {
             shard = top;
             StoppableSearcher searcher = new StoppableSearcher(top.reader(), listener);
             for (Map.Entry<String, Query> filter : choice.filters().entrySet())
-                weights.put(filter.getKey(), searcher.createWeight(searcher.rewrite(filter.getValue()), ScoreMode.COMPLETE_NO_SCORES, 1));
+                weights.put(
+                        filter.getKey(),
+                        searcher.createWeight(searcher.rewrite(filter.getValue()), ScoreMode.COMPLETE_NO_SCORES, 1));
         }
         List<Filter> filters = new ArrayList<>();
         for (Map.Entry<String, Weight> weight : weights.entrySet())
-            filters.add(new Filter(families.at(weight.getKey(), segment.reader()), Probe.of(weight.getValue(), segment)));
+            filters.add(
+                    new Filter(families.at(weight.getKey(), segment.reader()), Probe.of(weight.getValue(), segment)));
         return filters;
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.search.lucene;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -26,6 +25,7 @@ import org.apache.lucene.search.SortedNumericSelector;
 import org.apache.lucene.search.SortedNumericSortField;
 import org.apache.lucene.search.comparators.LongComparator;
 import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A sort by a number, date or boolean. Lucene always compares longs, and the two extremes stand for no value. */
 final class NumberSort {
@@ -58,7 +58,8 @@ final class NumberSort {
     SortColumn column(String name, NestedValues.@Nullable Choice nested) {
         long atTheEnd = key.missingFirst() == key.descending() ? Long.MAX_VALUE : Long.MIN_VALUE;
         long missing = key.missing() == null ? atTheEnd : parse(asSortValue(key.missing()));
-        SortField sortField = combined || nested != null ? new SortField(name, combining(missing, nested), key.descending())
+        SortField sortField = combined || nested != null
+                ? new SortField(name, combining(missing, nested), key.descending())
                 : new SortedNumericSortField(
                         name,
                         SortField.Type.LONG,
@@ -114,10 +115,10 @@ final class NumberSort {
     private long combine(SortedNumericDocValues values) throws IOException {
         int count = values.docValueCount();
         if (!combined) {
- for (int skip = key.mode() == Mode.MAX ? count - 1 : 0; skip > 0; skip--) values.nextValue();
- return values.nextValue();
-}
-int used = key.mode() == Mode.MEDIAN ? 2 - count % 2 : count;
+            for (int skip = key.mode() == Mode.MAX ? count - 1 : 0; skip > 0; skip--) values.nextValue();
+            return values.nextValue();
+        }
+        int used = key.mode() == Mode.MEDIAN ? 2 - count % 2 : count;
         for (int skip = (count - used) / 2; skip > 0; skip--) values.nextValue();
         if (whole) return key.mode() == Mode.SUM ? wholeSum(values, used) : wholeMean(values, used);
         double sum = 0;
@@ -158,14 +159,17 @@ int used = key.mode() == Mode.MEDIAN ? 2 - count % 2 : count;
             @Override
             public FieldComparator<?> newComparator(String name, int slots, Pruning pruning, boolean reversed) {
                 NestedValues inner = nested == null ? null : new NestedValues(nested);
-return new LongComparator(slots, name, missing, reversed, Pruning.NONE) {
+                return new LongComparator(slots, name, missing, reversed, Pruning.NONE) {
                     @Override
                     public LeafFieldComparator getLeafComparator(LeafReaderContext segment) throws IOException {
                         return new LongLeafComparator(segment) {
                             @Override
                             protected NumericDocValues getNumericDocValues(LeafReaderContext context, String fieldName)
                                     throws IOException {
-                                return combinedValues(inner != null ? inner.numbers(context, fieldName) : DocValues.getSortedNumeric(context.reader(), fieldName));
+                                return combinedValues(
+                                        inner != null
+                                                ? inner.numbers(context, fieldName)
+                                                : DocValues.getSortedNumeric(context.reader(), fieldName));
                             }
                         };
                     }

@@ -1,6 +1,5 @@
 package io.sluice.search.lucene;
 
-import org.apache.lucene.search.Query;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schema;
@@ -12,6 +11,7 @@ import io.sluice.search.syntax.StandIns;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.lucene.search.FieldComparatorSource;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.search.SortField;
 import org.jspecify.annotations.Nullable;
 
@@ -63,15 +63,17 @@ record SortColumn(
         };
     }
 
-    private static SortColumn ofField(SortKey key, Schema schema, LongSupplier nowMillis, Function<JsonNode, Query> compiler) {
+    private static SortColumn ofField(
+            SortKey key, Schema schema, LongSupplier nowMillis, Function<JsonNode, Query> compiler) {
         schema.refuseOtherMetadata(key.field(), "[sort]");
         MappedField mapped = schema.field(key.field());
         MappedField field = mapped != null ? mapped : standIn(key);
         if (field instanceof MappedAddress)
             throw SluiceException.illegalArgument("sorting by " + field + " is not supported");
         String name = mapped != null ? mapped.name() : ABSENT_FIELD;
-        NestedValues.Choice nested = key.nested() == null || mapped == null ? null : NestedValues.Choice.of(key.nested(), schema, compiler);
-return field.requireDocValues() == MappedField.DocValues.KEYWORD
+        NestedValues.Choice nested =
+                key.nested() == null || mapped == null ? null : NestedValues.Choice.of(key.nested(), schema, compiler);
+        return field.requireDocValues() == MappedField.DocValues.KEYWORD
                 ? TextSorts.byKeyword(key, name, nested)
                 : new NumberSort(key, field, nowMillis).column(name, nested);
     }

@@ -17,8 +17,19 @@ import org.jspecify.annotations.Nullable;
 public record InnerRequest(@Nullable String name, ObjectNode body, SearchRequest request) {
     private static final int DEFAULT_SIZE = 3;
     private static final List<String> OPTIONS = List.of(
-            "from", "size", "sort", "track_scores", "_source", "version", "seq_no_primary_term", "explain", "stored_fields",
-            "docvalue_fields", "script_fields", "fields", "highlight");
+            "from",
+            "size",
+            "sort",
+            "track_scores",
+            "_source",
+            "version",
+            "seq_no_primary_term",
+            "explain",
+            "stored_fields",
+            "docvalue_fields",
+            "script_fields",
+            "fields",
+            "highlight");
 
     /** @param query what finds them, or null for everything */
     public static InnerRequest parse(JsonNode definition, @Nullable JsonNode query) {

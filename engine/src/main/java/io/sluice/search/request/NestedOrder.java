@@ -25,13 +25,15 @@ public record NestedOrder(List<Step> steps, int maxChildren) {
         JsonNode oldFilter = key.get("nested_filter");
         if (definition != null && (oldPath != null || oldFilter != null))
             throw SluiceException.illegalArgument("Setting both nested_path/nested_filter and nested not allowed");
-        if (definition == null) return oldPath == null ? null : new NestedOrder(List.of(new Step(oldPath, oldFilter)), Integer.MAX_VALUE);
+        if (definition == null)
+            return oldPath == null ? null : new NestedOrder(List.of(new Step(oldPath, oldFilter)), Integer.MAX_VALUE);
         List<Step> steps = new ArrayList<>();
         int maxChildren = Integer.MAX_VALUE;
         while (definition != null) {
             JsonOptions options = Options.of("nested", definition);
             String path = options.requireText("path");
-            if (!Families.isInside(path, steps.isEmpty() ? Families.ROOT : steps.getLast().path()))
+            if (!Families.isInside(
+                    path, steps.isEmpty() ? Families.ROOT : steps.getLast().path()))
                 throw options.invalid("path", "must lie inside the path around it");
             if (steps.isEmpty()) maxChildren = options.integer("max_children", maxChildren, 0, Integer.MAX_VALUE);
             steps.add(new Step(path, options.get("filter")));

@@ -1,12 +1,12 @@
 package io.sluice.search.request;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.search.syntax.Options;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param minScore NaN if there is none
  * @param sort empty to sort by score
  * @param groupHits what each collapsed hit shows of its group
-* @param countUpTo how many matches to count exactly: {@link #COUNT_NONE}, {@link #COUNT_ALL} or a number; null if the
+ * @param countUpTo how many matches to count exactly: {@link #COUNT_NONE}, {@link #COUNT_ALL} or a number; null if the
  *     body does not say
  */
 public record SearchRequest(
@@ -26,7 +26,8 @@ public record SearchRequest(
         int size,
         List<SortKey> sort,
         List<JsonNode> searchAfter,
-        @Nullable String collapse, List<InnerRequest> groupHits,
+        @Nullable String collapse,
+        List<InnerRequest> groupHits,
         @Nullable Integer countUpTo,
         boolean trackScores,
         HitContents contents,
@@ -77,7 +78,8 @@ public record SearchRequest(
                 body.integer("size", 10, Integer.MIN_VALUE, Integer.MAX_VALUE),
                 SortKey.parseAll(body.get("sort")),
                 searchAfter(body.get("search_after")),
-                collapse(body.get("collapse")), groupHits(body.get("collapse")),
+                collapse(body.get("collapse")),
+                groupHits(body.get("collapse")),
                 countUpTo(body),
                 body.flag("track_scores", false),
                 HitContents.parse(body),
@@ -97,22 +99,23 @@ public record SearchRequest(
         if (definition == null) return null;
         JsonOptions options = Options.of("collapse", definition);
         String field = options.requireText("field");
-options.get("inner_hits");
-options.integer("max_concurrent_group_searches", 1, 1, Integer.MAX_VALUE);
-options.finish();
-return field;
-}
+        options.get("inner_hits");
+        options.integer("max_concurrent_group_searches", 1, 1, Integer.MAX_VALUE);
+        options.finish();
+        return field;
+    }
 
-private static List<InnerRequest> groupHits(@Nullable JsonNode collapse) {
-  if (collapse == null || !collapse.hasNonNull("inner_hits")) return List.of();
-  Map<String, InnerRequest> byName = new LinkedHashMap<>();
-  for (JsonNode entry : JsonOptions.oneOrMany(collapse.get("inner_hits"))) {
-    InnerRequest inner = InnerRequest.parse(entry, null);
-    if (inner.name() == null) throw SluiceException.illegalArgument("the [inner_hits] of [collapse] need a [name]");
-    if (byName.put(inner.name(), inner) != null) throw InnerRequest.namedTwice(inner.name());
-  }
-  return List.copyOf(byName.values());
-}
+    private static List<InnerRequest> groupHits(@Nullable JsonNode collapse) {
+        if (collapse == null || !collapse.hasNonNull("inner_hits")) return List.of();
+        Map<String, InnerRequest> byName = new LinkedHashMap<>();
+        for (JsonNode entry : JsonOptions.oneOrMany(collapse.get("inner_hits"))) {
+            InnerRequest inner = InnerRequest.parse(entry, null);
+            if (inner.name() == null)
+                throw SluiceException.illegalArgument("the [inner_hits] of [collapse] need a [name]");
+            if (byName.put(inner.name(), inner) != null) throw InnerRequest.namedTwice(inner.name());
+        }
+        return List.copyOf(byName.values());
+    }
 
     private static @Nullable Integer countUpTo(JsonOptions body) {
         String text = body.text("track_total_hits");

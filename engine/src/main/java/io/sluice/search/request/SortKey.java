@@ -26,7 +26,8 @@ public record SortKey(
         @Nullable JsonNode missing,
         @Nullable String unmappedType,
         @Nullable DistanceFrom distance,
-        @Nullable ScriptOrder script, @Nullable NestedOrder nested) {
+        @Nullable ScriptOrder script,
+        @Nullable NestedOrder nested) {
     public static final String SCORE = "_score";
     public static final String SCRIPT = "_script";
     public static final String DOC = "_doc";
@@ -75,9 +76,12 @@ public record SortKey(
                 place.equals("_first") || place.equals("_last") ? null : missing,
                 options.text("unmapped_type"),
                 field.equals(DISTANCE) ? DistanceFrom.parse(definition, options) : null,
-                field.equals(SCRIPT) ? ScriptOrder.parse(options) : null, NestedOrder.parse(options));
-options.finish();
-if (key.nested != null && List.of(SCORE, DOC, SHARD_DOC, DISTANCE, SCRIPT).contains(field)) throw options.error("does not support [nested] for [" + field + "]");
+                field.equals(SCRIPT) ? ScriptOrder.parse(options) : null,
+                NestedOrder.parse(options));
+        options.finish();
+        if (key.nested != null
+                && List.of(SCORE, DOC, SHARD_DOC, DISTANCE, SCRIPT).contains(field))
+            throw options.error("does not support [nested] for [" + field + "]");
         return key;
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.search.answer;
 
-import io.sluice.search.message.IndexRef;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
@@ -12,6 +11,7 @@ import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Renewal;
 import io.sluice.search.gather.Search;
+import io.sluice.search.message.IndexRef;
 import io.sluice.search.serve.Lane;
 import io.sluice.shard.Freshness;
 import java.util.List;
@@ -67,25 +67,31 @@ public final class Answers {
     }
 
     private CompletableFuture<Gathered> gather(Search search, AnswerStyle style) {
-  CompletableFuture<Gathered> found = gatherer.gather(search);
-  if (search.task().body().request().groupHits().isEmpty()) return found;
-  GroupExpansion expansion = new GroupExpansion(search, gatherer, style.totalAsInt(), ref -> schemas.ofEach(List.of(indexOf(ref, catalog.current()))).getFirst());
-  return Cancellable.then(Cancellable.then(found, parts -> withSchemas(search, parts)), expansion::of);
-}
+        CompletableFuture<Gathered> found = gatherer.gather(search);
+        if (search.task().body().request().groupHits().isEmpty()) return found;
+        GroupExpansion expansion = new GroupExpansion(
+                search,
+                gatherer,
+                style.totalAsInt(),
+                ref -> schemas.ofEach(List.of(indexOf(ref, catalog.current()))).getFirst());
+        return Cancellable.then(Cancellable.then(found, parts -> withSchemas(search, parts)), expansion::of);
+    }
 
-private static IndexMetadata indexOf(IndexRef ref, Catalog known) {
-  IndexMetadata index = known.byUuid(ref.uuid());
-  if (index == null) throw SluiceException.indexNotFound(ref.name());
-  return index;
-}
+    private static IndexMetadata indexOf(IndexRef ref, Catalog known) {
+        IndexMetadata index = known.byUuid(ref.uuid());
+        if (index == null) throw SluiceException.indexNotFound(ref.name());
+        return index;
+    }
 
-/** This node may hold none of the shards, and so have compiled nothing. */
+    /** This node may hold none of the shards, and so have compiled nothing. */
     private CompletableFuture<Gathered> withSchemasCompiled(Search search, Gathered gathered) {
-        return gathered.aggregations().isEmpty() ? CompletableFuture.completedFuture(gathered) : withSchemas(search, gathered);
-}
+        return gathered.aggregations().isEmpty()
+                ? CompletableFuture.completedFuture(gathered)
+                : withSchemas(search, gathered);
+    }
 
-private CompletableFuture<Gathered> withSchemas(Search search, Gathered gathered) {
-return after(
+    private CompletableFuture<Gathered> withSchemas(Search search, Gathered gathered) {
+        return after(
                 schemas.prepare(
                         gathered.sources(), source -> source.shard().index().uuid()),
                 search,

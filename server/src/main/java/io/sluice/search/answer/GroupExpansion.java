@@ -50,15 +50,23 @@ final class GroupExpansion {
         List<ShardRef> shards = new ArrayList<>();
         for (Gathered.Source source : found.sources()) {
             ShardRef shard = source.shard();
-            shards.add(new ShardRef(shard.index(), shard.number(), shards.size(), Math.max(shard.minSeqNo(), source.served().maxSeqNo()), shard.pin()));
+            shards.add(new ShardRef(
+                    shard.index(),
+                    shard.number(),
+                    shards.size(),
+                    Math.max(shard.minSeqNo(), source.served().maxSeqNo()),
+                    shard.pin()));
         }
         CompletableFuture<List<Hit>> page = CompletableFuture.completedFuture(new ArrayList<>());
         for (int from = 0; from < found.page().size(); from += HITS_AT_ONCE) {
             List<Hit> some = found.page().subList(from, Math.min(found.page().size(), from + HITS_AT_ONCE));
-            page = Cancellable.then(page, done -> Cancellable.map(all(some.stream().map(hit -> expanded(hit, shards)).toList()), more -> {
-                done.addAll(more);
-                return done;
-            }));
+            page = Cancellable.then(
+                    page,
+                    done -> Cancellable.map(
+                            all(some.stream().map(hit -> expanded(hit, shards)).toList()), more -> {
+                                done.addAll(more);
+                                return done;
+                            }));
         }
         return Cancellable.map(page, found::withPage);
     }
@@ -79,10 +87,12 @@ final class GroupExpansion {
         CompletableFuture<Map<String, RawJson>> groups = CompletableFuture.completedFuture(new LinkedHashMap<>());
         for (InnerRequest wanted : request.groupHits()) {
             wanted.requireWindowWithin(schema.rules().maxInnerWindow());
-            groups = Cancellable.then(groups, done -> Cancellable.map(gatherer.gather(searchFor(wanted, query, shards)), found -> {
-                done.put(wanted.name(), shown(found));
-                return done;
-            }));
+            groups = Cancellable.then(
+                    groups,
+                    done -> Cancellable.map(gatherer.gather(searchFor(wanted, query, shards)), found -> {
+                        done.put(wanted.name(), shown(found));
+                        return done;
+                    }));
         }
         return Cancellable.map(groups, byName -> with(hit, byName));
     }
@@ -97,7 +107,12 @@ final class GroupExpansion {
         ObjectNode filter = bool.putObject("filter");
         String value = key.toString();
         switch (field == null ? "" : field.type()) {
-            case "date" -> filter.putObject("range").putObject(name).put("gte", value).put("lte", value).put("format", "epoch_millis");
+            case "date" ->
+                filter.putObject("range")
+                        .putObject(name)
+                        .put("gte", value)
+                        .put("lte", value)
+                        .put("format", "epoch_millis");
             case "boolean" -> filter.putObject("term").put(name, !value.equals("0"));
             default -> filter.putObject("term").put(name, value);
         }
@@ -108,23 +123,43 @@ final class GroupExpansion {
         if (request.postFilter() != null) body.set("post_filter", request.postFilter());
         Task task = search.task();
         return new Search(
-                new Task(new SearchBody(Json.toBytes(body)), task.nowMillis(), task.maxAgeMillis(), task.wide(), task.lease(), null),
-                shards, search.preference(), false, search.timeout(), search.started(), search.memory());
+                new Task(
+                        new SearchBody(Json.toBytes(body)),
+                        task.nowMillis(),
+                        task.maxAgeMillis(),
+                        task.wide(),
+                        task.lease(),
+                        null),
+                shards,
+                search.preference(),
+                false,
+                search.timeout(),
+                search.started(),
+                search.memory());
     }
 
     private RawJson shown(Gathered found) {
         ObjectNode total = Json.object().put("value", found.total()).put("relation", "eq");
         Map<String, RawJson> hits = new LinkedHashMap<>();
         hits.put("total", RawJson.of(totalAsInt ? Long.toString(found.total()) : total.toString()));
-        hits.put("max_score", RawJson.of(Float.isNaN(found.maxScore()) ? "null" : Float.toString(Scalars.finiteScore(found.maxScore()))));
-        hits.put("hits", RawJson.array(found.page().stream().map(hit -> RawJson.of(hit.json())).toList()));
+        hits.put(
+                "max_score",
+                RawJson.of(
+                        Float.isNaN(found.maxScore())
+                                ? "null"
+                                : Float.toString(Scalars.finiteScore(found.maxScore()))));
+        hits.put(
+                "hits",
+                RawJson.array(
+                        found.page().stream().map(hit -> RawJson.of(hit.json())).toList()));
         return RawJson.object(Map.of("hits", RawJson.object(hits)));
     }
 
     /** A {@code nested} query may have given it inner hits already. */
     private Hit with(Hit hit, Map<String, RawJson> groups) {
         Map<String, RawJson> members = RawJson.of(hit.json()).members();
-        Map<String, RawJson> inner = members.getOrDefault("inner_hits", RawJson.of("{}")).members();
+        Map<String, RawJson> inner =
+                members.getOrDefault("inner_hits", RawJson.of("{}")).members();
         inner.putAll(groups);
         members.put("inner_hits", RawJson.object(inner));
         byte[] json = RawJson.object(members).toBytes();

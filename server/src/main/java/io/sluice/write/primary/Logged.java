@@ -23,8 +23,8 @@ record Logged(Document document, @Nullable List<Edit> edits, long editedSeqNo) {
     private static final int WHOLE = 1;
     private static final int AMENDED = 2;
 
-/** Each edit then ends with the place of its nested object. */
-private static final int AMENDED_NESTED = 3;
+    /** Each edit then ends with the place of its nested object. */
+    private static final int AMENDED_NESTED = 3;
 
     static Logged whole(Document document) {
         return new Logged(document, null, UNKNOWN);
@@ -39,7 +39,7 @@ private static final int AMENDED_NESTED = 3;
         Revision revision = Revision.readFrom(in);
         String routing = in.optionalString();
         int kind = in.count();
-return switch (kind) {
+        return switch (kind) {
             case DELETED -> whole(new Document(id, revision, routing, null));
             case WHOLE -> whole(new Document(id, revision, routing, in.bytes()));
             case AMENDED, AMENDED_NESTED -> {
@@ -59,7 +59,8 @@ return switch (kind) {
         out.optionalString(document.routing());
         byte[] source = document.source();
         boolean nested = edits != null && edits.stream().anyMatch(Edit::isNested);
-if (edits != null) out.number(nested ? AMENDED_NESTED : AMENDED)
+        if (edits != null)
+            out.number(nested ? AMENDED_NESTED : AMENDED)
                     .bytes(new Encoder()
                             .list(edits, (edit, to) -> writeEdit(edit, to, nested))
                             .number(editedSeqNo + 1)
@@ -74,6 +75,6 @@ if (edits != null) out.number(nested ? AMENDED_NESTED : AMENDED)
 
     private static void writeEdit(Edit edit, Encoder out, boolean nested) {
         out.string(edit.field()).number(edit.value()).string(edit.json()).flag(edit.compacts());
-if (nested) out.number(edit.child() + 1L);
+        if (nested) out.number(edit.child() + 1L);
     }
 }

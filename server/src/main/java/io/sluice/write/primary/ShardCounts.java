@@ -1,7 +1,7 @@
 package io.sluice.write.primary;
 
-import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.ShardView;
+import io.sluice.index.reader.LiveSegment;
 import io.sluice.write.Outcome;
 import io.sluice.write.ShardStats;
 import java.util.List;
@@ -34,7 +34,9 @@ final class ShardCounts {
         if (published == null) return new ShardStats(0, 0, 0, mergesRunning, indexed, deleted, noops, gets);
         DirectoryReader reader = published.reader();
         int removed = LiveSegment.removedFrom(reader);
-return new ShardStats(reader.maxDoc() - removed, removed,
+        return new ShardStats(
+                reader.maxDoc() - removed,
+                removed,
                 reader.leaves().size(),
                 mergesRunning,
                 indexed,

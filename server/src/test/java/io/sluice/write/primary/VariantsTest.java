@@ -1,5 +1,7 @@
 package io.sluice.write.primary;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -26,7 +28,6 @@ import io.sluice.search.syntax.JsonOutput;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
-import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.write.WriteCondition;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
@@ -43,7 +44,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Listings with nested offers on a real primary. {@code -Dvariants.seeds=N} runs more histories. */
 class VariantsTest {
@@ -81,10 +81,13 @@ class VariantsTest {
     private void run(long seed, int count, int rounds, int searchCount) throws IOException {
         Dice dice = new Dice(seed);
         RandomVariants random = new RandomVariants(dice);
-        List<ObjectNode> searches = Stream.generate(random::search).limit(searchCount).toList();
+        List<ObjectNode> searches =
+                Stream.generate(random::search).limit(searchCount).toList();
         try (ShardRig rig = new ShardRig(folder, RandomVariants.MAPPINGS, 1 << 30)) {
             for (int from = 0; from < count; from += count / 2) {
-                rig.write(IntStream.range(from, from + count / 2).mapToObj(id -> put(id, random.listing(id))).toArray(Operation[]::new));
+                rig.write(IntStream.range(from, from + count / 2)
+                        .mapToObj(id -> put(id, random.listing(id)))
+                        .toArray(Operation[]::new));
                 rig.publish();
             }
             for (int round = 0; round < rounds; round++) {
@@ -125,35 +128,45 @@ class VariantsTest {
             String field = dice.pick("price", "live");
             if (field.equals("price")) offer.put(field, random.price());
             else offer.put(field, !offer.get(field).asBoolean());
-            rig.write(switch (kind) {
-                case 0 -> put(id, listing);
-                case 1 -> update("" + id, "{'offers':" + listing.get("offers") + "}");
-                default -> Operations.script("" + id, "ctx._source.offers[params.at][params.field] = params.value",
-                        "{'at':%d,'field':'%s','value':%s}".formatted(place, field, offer.get(field)));
-            });
+            rig.write(
+                    switch (kind) {
+                        case 0 -> put(id, listing);
+                        case 1 -> update("" + id, "{'offers':" + listing.get("offers") + "}");
+                        default ->
+                            Operations.script(
+                                    "" + id,
+                                    "ctx._source.offers[params.at][params.field] = params.value",
+                                    "{'at':%d,'field':'%s','value':%s}".formatted(place, field, offer.get(field)));
+                    });
         }
     }
 
     private static Operation update(String id, String changes) {
-        return new Operation(id, null, WriteCondition.NONE, new Operation.Update(Operations.json(changes), null, true, false));
+        return new Operation(
+                id, null, WriteCondition.NONE, new Operation.Update(Operations.json(changes), null, true, false));
     }
 
     private void check(ShardRig rig, ObjectNode search) throws IOException {
-        Schema schema = Schema.of(rig.catalog.index().settings(), rig.catalog.index().mappings());
+        Schema schema =
+                Schema.of(rig.catalog.index().settings(), rig.catalog.index().mappings());
         SearchBody body = new SearchBody(Json.toBytes(search));
         try (ShardView view = rig.storage.acquire()) {
             assertThat(view.reader().numDocs()).isEqualTo(listings.size());
             Findings found = lucene.search(
                             new Task(body, 0, Task.ANY_AGE, false, null, null),
                             List.of(new OpenShard(0, new IndexRef("items", "uuid", 1, null), schema, view.reader())),
-                            Share.WHOLE, body.request().countLimit(), () -> {})
+                            Share.WHOLE,
+                            body.request().countLimit(),
+                            () -> {})
                     .findings();
             ObjectNode answer = Json.object().put("total", (int) found.matches().total());
             ArrayNode hits = answer.putArray("hits");
-            for (Hit hit : found.matches().hits()) hits.add(inShort(Json.parse(hit.json()), search.at("/sort/0").has("_score")));
+            for (Hit hit : found.matches().hits())
+                hits.add(inShort(Json.parse(hit.json()), search.at("/sort/0").has("_score")));
             answer.set("aggregations", aggregations(body, found, schema));
             ObjectNode expected = PlainVariants.answer(search, listings.values());
-            for (String part : List.of("total", "hits", "aggregations")) assertThat(answer.get(part)).as("%s of %s", part, search).isEqualTo(expected.get(part));
+            for (String part : List.of("total", "hits", "aggregations"))
+                assertThat(answer.get(part)).as("%s of %s", part, search).isEqualTo(expected.get(part));
         }
     }
 
@@ -192,8 +205,14 @@ class VariantsTest {
         try (ShardRig rig = new ShardRig(folder, RandomVariants.MAPPINGS, 1 << 30)) {
             rig.write(Operations.index("a", LISTING));
             rig.publish();
-            assertThat(rig.write(Operations.script("a", script, "{}")).getFirst()).startsWith("UPDATED");
-            assertThat(LogRecord.parse(rig.link.records.getLast()).written().getFirst().edits() != null).isEqualTo(inPlace);
+            assertThat(rig.write(Operations.script("a", script, "{}")).getFirst())
+                    .startsWith("UPDATED");
+            assertThat(LogRecord.parse(rig.link.records.getLast())
+                                    .written()
+                                    .getFirst()
+                                    .edits()
+                            != null)
+                    .isEqualTo(inPlace);
             String saved = rig.get("a");
             rig.failOver();
             assertThat(rig.get("a")).isEqualTo(saved);

@@ -1,12 +1,12 @@
 package io.sluice.rest.admin.health;
 
-import io.sluice.index.reader.LiveSegment;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.cluster.ClusterView;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
+import io.sluice.index.reader.LiveSegment;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.TrafficTotals;
@@ -115,7 +115,9 @@ public final class NodeReports {
             if (proven == null) continue;
             try (ShardView view = proven.view()) {
                 int removed = LiveSegment.removedFrom(view.reader());
-docs.putArray(shard.toString()).add(view.reader().maxDoc() - removed).add(removed)
+                docs.putArray(shard.toString())
+                        .add(view.reader().maxDoc() - removed)
+                        .add(removed)
                         .add(view.reader().leaves().size());
             }
         }

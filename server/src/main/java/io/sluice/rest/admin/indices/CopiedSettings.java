@@ -68,7 +68,6 @@ final class CopiedSettings {
     private static final List<String> NUMBERS = List.of(
             "priority",
             "number_of_search_replicas",
-            
             "max_rescore_window",
             "max_docvalue_fields_search",
             "max_script_fields",
