@@ -32,7 +32,7 @@ public final class MetadataFields {
      */
     public static final String PARENT = ".parent";
 
-    /** One term on each nested document: the path of its object. It also has its root's {@link #ID} term, and so is deleted with it. */
+    /** One term on each nested document: the path of its object. It also has its root's {@link #ID}, and so is deleted with it. */
     public static final String NESTED_PATH = "_nested_path";
 
     /** Sorted doc values, in an index with {@code index.sort.*}: the document's place in that order when it was last indexed whole. */
@@ -53,8 +53,10 @@ public final class MetadataFields {
         int start = 0;
         for (int i = 0; i < mapped.size(); i++) {
             if (!mapped.get(i).name().equals(NESTED_PATH)) continue;
-            List<IndexableField> child = new ArrayList<>(i + 2 - start);
+            List<IndexableField> child = new ArrayList<>(i + 3 - start);
             child.add(new StringField(ID, document.id(), Field.Store.NO));
+// Lucene wants a field to have the same parts in every document.
+child.add(new SortedDocValuesField(ID, new BytesRef(document.id())));
             child.addAll(mapped.subList(start, i + 1));
             block.add(child);
             start = i + 1;

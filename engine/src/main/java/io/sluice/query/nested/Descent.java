@@ -1,5 +1,6 @@
 package io.sluice.query.nested;
 
+import org.apache.lucene.util.IntsRefBuilder;
 import io.sluice.index.document.Families;
 import io.sluice.index.reader.LiveSegment;
 import java.io.IOException;
@@ -31,7 +32,13 @@ public record Descent(FixedBitSet parents, FixedBitSet children) {
         return childFrom(Families.startOf(parent, parents));
     }
 
-    /** The first child of any parent at or after a document, or the end of all documents. */
+    /** It adds nothing for a document that is no parent. */
+public void addChildrenOf(int doc, IntsRefBuilder out) {
+  if (!parents.get(doc)) return;
+  for (int child = Families.startOf(doc, parents); child < doc; child++) { if (children.get(child)) out.append(child); }
+}
+
+/** The first child of any parent at or after a document, or the end of all documents. */
     public int childFrom(int doc) {
         return doc < children.length() ? children.nextSetBit(doc) : DocIdSetIterator.NO_MORE_DOCS;
     }

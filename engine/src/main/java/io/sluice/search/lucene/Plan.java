@@ -46,6 +46,9 @@ final class Plan {
     final @Nullable MappedField collapse;
     final HitRenderer renderer;
 
+/** Null if it has none. Those of inner hits are not kept here. */
+final @Nullable InnerHits innerHits;
+
     private final long nowMillis;
     private final Map<JsonNode, CompiledQuery> filters = new ConcurrentHashMap<>();
     private final AtomicLong phraseBytes = new AtomicLong();
@@ -72,6 +75,8 @@ final class Plan {
                         both(counted, postFilter), needsScores(), new Conjunction.Narrowing(query, postFilter));
         this.collapse = request.collapse() == null ? null : collapseField(request.collapse(), schema);
         this.renderer = new HitRenderer(index, request, schema, collapse, this::compile, this::now);
+InnerHits inner = new InnerHits(hitQuery.whole, this);
+this.innerHits = inner.isEmpty() ? null : inner;
     }
 
     /** For the hits of a search's buckets. The request says only how to sort and show them. */
@@ -85,6 +90,7 @@ final class Plan {
         this.hitQuery = search.query;
         this.sort = search.columns(request);
         this.collapse = null;
+this.innerHits = null;
         this.renderer = new HitRenderer(
                 index,
                 request,
@@ -96,7 +102,7 @@ final class Plan {
 
     private List<SortColumn> columns(SearchRequest sorted) {
         List<SortColumn> columns = new ArrayList<>(sorted.sort().size());
-        for (SortKey key : sorted.sort()) columns.add(SortColumn.of(key, schema, this::now));
+        for (SortKey key : sorted.sort()) columns.add(SortColumn.of(key, schema, this::now, this::compile));
         return columns;
     }
 
@@ -159,7 +165,7 @@ final class Plan {
                         * (1 + request.contents().highlights().size())
                 // A plan that is remembered claims them no more, so only a modest one may be.
                 + phraseBytes.get()
-                + renderer.memoryBytes();
+                + renderer.memoryBytes() + (innerHits == null ? 0 : innerHits.memoryBytes());
     }
 
     long now() {

@@ -55,7 +55,8 @@ final class Shortlist {
     private static boolean opensCheaply(Condition condition) {
         return switch (condition) {
             case Condition.All all -> openCheaply(all.required()) && openCheaply(all.excluded());
-            case Condition.Any any -> openCheaply(any.members());
+            case Condition.HasChild nested -> opensCheaply(nested.child());
+case Condition.Any any -> openCheaply(any.members());
             case Condition.Other other ->
                 Sieve.openCheaply(List.of(other.weight().getQuery()));
             default -> true;

@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.query.nested.NestedQuery;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.clause.CrossFieldsQuery;
 import io.sluice.query.clause.FilterClause;
@@ -134,6 +135,7 @@ public final class Conditions {
             case ConstantScoreQuery constant -> isPlain(constant.getQuery());
             case FilterClause filter -> isPlain(filter.query());
             case BoostQuery boosted -> isPlain(boosted.getQuery());
+case NestedQuery nested -> isPlain(nested.children());
             case FunctionScoreQuery rescored -> rescored.keepsEveryMatch() && isPlain(rescored.query());
             case DisjunctionMaxQuery best -> {
                 for (Query one : best) {
@@ -159,6 +161,7 @@ public final class Conditions {
             case FilterClause filter -> compile(filter.query());
             case FurtherReading further -> compile(further.query());
             case BoostQuery boosted -> compile(boosted.getQuery());
+case NestedQuery nested -> new Condition.HasChild(nested.level(), nested.path(), compile(nested.children()));
             case FunctionScoreQuery rescored when rescored.keepsEveryMatch() -> compile(rescored.query());
             case SynonymQuery synonyms -> anyTerm(synonyms.getTerms());
             case CrossFieldsQuery word -> anyTerm(word.terms());

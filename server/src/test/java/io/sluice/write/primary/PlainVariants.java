@@ -54,7 +54,7 @@ final class PlainVariants {
 
     private static final Comparator<JsonNode> VALUES = Comparator.<JsonNode>comparingDouble(
                     value -> value.isNumber() ? value.doubleValue() : 0)
-            .thenComparing(JsonNode::asText);
+            .thenComparing((JsonNode value) -> value.asText());
 
     private PlainVariants() {}
 
