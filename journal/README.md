@@ -55,6 +55,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Measuring large shards](measuring-large-shards.md): the rig, what misled us, and why 4M listings gain less than 31M.
 - [The best hits of a large shard](best-hits.md): finding the first page without visiting most matches.
 - [What every search pays](what-every-search-pays.md): terms, totals and sorts kept across checkpoints, and passes for more kinds of search.
+- [Nested objects](nested.md): children that count as deleted, and one offer changed in place.
 - [Counting every match of a large shard](counting.md): facets and totals from columns and kept counts.
 - [How much further counting can go](counting-further.md): the floor measured again, and what a replica pays for each refresh.
 - [Columns shipped in the segment, or packed by each replica](shipped-columns.md): both built and measured.

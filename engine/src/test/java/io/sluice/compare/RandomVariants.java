@@ -164,7 +164,10 @@ public final class RandomVariants {
     }
 
     private ObjectNode sortKey() {
-        ObjectNode offers = object("path", OFFERS, "filter", dice.oneIn(2) ? null : query(OFFERS, 1));
+        // OpenSearch fails if a filter with another inside it matches anything but offers.
+        ObjectNode filter =
+                clause("bool", "must", query(OFFERS, 1), "filter", clause("exists", "field", "offers.live"));
+        ObjectNode offers = object("path", OFFERS, "filter", dice.oneIn(2) ? null : filter);
         String field = dice.pick("offers.price", "offers.price", "offers.colour", "offers.depots.days");
         if (field.startsWith(DEPOTS)) offers.set("nested", object("path", DEPOTS, "filter", dice.maybe(leaf(DEPOTS))));
         return clause(
@@ -251,6 +254,9 @@ public final class RandomVariants {
                 dice.maybe(2),
                 "inner_hits",
                 dice.oneIn(4) ? null : shown);
+        boolean onlyDepots = dice.oneIn(6);
+        // OpenSearch fails to find the inner hits of a nested top hit.
+        boolean plainTop = onlyDepots || query.findValue("inner_hits") != null;
         ObjectNode group = object(
                 "name",
                 "rest",
@@ -269,7 +275,7 @@ public final class RandomVariants {
                 "_source",
                 List.of("offers.price"));
         return object(
-                "query", dice.oneIn(6) ? depots : query,
+                "query", onlyDepots ? depots : query,
                 "sort", List.of(dice.oneIn(2) ? sortKey() : object("_score", "desc"), object("n", "asc")),
                 "highlight", dice.maybe(highlight),
                 "collapse", dice.maybe(object("field", dice.pick("brand", "price"), "inner_hits", group)),
@@ -280,12 +286,14 @@ public final class RandomVariants {
                                         "filter",
                                         clause("term", "n", dice.between(0, 9)),
                                         "aggs",
-                                        object(
-                                                "offers",
-                                                object(
-                                                        "nested",
-                                                        object("path", OFFERS),
-                                                        "aggs",
-                                                        object("best", best)))))));
+                                        plainTop
+                                                ? object("best", best)
+                                                : object(
+                                                        "offers",
+                                                        object(
+                                                                "nested",
+                                                                object("path", OFFERS),
+                                                                "aggs",
+                                                                object("best", best)))))));
     }
 }

@@ -55,8 +55,8 @@ public final class MetadataFields {
             if (!mapped.get(i).name().equals(NESTED_PATH)) continue;
             List<IndexableField> child = new ArrayList<>(i + 3 - start);
             child.add(new StringField(ID, document.id(), Field.Store.NO));
-// Lucene wants a field to have the same parts in every document.
-child.add(new SortedDocValuesField(ID, new BytesRef(document.id())));
+            // Lucene wants a field to have the same parts in every document.
+            child.add(new SortedDocValuesField(ID, new BytesRef(document.id())));
             child.addAll(mapped.subList(start, i + 1));
             block.add(child);
             start = i + 1;

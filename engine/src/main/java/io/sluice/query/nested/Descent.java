@@ -1,12 +1,12 @@
 package io.sluice.query.nested;
 
-import org.apache.lucene.util.IntsRefBuilder;
 import io.sluice.index.document.Families;
 import io.sluice.index.reader.LiveSegment;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +33,14 @@ public record Descent(FixedBitSet parents, FixedBitSet children) {
     }
 
     /** It adds nothing for a document that is no parent. */
-public void addChildrenOf(int doc, IntsRefBuilder out) {
-  if (!parents.get(doc)) return;
-  for (int child = Families.startOf(doc, parents); child < doc; child++) { if (children.get(child)) out.append(child); }
-}
+    public void addChildrenOf(int doc, IntsRefBuilder out) {
+        if (!parents.get(doc)) return;
+        for (int child = Families.startOf(doc, parents); child < doc; child++) {
+            if (children.get(child)) out.append(child);
+        }
+    }
 
-/** The first child of any parent at or after a document, or the end of all documents. */
+    /** The first child of any parent at or after a document, or the end of all documents. */
     public int childFrom(int doc) {
         return doc < children.length() ? children.nextSetBit(doc) : DocIdSetIterator.NO_MORE_DOCS;
     }

@@ -48,7 +48,7 @@ public final class NestedQuery extends Query {
     private final Query children;
     private final Fold fold;
 
-    /** It changes no match and no score, so equal queries may differ in it. */
+    /** It changes no match, but a boolean query keeps only one of its equal clauses. */
     private final @Nullable Shown shown;
 
     public NestedQuery(String level, String path, Query children, Fold fold, @Nullable Shown shown) {
@@ -152,7 +152,8 @@ public final class NestedQuery extends Query {
                 && level.equals(that.level)
                 && path.equals(that.path)
                 && fold == that.fold
-                && children.equals(that.children);
+                && children.equals(that.children)
+                && Objects.equals(shown, that.shown);
     }
 
     @Override

@@ -26,6 +26,7 @@ final class BucketHits implements HitPicker {
     private final Pulse pulse;
     private @Nullable Weight weight;
     private @Nullable StoredDocuments documents;
+    private InnerHits.@Nullable Finder innerHits;
 
     BucketHits(Plan plan, Query query, ShardScanner shard, Pulse pulse) {
         this.plan = plan;
@@ -99,6 +100,9 @@ final class BucketHits implements HitPicker {
     public Hit fetch(Hit hit) throws IOException {
         pulse.beat();
         if (documents == null) documents = new StoredDocuments(shard.getIndexReader());
-        return hit.withJson(plan.renderer.render(hit, shard.getIndexReader(), documents, null, pulse));
+        byte[] json = plan.renderer.render(hit, shard.getIndexReader(), documents, null, pulse);
+        if (plan.innerHits == null) return hit.withJson(json);
+        if (innerHits == null) innerHits = new InnerHits.Finder(shard, documents, pulse);
+        return hit.withJson(innerHits.added(plan.innerHits, json, hit.doc()));
     }
 }

@@ -72,8 +72,9 @@ final class HitFinder {
     static boolean needsSingleShards(SearchRequest request, @Nullable Hit after) {
         for (SortKey key : request.sort()) {
             if (key.field().equals(SortKey.DOC) || key.isShardDoc()) return true;
-// A fuzzy word in its filter stands for terms of the shard's own.
-if (key.nested() != null && key.nested().steps().stream().anyMatch(step -> step.filter() != null)) return true;
+            // A fuzzy word in its filter stands for terms of the shard's own.
+            if (key.nested() != null && key.nested().steps().stream().anyMatch(step -> step.filter() != null))
+                return true;
         }
         return after != null;
     }

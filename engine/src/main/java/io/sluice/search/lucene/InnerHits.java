@@ -127,7 +127,7 @@ final class InnerHits {
             LeafReaderContext segment = shard.getLeafContexts().get(ReaderUtil.subIndex(doc, shard.getLeafContexts()));
             Descent descent = Descent.of(
                     segment.reader(), entry.query().level(), entry.query().path());
-            if (descent == null) return Matches.NONE;
+            if (descent == null || !descent.parents().get(doc - segment.docBase)) return Matches.NONE;
             Probe matches = Probe.of(weightOf(entry), segment);
             IntArrayList docs = new IntArrayList();
             FloatArrayList scores = new FloatArrayList();

@@ -151,7 +151,7 @@ public final class LuceneSearch {
         final Plan plan;
         final ShardScanner scanner;
         private @Nullable StoredDocuments documents;
-private InnerHits.@Nullable Finder innerHits;
+        private InnerHits.@Nullable Finder innerHits;
 
         Part(OpenShard shard, Plan plan, ShardScanner scanner) {
             this.identity = List.of(shard.index(), shard.reader().directory());
@@ -168,9 +168,9 @@ private InnerHits.@Nullable Finder innerHits;
             Explanation explanation =
                     plan.request.contents().explain() ? scanner.explain(plan.query.whole, hit.doc()) : null;
             byte[] json = plan.renderer.render(hit, scanner.getIndexReader(), documents(), explanation, pulse);
-if (plan.innerHits == null) return hit.withJson(json);
-if (innerHits == null) innerHits = new InnerHits.Finder(scanner, documents(), pulse);
-return hit.withJson(innerHits.added(plan.innerHits, json, hit.doc()));
+            if (plan.innerHits == null) return hit.withJson(json);
+            if (innerHits == null) innerHits = new InnerHits.Finder(scanner, documents(), pulse);
+            return hit.withJson(innerHits.added(plan.innerHits, json, hit.doc()));
         }
     }
 

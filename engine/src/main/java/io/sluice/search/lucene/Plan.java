@@ -46,8 +46,8 @@ final class Plan {
     final @Nullable MappedField collapse;
     final HitRenderer renderer;
 
-/** Null if it has none. Those of inner hits are not kept here. */
-final @Nullable InnerHits innerHits;
+    /** Null if the search has none, and for inner hits themselves, whose plans are made before this is set. */
+    final @Nullable InnerHits innerHits;
 
     private final long nowMillis;
     private final Map<JsonNode, CompiledQuery> filters = new ConcurrentHashMap<>();
@@ -75,8 +75,8 @@ final @Nullable InnerHits innerHits;
                         both(counted, postFilter), needsScores(), new Conjunction.Narrowing(query, postFilter));
         this.collapse = request.collapse() == null ? null : collapseField(request.collapse(), schema);
         this.renderer = new HitRenderer(index, request, schema, collapse, this::compile, this::now);
-InnerHits inner = new InnerHits(hitQuery.whole, this);
-this.innerHits = inner.isEmpty() ? null : inner;
+        InnerHits inner = new InnerHits(hitQuery.whole, this);
+        this.innerHits = inner.isEmpty() ? null : inner;
     }
 
     /** For the hits of a search's buckets. The request says only how to sort and show them. */
@@ -90,7 +90,7 @@ this.innerHits = inner.isEmpty() ? null : inner;
         this.hitQuery = search.query;
         this.sort = search.columns(request);
         this.collapse = null;
-this.innerHits = null;
+        this.innerHits = search.innerHits;
         this.renderer = new HitRenderer(
                 index,
                 request,
@@ -165,7 +165,8 @@ this.innerHits = null;
                         * (1 + request.contents().highlights().size())
                 // A plan that is remembered claims them no more, so only a modest one may be.
                 + phraseBytes.get()
-                + renderer.memoryBytes() + (innerHits == null ? 0 : innerHits.memoryBytes());
+                + renderer.memoryBytes()
+                + (innerHits == null ? 0 : innerHits.memoryBytes());
     }
 
     long now() {

@@ -56,7 +56,7 @@ final class Shortlist {
         return switch (condition) {
             case Condition.All all -> openCheaply(all.required()) && openCheaply(all.excluded());
             case Condition.HasChild nested -> opensCheaply(nested.child());
-case Condition.Any any -> openCheaply(any.members());
+            case Condition.Any any -> openCheaply(any.members());
             case Condition.Other other ->
                 Sieve.openCheaply(List.of(other.weight().getQuery()));
             default -> true;

@@ -124,18 +124,20 @@ public sealed interface Condition {
     }
 
     /** That a document of one level has an object at another that meets a condition. */
-record HasChild(String level, String path, Condition child) implements Condition {
-  @Override
-  public boolean rulesOut(LeafReaderContext segment) throws IOException { return child.rulesOut(segment); }
+    record HasChild(String level, String path, Condition child) implements Condition {
+        @Override
+        public boolean rulesOut(LeafReaderContext segment) throws IOException {
+            return child.rulesOut(segment);
+        }
 
-  @Override
-  public Matcher open(LeafReaderContext segment) throws IOException {
-    Descent descent = Descent.of(segment.reader(), level, path);
-    return descent == null ? nothing() : new ParentMatcher(descent, child.open(segment));
-  }
-}
+        @Override
+        public Matcher open(LeafReaderContext segment) throws IOException {
+            Descent descent = Descent.of(segment.reader(), level, path);
+            return descent == null ? nothing() : new ParentMatcher(descent, child.open(segment));
+        }
+    }
 
-/** The live matches of another condition, which are already found. It is for a {@link Scan} alone. */
+    /** The live matches of another condition, which are already found. It is for a {@link Scan} alone. */
     record Listed(Listing listing) implements Condition {
         @Override
         public boolean rulesOut(LeafReaderContext segment) {

@@ -1,10 +1,10 @@
 package io.sluice.search.match;
 
-import io.sluice.query.nested.NestedQuery;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.clause.CrossFieldsQuery;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.FurtherReading;
+import io.sluice.query.nested.NestedQuery;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.script.ScriptQuery;
 import io.sluice.search.column.SegmentColumns;
@@ -135,7 +135,7 @@ public final class Conditions {
             case ConstantScoreQuery constant -> isPlain(constant.getQuery());
             case FilterClause filter -> isPlain(filter.query());
             case BoostQuery boosted -> isPlain(boosted.getQuery());
-case NestedQuery nested -> isPlain(nested.children());
+            case NestedQuery nested -> isPlain(nested.children());
             case FunctionScoreQuery rescored -> rescored.keepsEveryMatch() && isPlain(rescored.query());
             case DisjunctionMaxQuery best -> {
                 for (Query one : best) {
@@ -161,7 +161,8 @@ case NestedQuery nested -> isPlain(nested.children());
             case FilterClause filter -> compile(filter.query());
             case FurtherReading further -> compile(further.query());
             case BoostQuery boosted -> compile(boosted.getQuery());
-case NestedQuery nested -> new Condition.HasChild(nested.level(), nested.path(), compile(nested.children()));
+            case NestedQuery nested ->
+                new Condition.HasChild(nested.level(), nested.path(), compile(nested.children()));
             case FunctionScoreQuery rescored when rescored.keepsEveryMatch() -> compile(rescored.query());
             case SynonymQuery synonyms -> anyTerm(synonyms.getTerms());
             case CrossFieldsQuery word -> anyTerm(word.terms());

@@ -64,7 +64,9 @@ final class ParentMatcher extends Matcher {
             int count = children.keep(matching, found.length());
             for (int i = from, next = 0; i < to; i++) {
                 int first = next;
-                while (next < count && matching[next] < docs[i] && descent.parents().get(docs[i])) next++;
+                while (next < count
+                        && matching[next] < docs[i]
+                        && descent.parents().get(docs[i])) next++;
                 if (next > first == wanted) docs[kept++] = docs[i];
             }
         }

@@ -36,8 +36,9 @@ record Signature(int shard, List<Object> parts) {
             case Condition.Other other ->
                 isPhrase(other) && parts.add(other.weight().getQuery());
             case Condition.Listed _ -> false;
-            case Condition.HasChild(String level, String path, Condition child) -> parts.add(List.of(level, path)) && add(child, parts);
-case Condition.Any any -> parts.add(Group.ANY) && addAll(any.members(), parts);
+            case Condition.HasChild(String level, String path, Condition child) ->
+                parts.add(List.of(level, path)) && add(child, parts);
+            case Condition.Any any -> parts.add(Group.ANY) && addAll(any.members(), parts);
             case Condition.All all ->
                 parts.add(Group.ALL) && addAll(all.required(), parts) && addAll(all.excluded(), parts);
         };

@@ -53,7 +53,8 @@ class DistanceSortTest {
             shard.put("near", json("{'own':'1,0','a':'2,0','b':'9,0'}").toString());
             shard.publish();
             try (ShardView view = shard.acquire()) {
-                Sort sort = new Sort(SortColumn.of(key, now, () -> 0, _ -> MatchAllDocsQuery.INSTANCE).field());
+                Sort sort = new Sort(SortColumn.of(key, now, () -> 0, _ -> MatchAllDocsQuery.INSTANCE)
+                        .field());
                 List<String> found = Stream.of(
                                 new IndexSearcher(view.reader()).search(MatchAllDocsQuery.INSTANCE, 3, sort).scoreDocs)
                         .map(hit -> "%.0f".formatted((Double) ((FieldDoc) hit).fields[0] / 111_195))

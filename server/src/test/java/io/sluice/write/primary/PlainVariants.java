@@ -148,6 +148,8 @@ final class PlainVariants {
 
     private static @Nullable Float bool(JsonNode body, Item item) {
         if (body.has("must_not") && score(body.get("must_not"), item) != null) return null;
+        if (body.path("filter").isObject())
+            return score(body.get("filter"), item) == null ? null : score(body.get("must"), item);
         String occur = body.fieldNames().next();
         List<Float> scores = body.get(occur)
                 .valueStream()
