@@ -31,7 +31,7 @@ public record InnerRequest(@Nullable String name, ObjectNode body, SearchRequest
             "fields",
             "highlight");
 
-    /** @param query what finds them, or null for everything */
+    /** The query is what finds them, or null for everything. */
     public static InnerRequest parse(JsonNode definition, @Nullable JsonNode query) {
         JsonOptions options = Options.of("inner_hits", definition);
         String name = options.text("name");
