@@ -7,7 +7,6 @@ import io.sluice.search.aggregation.Aggregation.Tally;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +46,7 @@ final class ReverseNested extends LevelBucket {
         private final Workspace workspace;
 
         /** For each segment, the words of a set of bits that have any. */
-        private final Map<LeafReaderContext, IntIntHashMap> seen = new IdentityHashMap<>(1);
+        private final IdentityHashMap<LeafReaderContext, IntIntHashMap> seen = new IdentityHashMap<>(1);
 
         private @Nullable LeafReaderContext lastSegment;
         private @Nullable IntIntHashMap words;

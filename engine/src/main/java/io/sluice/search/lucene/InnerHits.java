@@ -76,7 +76,7 @@ final class InnerHits {
         private final ShardScanner shard;
         private final StoredDocuments documents;
         private final Pulse pulse;
-        private final Map<Entry, Weight> weights = new IdentityHashMap<>();
+        private final IdentityHashMap<Entry, Weight> weights = new IdentityHashMap<>();
 
         Finder(ShardScanner shard, StoredDocuments documents, Pulse pulse) {
             this.shard = shard;

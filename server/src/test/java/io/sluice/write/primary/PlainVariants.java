@@ -98,7 +98,7 @@ final class PlainVariants {
         JsonNode options = sort.get(field);
         boolean descending =
                 (options.isTextual() ? options : options.get("order")).asText().equals("desc");
-        Map<Item, @Nullable JsonNode> keys = new IdentityHashMap<>();
+        IdentityHashMap<Item, @Nullable JsonNode> keys = new IdentityHashMap<>();
         for (Item item : items)
             keys.put(item, field.equals("_score") ? FloatNode.valueOf(score(query, item)) : key(item, field, options));
         return items.stream()
