@@ -3,8 +3,8 @@ package io.sluice.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import io.sluice.error.SluiceException;
-import io.sluice.index.document.Families;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.Descent;
 import io.sluice.mapping.Schema;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.nested.NestedQuery;
@@ -18,7 +18,7 @@ public final class NestedQueries {
 
     private final QueryCompiler compiler;
     private final Schema schema;
-    private String level = Families.ROOT;
+    private String level = "";
 
     NestedQueries(QueryCompiler compiler, Schema schema) {
         this.compiler = compiler;
@@ -65,7 +65,7 @@ public final class NestedQueries {
             if (optional) return MatchNoDocsQuery.INSTANCE;
             throw unmapped(path);
         }
-        if (!Families.isInside(path, level))
+        if (!Descent.isInside(path, level))
             throw QueryScope.failure(
                     "[nested] path [" + path + "] is not inside [" + level + "], whose objects the query is about");
         return new NestedQuery(

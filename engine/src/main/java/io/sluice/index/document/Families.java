@@ -64,11 +64,6 @@ public final class Families {
         throw new IllegalStateException("document " + doc + " is at no level");
     }
 
-    /** Whether the objects of one level lie inside those of another. */
-    public static boolean isInside(String inner, String outer) {
-        return outer.isEmpty() ? !inner.isEmpty() : inner.startsWith(outer + '.');
-    }
-
     /** The document after the one before this at its level. From there on, all of a level inside that one are its own. */
     public static int startOf(int doc, FixedBitSet level) {
         return doc == 0 ? 0 : level.prevSetBit(doc - 1) + 1;

@@ -1,6 +1,7 @@
 package io.sluice.query.nested;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.mapping.Descent;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

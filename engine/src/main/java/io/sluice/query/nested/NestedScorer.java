@@ -1,5 +1,6 @@
 package io.sluice.query.nested;
 
+import io.sluice.mapping.Descent;
 import java.io.IOException;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Scorer;

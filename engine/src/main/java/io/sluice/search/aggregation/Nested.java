@@ -1,8 +1,7 @@
 package io.sluice.search.aggregation;
 
 import io.sluice.error.SluiceException;
-import io.sluice.index.document.Families;
-import io.sluice.query.nested.Descent;
+import io.sluice.mapping.Descent;
 import io.sluice.search.aggregation.Aggregation.Tally;
 import io.sluice.search.column.MatchBatch;
 import java.io.IOException;
@@ -18,7 +17,7 @@ final class Nested extends LevelBucket {
 
     Nested(String level, String path, Aggregations children) {
         super("nested", level, path, children);
-        if (!path.equals(level) && !Families.isInside(path, level))
+        if (!path.equals(level) && !Descent.isInside(path, level))
             throw SluiceException.illegalArgument("[nested] path [" + path + "] is not inside [" + level
                     + "]. Leave that with [reverse_nested] first");
     }

@@ -1,8 +1,7 @@
 package io.sluice.search.aggregation;
 
 import io.sluice.error.SluiceException;
-import io.sluice.index.document.Families;
-import io.sluice.query.nested.Descent;
+import io.sluice.mapping.Descent;
 import io.sluice.search.aggregation.Aggregation.Tally;
 import java.io.IOException;
 import java.io.Reader;
@@ -20,7 +19,7 @@ final class ReverseNested extends LevelBucket {
         if (level.isEmpty())
             throw SluiceException.illegalArgument(
                     "Reverse nested aggregation [" + name + "] can only be used inside a [nested] aggregation");
-        if (!path.equals(level) && !Families.isInside(level, path))
+        if (!path.equals(level) && !Descent.isInside(level, path))
             throw SluiceException.illegalArgument("[reverse_nested] path [" + path + "] does not hold [" + level + "]");
     }
 

@@ -2,7 +2,7 @@ package io.sluice.search.lucene;
 
 import io.sluice.index.document.Families;
 import io.sluice.index.document.StoredDocuments;
-import io.sluice.query.nested.Descent;
+import io.sluice.mapping.Descent;
 import io.sluice.search.aggregation.HitPicker;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;

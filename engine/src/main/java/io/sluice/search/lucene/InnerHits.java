@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.json.Json;
 import io.sluice.json.RawJson;
-import io.sluice.query.nested.Descent;
+import io.sluice.mapping.Descent;
 import io.sluice.query.nested.NestedQuery;
 import io.sluice.query.nested.Probe;
 import io.sluice.search.hit.Hit;

@@ -2,11 +2,11 @@ package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.index.document.Families;
+import io.sluice.mapping.Descent;
 import io.sluice.mapping.Schema;
 import io.sluice.query.NestedQueries;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.limit.RequestWork;
-import io.sluice.query.nested.Descent;
 import io.sluice.query.nested.Probe;
 import io.sluice.search.request.NestedOrder;
 import java.io.IOException;
@@ -122,7 +122,7 @@ final class NestedValues {
             String level = families.levelOf(first, segment.reader());
             String path = choice.paths().getLast();
             ownLevel = path.equals(level);
-            if (!ownLevel && !Families.isInside(path, level)) return;
+            if (!ownLevel && !Descent.isInside(path, level)) return;
             descent = Descent.of(segment.reader(), level, path);
             filters = filters(segment, families);
         }

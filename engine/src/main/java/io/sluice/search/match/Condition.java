@@ -1,6 +1,6 @@
 package io.sluice.search.match;
 
-import io.sluice.query.nested.Descent;
+import io.sluice.mapping.Descent;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.term.ShardTerm;
 import java.io.IOException;

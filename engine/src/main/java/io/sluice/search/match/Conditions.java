@@ -199,7 +199,8 @@ public final class Conditions {
     /** Its positions are read last, and only in the segments where all else leaves a document. */
     private Condition phrase(PhraseQuery phrase) throws IOException {
         List<Condition> required = hasEach(new LinkedHashSet<>(List.of(phrase.getTerms())));
-        required.add(new Condition.Other(searcher.createWeight(phrase, ScoreMode.COMPLETE_NO_SCORES, 1), true));
+        required.add(new Condition.Other(
+                searcher.createWeight(searcher.rewrite(phrase), ScoreMode.COMPLETE_NO_SCORES, 1), true));
         return new Condition.All(required, List.of());
     }
 

@@ -1,6 +1,6 @@
 package io.sluice.search.match;
 
-import io.sluice.query.nested.Descent;
+import io.sluice.mapping.Descent;
 import java.io.IOException;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRefBuilder;

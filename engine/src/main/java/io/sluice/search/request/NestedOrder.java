@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Families;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.Descent;
 import io.sluice.search.syntax.Options;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ public record NestedOrder(List<Step> steps, int maxChildren) {
         while (definition != null) {
             JsonOptions options = Options.of("nested", definition);
             String path = options.requireText("path");
-            if (!Families.isInside(
+            if (!Descent.isInside(
                     path, steps.isEmpty() ? Families.ROOT : steps.getLast().path()))
                 throw options.invalid("path", "must lie inside the path around it");
             if (steps.isEmpty()) maxChildren = options.integer("max_children", maxChildren, 0, Integer.MAX_VALUE);

@@ -1,4 +1,4 @@
-package io.sluice.query.nested;
+package io.sluice.mapping;
 
 import io.sluice.index.document.Families;
 import io.sluice.index.reader.LiveSegment;
@@ -25,6 +25,11 @@ public record Descent(FixedBitSet parents, FixedBitSet children) {
     /** Null if the segment has no nested document. */
     public static @Nullable Families familiesOf(LeafReader segment) throws IOException {
         return LiveSegment.familiesOf(segment);
+    }
+
+    /** Whether the objects of one level lie inside those of another. The root's path is empty. */
+    public static boolean isInside(String inner, String outer) {
+        return outer.isEmpty() ? !inner.isEmpty() : inner.startsWith(outer + '.');
     }
 
     /** The first child of a parent. If it has none, some later document. */
