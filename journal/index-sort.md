@@ -21,5 +21,7 @@ of a routed search is the fixed cost of entering each segment (see merge-policy.
 much, in all five pairs that we ran, and we have not found out why; categories follow sellers in this data, which may
 explain some of it.
 
+An index can now [name an order](segment-layout.md#the-order) that comes before the key.
+
 Documents without a routing key keep the order in which they were written. Not measured: a shard larger than memory,
 where sorting should help most.

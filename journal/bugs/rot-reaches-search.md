@@ -27,4 +27,6 @@ Checksums in a table of their own would cost a cold read a second page, and a me
 Lucene decodes postings with vectors only from a mapping, so that is lost too. Those parts grow by 0.8%.
 A segment of an earlier release is read whole when it opens, where only its stored fields were.
 
+The busiest bytes are now [checked once](../segment-layout.md#checking-bytes-once), into memory that the node owns.
+
 **Test.** `SearchRotTest` flips bytes under six kinds of search, with warm and cold caches. `OldSegmentRotTest`, `RotTest`, `CheckedInputTest`, and `LocalFilesTest.theFileThatFailedAReadIsCheckedAsSearchesSeeIt`.

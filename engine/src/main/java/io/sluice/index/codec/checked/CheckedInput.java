@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a file the checks that its format lacks. Every byte comes from a copy of its block that has passed its checksum, so it does
  * not matter when the file changes. That copy is in {@link ResidentMemory}, or else in a window of one block that each clone and
- * slice keeps. Unlike a mapping, it therefore
- * serves one thread at a time even when it is read at random, which is all that Lucene asks.
+ * slice keeps. Unlike a mapping, it therefore serves one thread at a time even when it is read at random, which is all that Lucene asks.
  */
 public final class CheckedInput extends IndexInput implements RandomAccessInput {
     /** The end of the block before stays in the window, so that a number which lies across two blocks is read like any other. */

@@ -16,6 +16,7 @@ import org.apache.lucene.util.IORunnable;
  * cannot change them and reads need no more checks. Both of its choices are by lot, so a read writes to nothing that threads share:
  * each checked read has a small chance of having the {@linkplain ResidentPart#CELL_BYTES cell} around it copied, and while it is full,
  * a few cells are dropped now and then. Those that are read often are soon back. Thread-safe.
+ * journal/segment-layout.md has the measurements.
  */
 public final class ResidentMemory {
     /** About as many checked reads cost what copying a cell does. */
