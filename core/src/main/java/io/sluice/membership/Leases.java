@@ -15,6 +15,7 @@ public final class Leases implements SharedCatalog.Footing {
 
     private final MemberContext node;
     private volatile @Nullable Word word;
+    private volatile @Nullable Moment namedAt;
     private volatile @Nullable Moment vouchedAt;
     private volatile boolean aliveWhenVouched;
     private volatile boolean wasVouchedFor;
@@ -45,8 +46,9 @@ public final class Leases implements SharedCatalog.Footing {
 
     /** Whether its copies may serve. Refreshes wait for copies by their node's name, so a process that has lost it would miss them. */
     public boolean holdsItsName() {
-        Word last = word;
-        return last != null && last.named() && isWithin(last.at(), Timing.NAME_LEASE);
+        // A later roll that lacks it does not cut that short. Its successor waits in any case, and the roll may only
+        // have been lost.
+        return isWithin(namedAt, Timing.NAME_LEASE);
     }
 
     /** Whether another process with its name may be serving, so that refreshes must wait. */
@@ -112,6 +114,7 @@ public final class Leases implements SharedCatalog.Footing {
         Word last = word;
         if (last != null && next.at().millis() < last.at().millis()) return false;
         word = next;
+        if (next.named()) namedAt = next.at();
         return true;
     }
 

@@ -92,6 +92,8 @@ final class RollWatch {
             } else {
                 read();
                 gap = leases.isOutside() ? Math.min(2 * gap, LONGEST_GAP_MILLIS) : LONGEST_GAP_MILLIS;
+                // It has little time to get back in before its copies refuse.
+                if (leases.isOutside() && leases.holdsItsName()) gap = FIRST_GAP_MILLIS;
             }
         }
     }

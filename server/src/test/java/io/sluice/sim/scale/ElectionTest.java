@@ -304,6 +304,13 @@ final class ElectionTest {
         restartAll();
         long epoch = epoch();
         cluster.site.bucket().objects().keySet().removeAll(Keys.ROLL);
+        cluster.kill(cluster.nodes().stream()
+                .filter(node -> node.participant.isController())
+                .findFirst()
+                .orElseThrow());
+        cluster.world.every(
+                20,
+                () -> assertThat(cluster.nodes()).allMatch(node -> node.leases().holdsItsName()));
         run(30);
         assertThat(cluster.allAreVouchedFor()).isTrue();
         assertThat(epoch()).isGreaterThan(epoch);
