@@ -86,6 +86,17 @@ proctype Succession(byte n; byte before; bool unsure; byte earlier) {
   if
   /* It waits out the lease in the bucket, and then the last word. */
   :: atomic { leased = leased & ~earlier; before = 0; unsure = false }; atomic { endVouches() }
+  /* Every member follows this one, that controller too, and has dropped its word. A process that lost its name has not. */
+  :: atomic {
+       !unsure && followers == ALL ->
+       for (i : 0 .. NODES - 1) { if :: earlier & (1 << i) -> heard[i] = 0 :: else fi };
+#ifdef BREAK_NO_WAIT_THOUGH_A_NAME_IS_CONTESTED
+       if :: endVouches() :: skip fi;
+#else
+       endVouches();
+#endif
+       i = 0; before = 0
+     }
   /* Half of the last controller's nodes follow this one, so that one's answers run out. */
   :: atomic {
 #ifndef BREAK_TRUSTS_AN_UNSURE_PREDECESSOR

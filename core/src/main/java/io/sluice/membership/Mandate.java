@@ -42,7 +42,9 @@ final class Mandate {
         // If the last controller was unsure of its own predecessor, that one's members may be others.
         if (!isAlone() && !before.office().rivalled()) {
             List<Roll.Entry> live = before.liveEntries();
-            if (before.processes().stream().allMatch(this::hasLeftPredecessor)) aloneAt = node.now();
+            // A process that has just lost its name may still rely on a vouch, and cannot be asked.
+            if (before.entries().stream().allMatch(entry -> !entry.contested() && hasLeftPredecessor(entry)))
+                aloneAt = node.now();
             else if (2 * live.stream().filter(this::hasLeftPredecessor).count() >= Math.max(1, live.size()))
                 aloneAt = Math.min(aloneAt, node.now() + Timing.outlasting(Timing.ANSWER_LEASE + Timing.VOUCH_LEASE));
         }

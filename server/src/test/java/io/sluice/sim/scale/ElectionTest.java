@@ -185,6 +185,22 @@ final class ElectionTest {
         assertThat(cutOff.leases().holdsItsName()).isFalse();
     }
 
+    /** Every member answers the heir at once, but the process that has lost its name is no member. */
+    @Test
+    void anHeirWaitsOutTheWordGivenToAProcessThatHasJustBeenReplaced() {
+        start(6, 1);
+        ElectedNode controller = cluster.controller();
+        ElectedNode replaced = bystander();
+        cluster.isolate(List.of(replaced), Wires.Fault.REFUSED);
+        cluster.await("it is counted out", 500, () -> !cluster.layout().isAlive(replaced.name()));
+        ElectedNode successor = cluster.start(replaced.name(), "elsewhere");
+        cluster.await("its name is taken", 1_000, successor.participant::isMember);
+        var _ = controller.participant.leave();
+        cluster.await("an heir has the office", 1_000, () -> !controller.participant.isController());
+        assertThat(replaced.leases().knowsMembers()).isTrue();
+        run(5);
+    }
+
     @Test
     void aRestartInTheSameFolderWaitsForNoLease() {
         start(3, 1);
