@@ -1,6 +1,7 @@
 package io.sluice.membership;
 
 import io.sluice.catalog.SharedCatalog;
+import io.sluice.cluster.Layout;
 import io.sluice.format.Roll;
 import io.sluice.runtime.Moment;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +84,10 @@ public final class Leases implements SharedCatalog.Footing {
     }
 
     /** A probe may have waited out a pause in a buffer, so it counts only from the answer that it confirms. */
-    void onVouch(Summons.Vouch vouch, Moment answeredAt, boolean alive) {
+    void onVouch(Summons.Vouch vouch, Moment answeredAt, Layout layout) {
+        boolean alive = layout.isAlive(node.name());
         if (alive && !isLiveMember()) node.surroundings().onReturn();
-        strays = vouch.strays();
+        strays = vouch.strays() || vouch.layoutVersion() != layout.version();
         level = Math.max(level, vouch.level());
         if (note(new Word(answeredAt, true, alive, vouch.contested()))) wasVouchedFor = true;
         aliveWhenVouched = alive;
@@ -95,6 +97,11 @@ public final class Leases implements SharedCatalog.Footing {
     /** A successor that every node has answered need not wait for the words of the last controller to run out. */
     void onNewController() {
         vouchedAt = null;
+    }
+
+    /** However briefly, so changes may have passed it by. */
+    void onCountedOut() {
+        aliveWhenVouched = false;
     }
 
     /** Its layout has lost a node, which the last word did not count among the strays. */

@@ -85,7 +85,7 @@ final class Presidency implements Poller.Caller {
 
     void publish() {
         if (steering != null && isInOffice()) {
-            steering.publish().forEach(this::drop);
+            steering.publish(this::drop);
             // Its own node confirms changes of the catalog, and so must know of every node that it vouches for.
             subordinate.accept(steering.history().since(Stamp.of(subordinate.layout())));
         }
@@ -212,6 +212,7 @@ final class Presidency implements Poller.Caller {
                         ? new Summons.Vouch(
                                 entry.contested(),
                                 strays,
+                                planner.layout().version(),
                                 roll.stored().office().level())
                         : null,
                 heirs.isInvited(contact),

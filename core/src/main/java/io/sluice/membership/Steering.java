@@ -12,10 +12,10 @@ import io.sluice.format.Roll;
 import io.sluice.runtime.Fibers;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -135,17 +135,20 @@ final class Steering {
         planner.onGone(name, poller.now());
     }
 
-    /** Returns the nodes that it has given up. */
-    List<String> publish() {
+    /** {@code onGivenUp} is told of each node that leaves the layout, before any probe carries that. */
+    void publish(Consumer<String> onGivenUp) {
         if (node.surroundings().catalogVersion() != fedVersion) {
             fedVersion = node.surroundings().catalogVersion();
             planner.onCatalog(node.surroundings().shards());
         }
         Layout before = planner.layout();
         LayoutDelta delta = planner.plan(poller.now());
-        if (delta == null) return List.of();
+        if (delta == null) return;
         history.add(delta, planner.layout());
         roll.setOrders(StoredOrders.of(planner.layout()));
+        delta.nodes().forEach((name, change) -> {
+            if (change.isEmpty()) onGivenUp.accept(name);
+        });
         // The rest get it with their next probe.
         delta.concerns(before)
                 .distinct()
@@ -153,9 +156,5 @@ final class Steering {
                 .filter(contact -> contact != null && contact.answering)
                 .forEach(poller::probeNow);
         poller.probeAFew();
-        return delta.nodes().entrySet().stream()
-                .filter(change -> change.getValue().isEmpty())
-                .map(Map.Entry::getKey)
-                .toList();
     }
 }

@@ -139,7 +139,7 @@ final class Subordinate {
         Response base = lastResponse != null && lastResponse.number() == summons.knownResponse() ? lastResponse : null;
         if (base != null) {
             ledAt = node.now();
-            if (summons.vouch() != null) leases.onVouch(summons.vouch(), answeredAt, layout.isAlive(node.name()));
+            if (summons.vouch() != null) leases.onVouch(summons.vouch(), answeredAt, layout);
         }
         nudged.set(false);
         answeredAt = Moment.now(node.fibers());
@@ -199,6 +199,8 @@ final class Subordinate {
             next = delta.applyTo(next);
             if (!Stamp.of(next).equals(delta.to())) continue;
             membersChange |= !delta.nodes().isEmpty();
+            // A whole layout does not say what came before it.
+            if (delta.from().equals(Stamp.NONE) || !next.isAlive(node.name())) leases.onCountedOut();
             delta.nodes()
                     .forEach((name, change) ->
                             change.ifPresent(member -> node.addresses().put(name, member.transportAddress())));

@@ -29,9 +29,9 @@ record Summons(
      * The roll names the process, and no other controller vouches for anyone.
      *
      * @param contested as in its entry
-     * @param strays whether a process that the layout does not list may be serving
+     * @param strays whether a process that the layout of that version does not list may be serving
      */
-    record Vouch(boolean contested, boolean strays, int level) {}
+    record Vouch(boolean contested, boolean strays, long layoutVersion, int level) {}
 
     static Summons canvass(int rank, long knownResponse) {
         return new Summons(0, rank, knownResponse, null, false, 0, List.of());
@@ -42,7 +42,7 @@ record Summons(
                 in.number(),
                 in.count(),
                 in.number(),
-                in.optional(_ -> new Vouch(in.flag(), in.flag(), in.count())),
+                in.optional(_ -> new Vouch(in.flag(), in.flag(), in.number(), in.count())),
                 in.flag(),
                 Double.longBitsToDouble(in.fixedLong()),
                 in.list(Decoder::bytes));
@@ -55,8 +55,10 @@ record Summons(
                 .number(knownResponse)
                 .optional(
                         vouch,
-                        (given, out) ->
-                                out.flag(given.contested()).flag(given.strays()).number(given.level()))
+                        (given, out) -> out.flag(given.contested())
+                                .flag(given.strays())
+                                .number(given.layoutVersion())
+                                .number(given.level()))
                 .flag(invites)
                 .fixedLong(Double.doubleToLongBits(requestShare))
                 .list(deltas, (delta, out) -> out.bytes(delta))

@@ -30,7 +30,9 @@ final class ElectionFaultsTest {
     private int orders;
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("sim.count", 8));
+        // Those two have found bugs.
+        return IntStream.concat(IntStream.range(0, Integer.getInteger("sim.count", 6)), IntStream.of(456, 588))
+                .distinct();
     }
 
     @ParameterizedTest
