@@ -1,3 +1,141 @@
 # Membership by the bucket alone
 
-The design of `core/membership`, which is to replace the coordinator.
+**Status.** `core/membership` is complete, modelled and simulated. Nodes still run the coordinator. [The cut-over](#the-cut-over) says what is left, and `patches/no-coordinator.patch` has its first part.
+
+## The problem
+
+ZooKeeper forgets everything at each start, and the cluster has to work without it. So the roll in the bucket grew into a second election, with a lease, a beat, marks and excuses, and `Standing` reconciled the two. That policy had no model and no seeded faults. It is behind dozens of the files in `bugs/`. With the controller's zone lost, writes waited 9.4 s on 300 machines, since ZooKeeper's session, a campaign and a fresh count of silence came one after another.
+
+## What rests on the controller
+
+Writes rest on seals and conditional writes, whoever believes that it is the controller. But two promises are kept by leases, and any design has to keep those.
+
+| Promise | How it is kept | What that needs |
+|---|---|---|
+| After an acknowledged change of aliases or indices, no node goes by the old catalog | A node trusts its catalog for 1.5 s after a controller has *vouched* for it, or after its own read. A change waits that long if a node has not confirmed it | No two controllers vouch at once. Every process that trusts a read is in the layout, or is announced as a *stray* |
+| After a refresh, every copy has the write or refuses | Heads list copies by name. A process serves for 4 s after it last learned that it has its name | A name that has changed hands is *contested* until then, and its new process confirms no refresh |
+
+## The design
+
+The roll stays the register that it is, three keys under Paxos. A *member* is a process that it names, and the *controller* is the member that last raised its epoch.
+
+| Part | Rule | Class |
+|---|---|---|
+| Joining | A node reads the roll and calls the controller, which stores its entry. The transport has [shown that both use one bucket](bugs/moved-node-joins-two-clusters.md). Whoever starts on the bucket is a node of its cluster, so there is no second cluster to keep off | `RollWatch`, `Entries` |
+| Vouching | A controller vouches while it has read its own unmarked roll within 12 s, and most live members have answered it within 1.5 s. It reads every 4 s | `Mandate` |
+| Succession | A successor fails writers over at once, but vouches only when its predecessor cannot: at once if every member has answered it and no name is contested, 3.2 s after half have, and otherwise after 13.9 s. Until then the roll is *rivalled*, and a further successor must take the long wait | `Mandate` |
+| Standing | Three *deputies* start to canvass 450 to 750 ms after their last probe, and the rest later by rank. Each node backs one candidate | `Candidacy`, `Heirs` |
+| Bidding | With a majority, as soon as the controller refuses connections or has been silent for 2 s. With less, if the roll still counts the node as alive 0.75 to 1.75 s later, when any controller would have counted it out. Otherwise after a mark has stayed for 6 s. Nodes that the roll does not name first draw lots, by creating one key | `Candidacy` |
+| Passing on | A controller that holds primaries, is stopping or alone cannot keep the roll invites an heir to bid | `Heirs` |
+| Failures | Two refusals, or 2 s of silence, with witnesses. One call to each writer is never answered, so its kill is noticed at once. A controller that hears a minority waits 1 s more. The canvass's count of silence carries into the term | `Verdicts`, `Poller` |
+| Orders | The sender reads the controller's stamp, then asks whether its client still waits, then sends both. A later order for the subject voids it. It is acknowledged once it is in the roll, and a successor takes orders only from there | `OrderDesk` |
+| Feature levels | The roll has the level, and each entry the highest that its process knows. A raise is an order, refused while any member lacks the level. A node outside the level's range ends | `Entries`, `Leases.level` |
+
+Only `Mandate`, `Entries`, `Leases` and `OrderDesk` bear on safety. `office.pml`, `names.pml` and `orders.pml` check them in about ten seconds, with 20 variants that each remove a rule and must fail. The catalog's promise is checked in the simulator only.
+
+## Options
+
+These were weighed on paper, and none was built.
+
+| Option | Why not |
+|---|---|
+| One key for the roll | An election would be one PUT, and 390 lines would go. But one unreadable key stopped all searches before, which is why there are three |
+| A lease in the bucket alone | To keep searches going through an outage of the store it must last over 10 s, and every change of controller would hold up changes of the catalog for that long. At 1.5 s, an outage of 2 s would stop searches |
+| A majority of nodes alone | The survivor of two nodes could never vouch again. The bucket has to break ties |
+| Each node writes a heartbeat, and the controller lists them | 300 nodes at one write in 2 s are the whole idle budget of 150 a second, before anyone reads them. Listings may be 30 s old |
+| Each node writes its own entry | A thousand proposers on one register. The controller writes them in batches |
+| Any node bids when it misses the controller | Both sides of a partition reach the bucket, and would take the office in turns |
+| Heads list copies by process, with no lease on names | Simpler here, but it changes the protocol of replication, and every restart would hold refreshes for 10 s |
+| Changes of the catalog settle through the controller, which sends the version with its probes | It would delete the audience, its fingerprint and the strays, where the simulator found all its wrong answers. It changes `SharedCatalog` and `CatalogEditor`, which the cut-over can otherwise leave alone. **Worth doing next** |
+| Carry out an order whose client has left | That is what the tickets' clock arithmetic was for, and it still had exceptions. Without clocks such an order cannot be placed among the others. It is now dropped, unless it had already been sent to the controller |
+
+## Figures
+
+`MembershipReport` runs the production membership, planner and replication on the standard store, with 10 requests a second for each node and 1 ms between nodes. It has **no CPU**, and writes a tenth of the standard bytes. A time runs from the fault until every shard takes writes through each of eight nodes. Each figure is one run of seed 1, from before the last few fixes below, which changed no timer.
+
+| | Target | 300 nodes, 400 shards | 1,000 nodes, 1,333 shards |
+|---|---|---|---|
+| A writer is killed | 1 s | 0.42 s | 0.35 s |
+| With the controller | 3 s | 1.48 s | 1.66 s |
+| A writer is paused | 4 s | 2.17 s | 2.38 s |
+| With the controller | 4 s | 3.05 s | 2.92 s |
+| Both are cut off, and still reach the store | 4 s | 2.90 s | 3.10 s |
+| The controller's zone loses power | 4 s | 3.53 s | 3.57 s |
+| All start in one instant, until all are vouched for | | 1.3 s | 1.3 s |
+| All restart, until every shard takes writes | | 3.3 s | not run |
+| Requests a second, steady | 5 a node | 1,326 | 4,427 |
+| The same, in the busiest second of any failure above | 10 a node | 2,530 | 8,332 |
+| The same, idle | 150 for 300 | 136 | not run |
+
+Each loss of a controller took one election. An earlier run at 300 nodes, with all the bytes, gave 0.39, 0.96, 2.44, 2.88, 3.07 and 3.61 s, and 1,417 requests a second. With 4,000 shards the thousand layouts did not fit a heap of 6.5 GB.
+
+A start costs about 13 requests a node, without the tests of the store, and the simulated store allows a second's burst. Of the idle 136, the roll takes 0.5, where today's takes 1. The rest are proofs and reads of the catalog. At 12 nodes that makes 5.9 against a target of 6, before the controller's test of the store adds 0.2, so **a small idle cluster may still miss by 2%**. Reading the catalog every 15 s in place of 10 would end that.
+
+With the patch, `OperationsIT` ran four real nodes under its light load, on four cores that other work shared. The longest write took 0.69 s with the writer killed, 2.28 s with the controller killed too, 2.91 s with the writer paused, and 0.67 s in a rolling restart. That is one run.
+
+`ElectionFaultsTest` deals 25 faults to 2 to 7 nodes: kills, lost power, pauses, partitions that are silent, refused or one-way, held-up calls, twins, outages, lost replies, throttling and failing keys. It checks the promises every 20 ms, and then demands rest. The present code has passed 332 seeds, and `-Dsim.count` runs more. To test the test, seven rules were removed from the Java in turn: the lease, the majority, the successor's wait, the contest, the strays, the comparison of an order, and taking orders from the roll. It caught each, at the latest at seed 76. A build runs eight seeds.
+
+## What went wrong on the way
+
+- **The office changed hands all the time under throttling.** At a third of the requests that the nodes need, one kill led to as many as three elections in 30 s, with up to 13 bids. A controller took its slow writes for a fault of its own and invited an heir, who did the same. Candidates also bid within 200 ms of each other and undid each other's rounds. Now a controller that is being refused waits 30 s, and each node backs one candidate, who keeps the backing while it bids. In 20 seeds there was then one bid each, and a new layout after 1.0 to 7.8 s.
+- **The models held, and the catalog's promise broke in the simulator.** Three causes were [in code that today's nodes share](bugs/change-missed-a-node.md). The fourth was new: the layout that dropped a node could arrive without a vouch, and so without the news that there was now a stray.
+- **A shortcut that was not in the model was wrong.** An heir that every member had answered vouched at once, while a process that had just lost its name still relied on the last controller. 650 runs had passed before two seeds showed it. The shortcut is in the model now.
+- **Two more came only past seed 400.** Probes left with the layout that dropped a node before the controller had noted the stray. And a node that was counted out for less than a lease did not notice a break in its vouches, so it never read the change that it had missed. **By reading, today's `Agent` and `Standing` share the second, which is not fixed there.** Faults at this rate mean that the next few thousand seeds may find more.
+- **A candidate left old addresses behind.** It calls nodes where the roll has them, and the layout corrected an address only when that changed. One change of the catalog was then never confirmed.
+- **One slow read was remembered for good,** so after an outage a second process with a live name took minutes to give up.
+- **Real nodes refused searches when the roll was lost.** Each gave up its name the moment that it read a roll without it. That was never needed, since a successor waits out the whole lease. Only the patch's `OperationsIT` showed it.
+- **A wrong guess:** that a member which is cut off needs a mark to learn whether the controller lives. Its own entry tells it, since a live controller counts it out. That is what lets one of three nodes take over within 3 s.
+
+## What gets worse, and what stays
+
+| Case | Then |
+|---|---|
+| Two of the roll's keys take no writes | Writes, searches and failovers go on under the present controller. Nobody can be elected, and a restarted node does not serve. If the controller dies too, changes of the catalog are not acknowledged. One authority allows no other way |
+| Most nodes fall silent together with the controller | They may be at work behind a partition, so the rest take office after 3.75 s, and miss the 4 s for writes |
+| Every machine is replaced or rebooted at once | Changes of the catalog wait about 14 s, and refreshes 18 s. With new names the nodes join after about 9 s. A restart in the same folders, with no reboot, waits for nothing |
+| A controller changes while a member is dead | Changes of the catalog wait up to about 6 s in all. Meanwhile each node reads the roll every 2 s, and the catalog every 1.5 s |
+| A writer with an old layout asks a process that has just lost its name | That process may confirm a refresh for up to 4 s, while its successor serves too. By reading, this is so today as well. Letting a contested name serve nothing would close it, at 4 s for each replaced machine |
+
+## The cut-over
+
+`git apply --3way journal/patches/no-coordinator.patch` does steps 1 to 3. With it, real nodes run with no coordinator. `MembersIT`, `OperationsIT`, `OrdersIT`, `BucketCopyIT`, `SecondClusterIT`, `PausedPrimaryIT`, `RestartIT`, `PlannedStopIT`, `CutOffReplicaIT`, `ForbiddenWritesIT`, `LauncherIT` and `ArchitectureTest` have each passed once, though not all after the last fixes to `core/membership`. The other integration tests, the linters and `sluice check` have not run on it. **It must not land before the first task of step 4.**
+
+**1. Delete** (4,300 lines of product code, against the 2,700 of `core/membership`):
+
+| Where | What |
+|---|---|
+| `adapters` | The package `coordinator`, and ZooKeeper, Curator, Dropwizard Metrics and Snappy in its pom |
+| `server/control` | All of it |
+| `server/node` | `Standing`, `RollCall`, `RollKeeper`, `Incumbent`, `MemberHost`, `EarlierRuns`, `OwnView`, `FormatGate`, and `BucketOpener`'s look at the coordinator |
+| `core` | `Election`, and `Registration`'s entry for the coordinator |
+| Commands | `sluice coordinator`, `--coordinator`, `--coordinators`, the launcher's role, `ops/systemd/sluice-coordinator.service`, and the checker's two faults of the coordinator |
+| Tests | `control/*`, `RollCallTest`, `StandingTest`, `FormatGateTest`, `MembershipTest`, `ControllerDrill` with `DrillNode`, and `KeptBucketIT.isLeftAloneWhileANodeOfTheReleaseIsRunning` |
+
+**2. Rewire `Node`.** `ElectedNode` in the simulator shows the same wiring.
+
+| Today | Becomes |
+|---|---|
+| `ClusterNode`, `OwnView` | `Participant`, on fibers and a `Bucket` of its own, so that a busy node does not look dead |
+| `Standing` as the catalog's footing; `holdsItsName`; `isMember` | `participant.leases()`; `Leases.holdsItsName`; `Participant.isMember` |
+| `suspectTwinWhile(predecessors::mayServe)` | `Leases::mayHaveStrays` |
+| `Host`, `CatalogFeed` | `NodeSurroundings` |
+| `AdminClient` | `NodeAdmin`, which calls `Participant.order` |
+
+**3. Give the tests that faulted the coordinator a successor.** `MembersIT` and `OperationsIT` make the roll unwritable instead, and then delete it. In `SecondClusterIT` the node that wakes now ends, since its name is taken. `OrdersIT.aNewClusterDoesNotCall…` goes: a new cluster does call the roll's nodes, which `BucketCopyIT` shows to be harmless. Someone else has yet to check that these are as strict.
+
+**4. Still to do.**
+
+| Task | Note |
+|---|---|
+| Keep this release off a bucket that an older one is using | `FormatGate` asked the coordinator, and the patch has **nothing in its place**. Mark the roll as `Vacancy` does, and raise the catalog's format only if the mark stays for 8 s. It must be written in format 3, since older nodes take a later vote for damage. Releases before 0.3.0 keep no such roll, so the changelog has to say to stop them |
+| A node with the wrong, empty bucket | The coordinator turned it away. Now it founds a cluster of its own, unless its folder has been in another. Say so in the changelog |
+| Scripts that start a second cluster on one bucket | Its nodes now join the first, or take their names from it. They need new expectations |
+| Faults for `sluice check` | In place of the coordinator's: pause or cut the controller together with its store, refuse one key of the roll, and refuse its writes |
+| Feature levels for users | Only membership knows them. Add an endpoint for `Directive.RaiseLevel`. Make `Envelope` and `Encoder.format` write by `Leases.level`, and let the greeting take any protocol version in the range, where it now demands its own. Then roll a build with one more level forward and back |
+| Trim what is now unused | `Roll.beat` (read it from format 3 only), the odd and even marks, `Roll.mayMean` and `sharesProcess`, all of `ClusterAdmin.Origin` but `isAwaited`, `Arrival.asOrigin`'s ages, `Incarnations.hasEnded`, and all of `FailureTimers` but `silence` and the complaints |
+| Cut a writer off from its peers alone | `Troubles` and `Link` still wait 3 s before they complain. Take `Timing.SILENCE` there too |
+| Fetch the log's tail ahead, and reload passwords and certificates | Not begun. Neither depends on membership |
+| Scripts | `bench/fleet`, `fleet-faults.sh`, `fleet-targets.jq`, `failover.py`, `known-issues/harness.py`, `bin/sluice`, `ops/systemd/node.env`, `simplelogger.properties`, and the texts of `SecureCommand` and `DemoCommand` |
+| Docs | `cluster.md` from "The coordinator" to "One controller, one cluster", and `grep -ri coordinator docs README.md`. In the changelog: stop every node and the coordinators, drop `--coordinator`, and an order is no longer carried out once its client has left |
+| Known issues | Those about the coordinator, a controller that cannot write the roll and orders that give way go, with their cases. Those about two of the roll's keys stay, as above |
+| Measure on processes, at peak load | The simulator has no CPU. A candidate opens a TLS connection to every node within 1.5 s, and 2 s of silence leaves less room for a pause than 3 s did. Both may need tuning, and neither bears on safety |
