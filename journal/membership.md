@@ -73,7 +73,7 @@ A start costs about 13 requests a node, without the tests of the store, and the 
 
 With the patch, `OperationsIT` ran four real nodes under its light load, on four cores that other work shared. The longest write took 0.69 s with the writer killed, 2.28 s with the controller killed too, 2.91 s with the writer paused, and 0.67 s in a rolling restart. That is one run.
 
-`ElectionFaultsTest` deals 25 faults to 2 to 7 nodes: kills, lost power, pauses, partitions that are silent, refused or one-way, held-up calls, twins, outages, lost replies, throttling and failing keys. It checks the promises every 20 ms, and then demands rest. The present code has passed 332 seeds, and `-Dsim.count` runs more. To test the test, seven rules were removed from the Java in turn: the lease, the majority, the successor's wait, the contest, the strays, the comparison of an order, and taking orders from the roll. It caught each, at the latest at seed 76. A build runs eight seeds.
+`ElectionFaultsTest` deals 25 faults to 2 to 7 nodes: kills, lost power, pauses, partitions that are silent, refused or one-way, held-up calls, twins, outages, lost replies, throttling and failing keys. It checks the promises every 20 ms, and then demands rest. The present code has passed 800 seeds, and `-Dsim.count` runs more. To test the test, seven rules were removed from the Java in turn: the lease, the majority, the successor's wait, the contest, the strays, the comparison of an order, and taking orders from the roll. It caught each, at the latest at seed 76. A build runs eight seeds.
 
 ## What went wrong on the way
 
@@ -129,7 +129,7 @@ With the patch, `OperationsIT` ran four real nodes under its light load, on four
 |---|---|
 | Keep this release off a bucket that an older one is using | `FormatGate` asked the coordinator, and the patch has **nothing in its place**. Mark the roll as `Vacancy` does, and raise the catalog's format only if the mark stays for 8 s. It must be written in format 3, since older nodes take a later vote for damage. Releases before 0.3.0 keep no such roll, so the changelog has to say to stop them |
 | A node with the wrong, empty bucket | The coordinator turned it away. Now it founds a cluster of its own, unless its folder has been in another. Say so in the changelog |
-| Scripts that start a second cluster on one bucket | Its nodes now join the first, or take their names from it. They need new expectations |
+| Scripts that start a coordinator themselves, or a second cluster on one bucket | The first kind cannot be set up. The nodes of the second now join the first, or take their names from it. They need new expectations |
 | Faults for `sluice check` | In place of the coordinator's: pause or cut the controller together with its store, refuse one key of the roll, and refuse its writes |
 | Feature levels for users | Only membership knows them. Add an endpoint for `Directive.RaiseLevel`. Make `Envelope` and `Encoder.format` write by `Leases.level`, and let the greeting take any protocol version in the range, where it now demands its own. Then roll a build with one more level forward and back |
 | Trim what is now unused | `Roll.beat` (read it from format 3 only), the odd and even marks, `Roll.mayMean` and `sharesProcess`, all of `ClusterAdmin.Origin` but `isAwaited`, `Arrival.asOrigin`'s ages, `Incarnations.hasEnded`, and all of `FailureTimers` but `silence` and the complaints |
