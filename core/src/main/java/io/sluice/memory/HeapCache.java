@@ -57,6 +57,11 @@ public final class HeapCache<K, V> {
         return cache.getIfPresent(key);
     }
 
+    /** It does not count as a use, and is several times cheaper. */
+    public @Nullable V peek(K key) {
+        return cache.policy().getIfPresentQuietly(key);
+    }
+
     /** The loader runs under a lock, so it must be quick. See {@link #roomToBuild} for large values. */
     public V get(K key, Function<? super K, ? extends V> loader) {
         V value = Objects.requireNonNull(cache.get(key, loader));

@@ -14,15 +14,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.Collector;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.SimpleCollector;
 import org.jspecify.annotations.Nullable;
 
 /** The named aggregations at one level of a request. Immutable. */
@@ -204,46 +200,6 @@ public final class Aggregations {
         for (int i = 0; i < tallies.length; i++)
             tallies[i] = members.get(i).aggregation().newTally(workspace);
         return new TallyBucket(this, tallies);
-    }
-
-    /** Counts a shard's few matches into a search's bucket, for all but the global aggregations. */
-    public Collector collector(Scope scope, TallyBucket root) throws IOException {
-        Bound bound = bind(scope, false);
-        MatchBatch batch = MatchBatch.ofThisThread();
-        batch.clear();
-        return new SimpleCollector() {
-            private @Nullable LeafReaderContext segment;
-            private @Nullable Filler filler;
-
-            @Override
-            protected void doSetNextReader(LeafReaderContext next) {
-                segment = next;
-                filler = null;
-            }
-
-            @Override
-            public void collect(int doc) throws IOException {
-                batch.add(doc);
-                if (batch.isFull()) countBatch();
-            }
-
-            @Override
-            public void finish() throws IOException {
-                // Most of a shard's small segments hold no match, and opening their values would be the main cost.
-                if (batch.size() > 0) countBatch();
-            }
-
-            private void countBatch() throws IOException {
-                if (filler == null) filler = bound.open(Objects.requireNonNull(segment));
-                filler.collect(batch, root, scope.pulse());
-                batch.clear();
-            }
-
-            @Override
-            public ScoreMode scoreMode() {
-                return ScoreMode.COMPLETE_NO_SCORES;
-            }
-        };
     }
 
     /** For a search's bucket: either the global aggregations or the others. */

@@ -6,15 +6,15 @@ import io.sluice.search.column.TermIds;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
-import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.util.LongHeap;
 
 /** A count for each term id: in a hash table while few have been counted, and then in an array. */
 final class IdCounts {
     /** Clearing and reading so many slots of an array costs about as much as one step in the table. */
-    private static final int SLOTS_PER_HASHING = 4;
+    private static final int SLOTS_PER_HASHING = 2;
 
     private static final int BYTES_PER_HASHED = 24;
+    private static final int SLOTS_PER_HASHED = BYTES_PER_HASHED / Integer.BYTES;
 
     @FunctionalInterface
     interface Visitor {
@@ -51,24 +51,21 @@ final class IdCounts {
 
     void add(IdCounts other, int sign) {
         documents += other.documents;
-        if (!usesArray(other.highestId, other.size(workspace.isForKeeping()))) {
-            other.forEach((id, count) -> few.addTo(id, sign * count));
-        } else if (other.all.length == 0) {
-            other.forEach((id, count) -> all[id] += sign * count);
-        } else {
+        if (other.all.length > 0 && !workspace.isForKeeping()) {
+            grow(other.highestId);
             int[] mine = all;
             int[] theirs = other.all;
             for (int id = 0; id < theirs.length; id++) mine[id] += sign * theirs[id];
+        } else {
+            long[] listed = other.list();
+            if (usesArray(other.highestId, listed.length)) {
+                for (long each : listed) all[(int) each] += sign * countOf(each);
+            } else {
+                few.ensureCapacity(Math.max(few.size(), listed.length));
+                for (long each : listed) few.addTo((int) each, sign * countOf(each));
+            }
         }
         charge(all.length);
-    }
-
-    /** How many counts there are, or more if time matters more than room. */
-    private int size(boolean exactly) {
-        if (!exactly) return all.length + few.size();
-        int size = few.size();
-        for (int count : all) size += count == 0 ? 0 : 1;
-        return size;
     }
 
     private void charge(long slots) {
@@ -77,19 +74,25 @@ final class IdCounts {
         chargedBytes = bytes;
     }
 
-    /** Counts that are kept take the form that is smaller, and others the one that is quicker. */
+    /** Counts that are kept take the form that is smaller. Others also take an array once hashing has cost as much as that will. */
     private boolean usesArray(int highest, int steps) {
         highestId = Math.max(highestId, highest);
-        hashings = (workspace.isForKeeping() ? few.size() : hashings) + steps;
-        int slotsPerHashing = workspace.isForKeeping() ? BYTES_PER_HASHED / Integer.BYTES : SLOTS_PER_HASHING;
-        if (all.length == 0 && hashings <= highestId / slotsPerHashing) return false;
-        if (all.length <= highestId) {
-            charge(highestId + 1L);
-            all = Arrays.copyOf(all, highestId + 1);
-            for (IntIntHashMap.IntIntCursor entry : few) all[entry.key] += entry.value;
-            few = new IntIntHashMap();
-        }
+        hashings += steps;
+        boolean tableServes = workspace.isForKeeping()
+                ? few.size() + steps <= highestId / SLOTS_PER_HASHED
+                : few.size() <= highestId / SLOTS_PER_HASHED && hashings <= highestId / SLOTS_PER_HASHING;
+        if (all.length == 0 && tableServes) return false;
+        grow(highest);
         return true;
+    }
+
+    private void grow(int highest) {
+        highestId = Math.max(highestId, highest);
+        if (all.length > highestId) return;
+        charge(highestId + 1L);
+        all = Arrays.copyOf(all, highestId + 1);
+        for (IntIntHashMap.IntIntCursor entry : few) all[entry.key] += entry.value;
+        few = new IntIntHashMap();
     }
 
     /** Returns the count, and makes it zero. */
@@ -98,15 +101,6 @@ final class IdCounts {
         int count = all[id];
         all[id] = 0;
         return count;
-    }
-
-    private void forEach(Visitor visitor) {
-        for (IntIntHashMap.IntIntCursor entry : few) {
-            if (entry.value != 0) visitor.accept(entry.key, entry.value);
-        }
-        for (int id = 0; id < all.length; id++) {
-            if (all[id] != 0) visitor.accept(id, all[id]);
-        }
     }
 
     /**
@@ -143,11 +137,22 @@ final class IdCounts {
         return others;
     }
 
-    /** Each count above its id. */
+    /** Each count that is not zero, above its id. */
     private long[] list() {
-        LongArrayList listed = new LongArrayList(few.size());
-        forEach((id, count) -> listed.add((long) count << Integer.SIZE | id));
-        return listed.toArray();
+        int[] counts = all;
+        int size = few.size();
+        for (int count : counts) size += (count | -count) >>> 31;
+        long[] listed = new long[size + 1];
+        int found = 0;
+        for (IntIntHashMap.IntIntCursor entry : few) {
+            if (entry.value != 0) listed[found++] = (long) entry.value << Integer.SIZE | entry.key;
+        }
+        // The zeros are in no order, so a branch could not be predicted.
+        for (int id = 0; id < counts.length; id++) {
+            listed[found] = (long) counts[id] << Integer.SIZE | id;
+            found += (counts[id] | -counts[id]) >>> 31;
+        }
+        return Arrays.copyOf(listed, found);
     }
 
     private static int countOf(long listed) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ final class ColumnCache {
     /** Handing over a segment so small would cost more than packing it. */
     private static final int MOST_DOCS_PACKED_AT_ONCE = 256;
 
+    private static final int USES_PER_NOTE = 32;
     private static final int DOCS_PACKED_PER_READ = 4;
     private static final long SHORT_OF_ROOM_NANOS = Duration.ofMinutes(2).toNanos();
 
@@ -89,7 +91,17 @@ final class ColumnCache {
         roomFromNanos = System.nanoTime() + SHORT_OF_ROOM_NANOS;
     }
 
+    /** A search of many segments reads hundreds of entries, and noting each use would cost more than counting its matches. */
+    static boolean notesThisUse() {
+        return ThreadLocalRandom.current().nextInt(USES_PER_NOTE) == 0;
+    }
+
+    private @Nullable Held find(ColumnKey key) {
+        return notesThisUse() ? cache.getIfPresent(key) : cache.peek(key);
+    }
+
     TermIds dictionary(ColumnKey key) {
+        if (find(key) instanceof Held known && known.values instanceof TermIds dictionary) return dictionary;
         return (TermIds) Objects.requireNonNull(cache.get(key, _ -> weighed(new TermIds())).values);
     }
 
@@ -107,7 +119,7 @@ final class ColumnCache {
 
     /** The segment is open. */
     Held of(ColumnKey key, LiveSegment segment) {
-        Held known = cache.getIfPresent(key);
+        Held known = find(key);
         if (known != null) return known;
         keysOfSegment
                 .computeIfAbsent(segment.coreKey().getKey(), _ -> {

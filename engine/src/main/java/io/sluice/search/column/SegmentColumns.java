@@ -93,7 +93,7 @@ public final class SegmentColumns {
         LiveSegment segment = LiveSegment.of(leaf);
         ColumnKey key = numbersKey(segment, field);
         Held entry = cache.of(key, segment);
-        if (wanted > 0)
+        if (wanted > 0 && (entry.values == null || ColumnCache.notesThisUse()))
             segment.keepReady(
                     new ColumnKey(null, ANY, field),
                     merged -> cache.packAhead(numbersKey(merged, field), merged, numbersPacker(field)));
@@ -127,7 +127,8 @@ public final class SegmentColumns {
     /** Ask for all of a search's fields before reading any, so that they are packed side by side. */
     public Keywords keywords(String index, String field) {
         ColumnKey key = new ColumnKey(null, index, field);
-        inUse.get(key, _ -> new LongAdder()).increment();
+        if (ColumnCache.notesThisUse() || inUse.policy().getIfPresentQuietly(key) == null)
+            inUse.get(key, _ -> new LongAdder()).increment();
         return new Keywords(index, field, cache.dictionary(key));
     }
 
@@ -136,9 +137,6 @@ public final class SegmentColumns {
         private final String index;
         private final String field;
         private final TermIds dictionary;
-
-        /** Any thread may set it, and twice does no harm. */
-        private boolean keptReady;
 
         private Keywords(String index, String field, TermIds dictionary) {
             this.index = index;
@@ -149,10 +147,9 @@ public final class SegmentColumns {
         /** Null if the caller must read its {@code wanted} documents from the file. */
         public @Nullable Terms in(LeafReader leaf, int wanted) throws IOException {
             LiveSegment segment = LiveSegment.of(leaf);
-            if (!keptReady) keepRowsReady(index, segment);
-            keptReady = true;
             ColumnKey key = rowsKey(index, segment);
             Held entry = cache.of(key, segment);
+            if (entry.values == null || ColumnCache.notesThisUse()) keepRowsReady(index, segment);
             Object found = entry.values instanceof FacetRows known && known.settles(field, dictionary)
                     ? known
                     : cache.onMiss(key, entry, segment, wanted, rowsPacker(index));
