@@ -1,6 +1,6 @@
 # A kept count's correction lowered `sum_other_doc_count`
 
-**Found by** `CountingTest`, once in about 30 seeds, after searches stopped waiting for columns.
+**Found by** `CountingTest`, once and by a race, after searches stopped waiting for columns.
 
 **How it showed.** A `terms` aggregation with `include` or `exclude` reported too few other documents: one less for each deleted document with a term that it had left out. Its buckets were right.
 

@@ -101,7 +101,8 @@ final class ColumnCache {
     }
 
     TermIds dictionary(ColumnKey key) {
-        if (find(key) instanceof Held known && known.values instanceof TermIds dictionary) return dictionary;
+        Held known = find(key);
+        if (known != null && known.values instanceof TermIds dictionary) return dictionary;
         return (TermIds) Objects.requireNonNull(cache.get(key, _ -> weighed(new TermIds())).values);
     }
 
