@@ -48,7 +48,7 @@ public record Scope(
     }
 
     SegmentColumns columns() {
-        return candidates == Long.MAX_VALUE ? conditions.columns().patient() : conditions.columns();
+        return conditions.columns();
     }
 
     /** For aggregations about the documents of a level of nesting. */

@@ -83,10 +83,6 @@ public final class SegmentColumns {
         return new SegmentColumns(this);
     }
 
-    public SegmentColumns patient() {
-        return this;
-    }
-
     /** The field as this view has it, or null if the caller must read its {@code wanted} values from the file. */
     public @Nullable PackedNumbers numbers(LeafReader leaf, String field, int wanted) throws IOException {
         if (!hasNumbers) return null;
