@@ -95,6 +95,26 @@ final class FailedPrimaryTest {
     }
 
     @Test
+    void aWriterThatHasReleasedEveryShardGivesUpASlotThatItCannotStore() {
+        world.runFor(3_000);
+        first.storeFaults().unwritable = key -> key.contains("/log/");
+        clients.write(SOUND, first.run().primaries.get(SOUND));
+        world.runFor(1_000);
+        assign(SOUND, second, 1, true);
+        world.runFor(10_000);
+
+        assertThat(promises.history(SOUND).ownerTerm).isEqualTo(2);
+        assertThat(first.run().context.bucket().health().lastingTroubles()).isEmpty();
+        first.storeFaults().unwritable = _ -> false;
+        assign(SOUND, first, 2, true);
+        world.runFor(3_000);
+        write(SOUND, first);
+        assertThat(promises.history(SOUND).latest().operations.cardinality()).isEqualTo(1);
+        world.runFor(150_000);
+        assertThat(bucket.objects().keySet()).noneMatch(key -> key.contains("/log/"));
+    }
+
+    @Test
     void aShardThatCannotBeLoadedMovesOnWithoutASeal() {
         assign(BROKEN, second, 0);
         world.runFor(3_000);

@@ -83,16 +83,22 @@ final class LogLength {
     /** Why no more batches should be let in, or null. A busy shard leaves the last of the room to the others. */
     @Nullable
     String refusal(boolean busy) {
-        return refusal(busy, unpublishedBytes() + admittedBytes);
+        return refusalOf(0, busy);
+    }
+
+    /** The same for a batch, which must fit. It need not find more room than a busy shard does, or it could wait for ever. */
+    @Nullable
+    String refusalOf(long batchBytes, boolean busy) {
+        long least = NodeContext.forBusyShards(limitBytes);
+        return refusal(busy ? least : Math.max(least, limitBytes - batchBytes), unpublishedBytes() + admittedBytes);
     }
 
     /** Whether what is appended so far leaves room for a busy shard, whatever is on its way. */
     boolean hasRoom() {
-        return refusal(true, unpublishedBytes()) == null;
+        return refusal(NodeContext.forBusyShards(limitBytes), unpublishedBytes()) == null;
     }
 
-    private @Nullable String refusal(boolean busy, long bytes) {
-        long limit = busy ? NodeContext.forBusyShards(limitBytes) : limitBytes;
+    private @Nullable String refusal(long limit, long bytes) {
         if (appendedBytes - storedBytes > limit / 2) return "the blob store is not keeping up with this node's log";
         if (bytes < limit && slotEnds.size() < MAX_SLOTS) return null;
         return "publishing is not keeping up: this node's log holds " + bytes + " unpublished bytes in "

@@ -235,13 +235,15 @@ public final class Writer {
         });
     }
 
-    /** A writer whose writes fail cannot meet its seal by writing. */
+    /** A writer whose writes fail cannot meet its seal by writing, and nobody seals one that has released every shard. */
     private void lookForSealWhileStuck() {
         Requests requests = node.bucket().requests(Priority.URGENT, this::running);
         while (running) {
             node.fibers().sleep(STUCK_MILLIS / 2);
             if (storeHealth().stuckWrite(STUCK_MILLIS) != null
                     && Stored.head(requests, id).value().sealed()) onSealed("head");
+            if (tenures.isEmpty() && storeHealth().hasStuckWriteUnder(Keys.logOf(id), STUCK_MILLIS))
+                end("it holds no shard, and cannot write its log");
         }
     }
 

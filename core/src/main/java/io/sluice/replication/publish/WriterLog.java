@@ -135,15 +135,18 @@ final class WriterLog {
     /** Checks and reserves in one step. Otherwise every shard could be let in to the same last piece of room. */
     synchronized Admission admit(long bytes, boolean busy, boolean mayWait) {
         if (length.refusal(true) == null) lastHadRoomAt = node.now();
-        String refusal = length.refusal(busy);
+        String refusal = length.refusalOf(bytes, busy);
         if (refusal == null) {
             length.onAdmitted(bytes);
             return new Admission.Granted(() -> release(bytes));
         }
         long patience = lastHadRoomAt + ROOM_PATIENCE_MILLIS - node.now();
         if (!mayWait || patience <= 0 || ended) throw backOff(refusal);
-        return new Admission.Later(node.fibers()
-                .run(() -> shrunk.await(() -> isEnded() || refusal(busy) == null, patience)));
+        return new Admission.Later(node.fibers().run(() -> shrunk.await(() -> mayTryAgain(bytes, busy), patience)));
+    }
+
+    private synchronized boolean mayTryAgain(long bytes, boolean busy) {
+        return ended || length.refusalOf(bytes, busy) == null;
     }
 
     static SluiceException backOff(String refusal) {

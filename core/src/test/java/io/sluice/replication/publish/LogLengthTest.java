@@ -42,6 +42,15 @@ final class LogLengthTest {
     }
 
     @Test
+    void aBatchMustFitButNeedsNoMoreThanAnEighth() {
+        storeSlot(1_049);
+        assertThat(log.refusalOf(5_000, false)).isNull();
+        storeSlot(51);
+        assertThat(log.refusalOf(99, false)).isNull();
+        assertThat(log.refusalOf(101, false)).contains("1100 unpublished bytes");
+    }
+
+    @Test
     void halfOfTheLimitMayWaitForTheStore() {
         log.onAppended(601);
         assertThat(log.refusal(false)).contains("the blob store is not keeping up");
