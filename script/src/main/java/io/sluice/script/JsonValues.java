@@ -7,6 +7,8 @@ import io.sluice.script.runtime.Access;
 import io.sluice.script.runtime.Casts;
 import io.sluice.script.runtime.Location;
 import io.sluice.script.runtime.Run;
+import io.sluice.script.runtime.SharedList;
+import io.sluice.script.runtime.SharedMap;
 import io.sluice.script.runtime.Texts;
 import io.sluice.script.runtime.Values;
 import java.time.Instant;
@@ -18,7 +20,6 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -51,12 +52,12 @@ public final class JsonValues {
         if (json.isObject()) {
             Map<String, @Nullable Object> map = new HashMap<>();
             json.forEachEntry((name, value) -> map.put(name, of(value, shared)));
-            return shared ? Collections.unmodifiableMap(map) : map;
+            return shared ? new SharedMap(map) : map;
         }
         if (json.isArray()) {
             List<@Nullable Object> list = new ArrayList<>(json.size());
             json.forEach(element -> list.add(of(element, shared)));
-            return shared ? Collections.unmodifiableList(list) : list;
+            return shared ? new SharedList(list) : list;
         }
         return json.isNumber()
                 ? json.numberValue()

@@ -64,8 +64,6 @@ final class DocField extends FieldValues {
     /** Doc values, or the ordinals of keywords. */
     private long[] codes = new long[1];
 
-    private int count;
-
     DocField(MappedField field, LeafReader segment, Run run, LongConsumer listener) {
         this.field = field;
         this.segment = segment;
@@ -144,11 +142,6 @@ final class DocField extends FieldValues {
         if (placed != null && (placed.docID() < doc ? placed.advance(doc) : placed.docID()) == doc)
             throw SluiceException.illegalArgument(
                     "a script cannot read " + field + " of a document that release 0.1.0 indexed. Index it again");
-    }
-
-    @Override
-    public int size() {
-        return count;
     }
 
     @Override

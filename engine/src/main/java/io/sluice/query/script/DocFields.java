@@ -5,6 +5,7 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.script.runtime.Casts;
 import io.sluice.script.runtime.Doc;
 import io.sluice.script.runtime.FieldValues;
+import io.sluice.script.runtime.NameTable;
 import io.sluice.script.runtime.Run;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,24 +13,31 @@ import java.util.function.LongConsumer;
 import org.apache.lucene.index.LeafReader;
 import org.jspecify.annotations.Nullable;
 
-/** A script's {@code doc} in one segment. A field is opened when the script first names it. */
+/** A script's {@code doc} in one segment. A field is opened when the script first reads it. */
 final class DocFields extends Doc {
-    /** So many names are found by identity, which holds for a script's constants and its parameters. */
-    private static final int RECENT = 8;
-
     /** About what a field's doc values take while they are open. */
     private static final int BYTES_PER_FIELD = 2 << 10;
 
+    /** What a name stands for. */
+    private static final class Named {
+        final @Nullable MappedField mapped;
+        @Nullable DocField values;
+
+        Named(@Nullable MappedField mapped) {
+            this.mapped = mapped;
+        }
+    }
+
     final LeafReader segment;
-    int doc;
+    private int doc;
 
     private final Schema schema;
     private final Run run;
     private final LongConsumer listener;
-    private final Map<Object, DocField> open = new HashMap<>();
-    private final Object[] recentNames = new Object[RECENT];
-    private final DocField[] recent = new DocField[RECENT];
-    private int recentCount;
+    private final NameTable<Named> first = new NameTable<>(NameTable.MAX_SIZE);
+
+    /** Only mapped names, since a script can make others without end. */
+    private final Map<String, Named> further = new HashMap<>();
 
     DocFields(Schema schema, LeafReader segment, Run run, LongConsumer listener) {
         this.schema = schema;
@@ -38,43 +46,51 @@ final class DocFields extends Doc {
         this.listener = listener;
     }
 
+    int doc() {
+        return doc;
+    }
+
+    void moveTo(int next) {
+        doc = next;
+        forget();
+    }
+
     @Override
-    public FieldValues get(@Nullable Object name) {
-        DocField field = find(name);
-        field.moveTo(doc);
-        return field;
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private DocField find(@Nullable Object name) {
-        for (int i = 0; i < recentCount; i++) {
-            if (recentNames[i] == name) return recent[i];
-        }
-        return lookUp(name);
-    }
-
-    private DocField lookUp(@Nullable Object name) {
-        if (!(name instanceof String text))
-            throw new IllegalArgumentException("a field's name must be a string, and not [" + Casts.nameOf(name) + "]");
-        run.read(text);
-        DocField field = open.get(text);
-        if (field != null) return field;
-        MappedField mapped = schema.field(text);
-        if (mapped == null) throw new IllegalArgumentException("No field found for [" + text + "] in mapping");
-        if (open.size() >= RECENT) run.allocate(BYTES_PER_FIELD);
-        field = new DocField(mapped, segment, run, listener);
-        open.put(text, field);
-        if (recentCount < RECENT) {
-            recentNames[recentCount] = text;
-            recent[recentCount++] = field;
-        }
-        return field;
+    protected FieldValues read(@Nullable Object name) {
+        Named named = name instanceof String text ? find(text) : null;
+        DocField values = named != null && named.values != null ? named.values : open(name, named);
+        values.moveTo(doc);
+        return values;
     }
 
     @Override
     public boolean containsKey(@Nullable Object name) {
-        if (!(name instanceof String text)) return false;
-        run.read(text);
-        return schema.field(text) != null;
+        return name instanceof String text && find(text).mapped != null;
+    }
+
+    private Named find(String name) {
+        Named known = first.get(name);
+        return known != null ? known : lookUp(name);
+    }
+
+    private Named lookUp(String name) {
+        run.read(name);
+        Named named = further.get(name);
+        if (named != null) return named;
+        named = new Named(schema.field(name));
+        if (first.size() < NameTable.MAX_SIZE) {
+            first.add(name, named);
+        } else if (named.mapped != null) {
+            run.allocate(BYTES_PER_FIELD);
+            further.put(name, named);
+        }
+        return named;
+    }
+
+    private DocField open(@Nullable Object name, @Nullable Named named) {
+        if (named == null) throw new IllegalArgumentException("a field's name must be a string, and not [" + Casts.nameOf(name) + "]");
+        if (named.mapped == null) throw new IllegalArgumentException("No field found for [" + name + "] in mapping");
+        named.values = new DocField(named.mapped, segment, run, listener);
+        return named.values;
     }
 }

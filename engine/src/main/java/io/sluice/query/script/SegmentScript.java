@@ -49,7 +49,7 @@ public final class SegmentScript {
     }
 
     private long moveTo(int doc) {
-        fields.doc = doc;
+        fields.moveTo(doc);
         return seeds | doc;
     }
 }

@@ -31,15 +31,15 @@ final class SourceParams extends AbstractMap<String, Object> {
     @Override
     public @Nullable Object get(@Nullable Object name) {
         if (!NAME.equals(name)) return params.get(name);
-        if (doc != fields.doc) source = JsonValues.ofSource(read(), run);
-        doc = fields.doc;
+        if (doc != fields.doc()) source = JsonValues.ofSource(read(), run);
+        doc = fields.doc();
         return source;
     }
 
     private RawJson read() {
         try {
             if (sources == null) sources = new SegmentSources(fields.segment);
-            return sources.of(fields.doc);
+            return sources.of(fields.doc());
         } catch (IOException | RuntimeException e) {
             throw new Halt(e);
         }

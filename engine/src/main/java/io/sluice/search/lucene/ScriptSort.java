@@ -52,6 +52,8 @@ final class ScriptSort extends FieldComparatorSource {
         private @Nullable SegmentScript segment;
         private @Nullable Scorable scorer;
         private int current;
+        private long segmentBytes;
+        private long claimedBytes;
 
         abstract void read(SegmentScript values, int doc);
 
@@ -65,8 +67,16 @@ final class ScriptSort extends FieldComparatorSource {
 
         @Override
         protected final void doSetNextReader(LeafReaderContext next) {
-            segment = script.open(next.reader(), listener);
+            segment = script.open(next.reader(), this::claim);
             current = -1;
+            segmentBytes = 0;
+        }
+
+        /** Each segment uses the room that those before it have left. */
+        private void claim(long more) {
+            segmentBytes += more;
+            listener.accept(Math.max(0, segmentBytes - claimedBytes));
+            claimedBytes = Math.max(claimedBytes, segmentBytes);
         }
 
         @Override

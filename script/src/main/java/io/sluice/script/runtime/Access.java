@@ -15,6 +15,11 @@ public final class Access {
 
     public static @Nullable Object element(@Nullable Object owner, @Nullable Object key, Run run) {
         if (owner instanceof Doc doc) return doc.get(key);
+        if (owner instanceof SharedMap map) return map.get(key);
+        return otherElement(owner, key, run);
+    }
+
+    private static @Nullable Object otherElement(@Nullable Object owner, @Nullable Object key, Run run) {
         if (owner instanceof Map<?, ?> map) return map.get(Values.key(key, run));
         List<Object> list = listOf(owner);
         return list.get(index(Casts.asInt(key), list.size()));
@@ -36,6 +41,10 @@ public final class Access {
 
     /** What {@code owner.name} means if the owner has no such getter. */
     public static @Nullable Object field(@Nullable Object owner, String name) {
+        return owner instanceof SharedMap map ? map.get(name) : otherField(owner, name);
+    }
+
+    private static @Nullable Object otherField(@Nullable Object owner, String name) {
         if (owner instanceof Map<?, ?> map) return map.get(name);
         if (owner != null && owner.getClass().isArray() && name.equals("length")) return Array.getLength(owner);
         throw unknown(owner, "field [" + name + "]");
@@ -53,6 +62,7 @@ public final class Access {
     }
 
     public static Iterator<?> iterator(@Nullable Object owner) {
+        if (owner instanceof SharedList list) return list.iterator();
         return owner instanceof Iterable<?> elements
                 ? elements.iterator()
                 : listOf(owner).iterator();

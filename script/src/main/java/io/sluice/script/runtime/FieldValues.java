@@ -5,6 +5,14 @@ import java.util.RandomAccess;
 
 /** The values of one field in the current document, in order. */
 public abstract class FieldValues extends AbstractList<Object> implements RandomAccess {
+    /** How many there are. A script reads it without a call. */
+    protected int count;
+
+    @Override
+    public final int size() {
+        return count;
+    }
+
     /** Throws if there is none. */
     public abstract Object first();
 
