@@ -88,7 +88,8 @@ final class DocField extends FieldValues {
         };
     }
 
-    void moveTo(int next) {
+    @Override
+    protected void moveTo(int next) {
         if (next == doc) return;
         try {
             if (next < doc) open();

@@ -29,7 +29,6 @@ final class DocFields extends Doc {
     }
 
     final LeafReader segment;
-    private int doc;
 
     private final Schema schema;
     private final Run run;
@@ -46,21 +45,10 @@ final class DocFields extends Doc {
         this.listener = listener;
     }
 
-    int doc() {
-        return doc;
-    }
-
-    void moveTo(int next) {
-        doc = next;
-        forget();
-    }
-
     @Override
-    protected FieldValues read(@Nullable Object name) {
+    protected FieldValues open(@Nullable Object name) {
         Named named = name instanceof String text ? find(text) : null;
-        DocField values = named != null && named.values != null ? named.values : open(name, named);
-        values.moveTo(doc);
-        return values;
+        return named != null && named.values != null ? named.values : create(name, named);
     }
 
     @Override
@@ -87,7 +75,7 @@ final class DocFields extends Doc {
         return named;
     }
 
-    private DocField open(@Nullable Object name, @Nullable Named named) {
+    private DocField create(@Nullable Object name, @Nullable Named named) {
         if (named == null) throw new IllegalArgumentException("a field's name must be a string, and not [" + Casts.nameOf(name) + "]");
         if (named.mapped == null) throw new IllegalArgumentException("No field found for [" + name + "] in mapping");
         named.values = new DocField(named.mapped, segment, run, listener);

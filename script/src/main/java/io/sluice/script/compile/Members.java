@@ -5,6 +5,7 @@ import io.sluice.script.library.Library;
 import io.sluice.script.library.Member;
 import io.sluice.script.runtime.Access;
 import io.sluice.script.runtime.Doc;
+import io.sluice.script.runtime.FieldValues;
 import io.sluice.script.runtime.Run;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.MethodTypeDesc;
@@ -51,7 +52,7 @@ final class Members {
             throw new Mistake(name, "[" + Types.name(type) + "] has no field [" + text + "]");
 
         Code load = type != Types.DEF
-                ? lookUp(owner, key, mark)
+                ? lookUp(owner, key, key, mark, body)
                 : Calls.dispatch(
                         getters,
                         owner,
@@ -85,7 +86,7 @@ final class Members {
             throw new Mistake(at, "[" + Types.name(type) + "] has no elements");
         Code boxed = body.box(key, at);
         Code load = type == Doc.class || (isMap && key.constant() != null)
-                ? lookUp(owner, boxed, mark)
+                ? lookUp(owner, key, boxed, mark, body)
                 : Code.call(Access.class, "element", Types.DEF, GET_ELEMENT, owner, boxed, mark, Code.RUN);
         return new Variable(
                 load,
@@ -94,9 +95,14 @@ final class Members {
     }
 
     /** A call in the script's own code, where the JIT compiler sees only one kind of map. */
-    private static Code lookUp(Code map, Code key, Code mark) {
+    private static Code lookUp(Code map, Code key, Code boxed, Code mark, Body body) {
+        if (map.type() == Doc.class && key.constant() instanceof String name && body.unit.numberOf(name) < Doc.NUMBERED) {
+            MethodTypeDesc numbered = Types.descriptor(FieldValues.class, List.of(String.class, int.class));
+            return Code.of(map, key, Code.literal(body.unit.numberOf(name)), mark)
+                    .then(Types.DEF, out -> out.invokevirtual(Types.descriptor(Doc.class), "get", numbered));
+        }
         MethodTypeDesc get = Types.descriptor(Types.DEF, List.of(Types.DEF));
-        return Code.of(map, key, mark)
+        return Code.of(map, boxed, mark)
                 .then(Types.DEF, out -> out.invokeinterface(Types.descriptor(Map.class), "get", get));
     }
 }

@@ -43,10 +43,16 @@ final class Unit {
     private final Map<Function, Code> methods = new LinkedHashMap<>();
     private final Map<String, Function> functions = new HashMap<>();
     private final List<Function> lambdas = new ArrayList<>();
+    private final Map<String, Integer> fields = new HashMap<>();
     private int depth;
 
     void descend(Token at) {
         Syntax.requireShallow(++depth, at);
+    }
+
+    /** The number of a field that the script names. */
+    int numberOf(String field) {
+        return fields.computeIfAbsent(field, _ -> fields.size());
     }
 
     void ascend() {

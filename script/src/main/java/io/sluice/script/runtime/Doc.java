@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A script's {@code doc}: the doc values of the current document, by field. */
 public abstract class Doc extends AbstractMap<String, FieldValues> {
+    /** So many of the names that a script spells out get a number from the compiler, and are looked up only once. */
+    public static final int NUMBERED = 32;
+
+    private final @Nullable FieldValues[] numbered = new FieldValues[NUMBERED];
+    private int doc;
     private @Nullable Object lastName;
     private @Nullable FieldValues lastValues;
 
@@ -17,18 +22,30 @@ public abstract class Doc extends AbstractMap<String, FieldValues> {
         return name == lastName && values != null ? values : remember(name);
     }
 
+    public final FieldValues get(String name, int number) {
+        FieldValues values = numbered[number];
+        if (values == null) numbered[number] = values = open(name);
+        values.moveTo(doc);
+        return values;
+    }
+
     private FieldValues remember(@Nullable Object name) {
-        FieldValues values = read(name);
+        FieldValues values = open(name);
+        values.moveTo(doc);
         lastName = name;
         lastValues = values;
         return values;
     }
 
     /** Throws if the field is unmapped, or has no doc values. */
-    protected abstract FieldValues read(@Nullable Object name);
+    protected abstract FieldValues open(@Nullable Object name);
 
-    /** Call it on turning to another document. */
-    protected final void forget() {
+    public final int doc() {
+        return doc;
+    }
+
+    public final void moveTo(int next) {
+        doc = next;
         lastValues = null;
     }
 

@@ -13,6 +13,8 @@ public abstract class FieldValues extends AbstractList<Object> implements Random
         return count;
     }
 
+    protected abstract void moveTo(int doc);
+
     /** Throws if there is none. */
     public abstract Object first();
 
