@@ -116,7 +116,7 @@ final class RandomScripts {
             case 4 -> object("range", object("script", small, "ranges", List.of(object("to", 3), object("from", 3))));
             case 5 ->
                 object(
-                        dice.pick("stats", "terms"),
+                        "stats",
                         object(
                                 "field",
                                 dice.pick("stock", "seller.rank"),
@@ -125,7 +125,7 @@ final class RandomScripts {
                                 "missing",
                                 dice.maybe(3)));
             case 6 ->
-                dice.pick(
+                dice.pick(object("terms", object("field", "stock", "script", "_value / 2", "size", 500)),
                         object(
                                 "terms",
                                 object(
