@@ -125,7 +125,8 @@ final class RandomScripts {
                                 "missing",
                                 dice.maybe(3)));
             case 6 ->
-                dice.pick(object("terms", object("field", "stock", "script", "_value / 2", "size", 500)),
+                dice.pick(
+                        object("terms", object("field", "stock", "script", "_value / 2", "size", 500)),
                         object(
                                 "terms",
                                 object(

@@ -21,7 +21,9 @@ final class DocFields extends Doc {
     /** What a name stands for. */
     private static final class Named {
         final @Nullable MappedField mapped;
-        @Nullable DocField values;
+
+        @Nullable
+        DocField values;
 
         Named(@Nullable MappedField mapped) {
             this.mapped = mapped;
@@ -76,7 +78,8 @@ final class DocFields extends Doc {
     }
 
     private DocField create(@Nullable Object name, @Nullable Named named) {
-        if (named == null) throw new IllegalArgumentException("a field's name must be a string, and not [" + Casts.nameOf(name) + "]");
+        if (named == null)
+            throw new IllegalArgumentException("a field's name must be a string, and not [" + Casts.nameOf(name) + "]");
         if (named.mapped == null) throw new IllegalArgumentException("No field found for [" + name + "] in mapping");
         named.values = new DocField(named.mapped, segment, run, listener);
         return named.values;

@@ -17,7 +17,8 @@ final class Keywords {
     /** Decoding so many in order costs about as much as looking up one. */
     private static final int DECODED_PER_LOOKUP = 32;
 
-    private static final long MAX_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32);
+    private static final long MAX_BYTES =
+            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32);
     private static final int SAMPLES = 16;
     private static final byte TOO_LONG = -1;
 

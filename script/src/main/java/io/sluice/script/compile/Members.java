@@ -96,7 +96,9 @@ final class Members {
 
     /** A call in the script's own code, where the JIT compiler sees only one kind of map. */
     private static Code lookUp(Code map, Code key, Code boxed, Code mark, Body body) {
-        if (map.type() == Doc.class && key.constant() instanceof String name && body.unit.numberOf(name) < Doc.NUMBERED) {
+        if (map.type() == Doc.class
+                && key.constant() instanceof String name
+                && body.unit.numberOf(name) < Doc.NUMBERED) {
             MethodTypeDesc numbered = Types.descriptor(FieldValues.class, List.of(String.class, int.class));
             return Code.of(map, key, Code.literal(body.unit.numberOf(name)), mark)
                     .then(Types.DEF, out -> out.invokevirtual(Types.descriptor(Doc.class), "get", numbered));
