@@ -38,7 +38,7 @@ class KeptTotalsTest {
     @Test
     void totalsAreThoseOfAPlainSearchNowAndAtEarlierMoments(@TempDir Path root) throws IOException {
         RandomShop shop = new RandomShop(random, ITEMS);
-        List<String> queries = IntStream.range(0, 40).mapToObj(_ -> query(shop)).toList();
+        List<String> queries = IntStream.range(0, 64).mapToObj(_ -> query(shop)).toList();
         List<Moment> moments = new ArrayList<>();
         try (SearchRig rig = new SearchRig(root, 1)) {
             RigShard shard = rig.shards.getFirst();
@@ -80,6 +80,7 @@ class KeptTotalsTest {
                 "{'match':{'title':'%s'}}".formatted(shop.words(1 + random.nextInt(2))),
                 "{'match':{'title':{'query':'w0 %s','operator':'and'}}}".formatted(shop.words(1)),
                 "{'match_phrase':{'title':'w0 w1'}}",
+                "{'match':{'title':'w%d'}}".formatted(30 + random.nextInt(20)),
                 "{'match_all':{}}");
         String rest = pick(
                 "'filter':[]",
@@ -93,8 +94,9 @@ class KeptTotalsTest {
         for (int i = 0; i < queries.size(); i++) {
             int matches = moment.matches().get(i);
             int limit = LIMITS.get(i % LIMITS.size());
-            String body = "{'query':%s,'size':0,'track_total_hits':%d,'pit':{'id':'%s'}}"
-                    .formatted(queries.get(i), limit, moment.id());
+            // With a hit to find, few matches are listed, and that list is what is kept.
+            String body = "{'query':%s,'size':%d,'track_total_hits':%d,'pit':{'id':'%s'}}"
+                    .formatted(queries.get(i), i % 8 < 3 ? 1 : 0, limit, moment.id());
             JsonNode total = node.search("", body).at("/hits/total");
             assertThat(total.path("value").asInt()).as(body).isEqualTo(Math.min(limit, matches));
             assertThat(total.path("relation").asText()).as(body).isEqualTo(matches > limit ? "gte" : "eq");

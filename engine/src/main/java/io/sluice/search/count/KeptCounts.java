@@ -103,7 +103,7 @@ public final class KeptCounts {
         counts.asMap().values().removeIf(count -> count.workspace.uses(dictionary));
     }
 
-    ChangeLog logOf(LiveSegment segment) {
+    public ChangeLog logOf(LiveSegment segment) {
         int bytes = Math.clamp(segment.maxDoc() / DOCS_PER_LOG_BYTE, LEAST_LOG_BYTES, MOST_LOG_BYTES);
         return logs.get(new LogKey(segment.coreKey().getKey(), bytes), _ -> new ChangeLog(segment.position(), bytes));
     }

@@ -76,10 +76,10 @@ public final class LuceneSearch {
 
     public LuceneSearch(MemoryLedger memory) {
         this.limits = new SearchLimits(memory.heapBytes());
-        this.keptHits = Kept.within(memory);
         this.plans = new Plans(memory);
         this.terms = new SegmentTerms(memory);
         this.kept = new KeptCounts(memory);
+        this.keptHits = Kept.within(memory, kept::logOf);
         this.columns = new SegmentColumns(memory, kept::dropUsersOf);
         this.filters = new FilterCache(memory, MIN_DOCS_TO_CACHE);
     }

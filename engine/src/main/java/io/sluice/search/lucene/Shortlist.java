@@ -7,7 +7,6 @@ import io.sluice.search.match.Listing;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +36,7 @@ final class Shortlist {
     private Shortlist() {}
 
     /** Null if the matches are too many. */
-    static @Nullable Listing of(Condition condition, Use use, IndexSearcher shard, Pulse pulse) throws IOException {
+    static @Nullable Listing of(Condition condition, Use use, ShardScanner shard, Pulse pulse) throws IOException {
         List<LeafReaderContext> segments = shard.getLeafContexts();
         int docs = shard.getIndexReader().maxDoc();
         long most = (long) Thresholds.size(MATCHES_A_SHARD, 0) + docs / Thresholds.size(DOCS_A_MATCH, 16);
@@ -47,7 +46,7 @@ final class Shortlist {
                 return null;
             most = Long.MAX_VALUE;
         }
-        Listing listing = Listing.of(condition, segments, most, pulse::beat);
+        Listing listing = shard.kept.listings().list(condition, segments, shard.lexicon, most, pulse::beat);
         if (listing != null) pulse.hold((long) Integer.BYTES * listing.size());
         return listing;
     }

@@ -1,6 +1,7 @@
 package io.sluice.search.match;
 
 import java.util.Arrays;
+import org.apache.lucene.util.VectorUtil;
 
 /** Documents in the first places of an array. */
 public final class DocLists {
@@ -48,5 +49,22 @@ public final class DocLists {
         System.arraycopy(docs, left < second ? left : right, docs, first + size, rest);
         System.arraycopy(spare, 0, docs, first, size);
         return first + size + rest;
+    }
+
+    /** A new list with none of the changed but those that stay, which are some of them. All are ascending. */
+    public static int[] replaced(int[] docs, int[] changed, int[] staying, int stayingSize) {
+        int[] result = new int[docs.length + stayingSize];
+        int size = 0;
+        int copied = 0;
+        int stayed = 0;
+        for (int doc : changed) {
+            int place = VectorUtil.findNextGEQ(docs, doc, copied, docs.length);
+            System.arraycopy(docs, copied, result, size, place - copied);
+            size += place - copied;
+            copied = place < docs.length && docs[place] == doc ? place + 1 : place;
+            if (stayed < stayingSize && staying[stayed] == doc) result[size++] = staying[stayed++];
+        }
+        System.arraycopy(docs, copied, result, size, docs.length - copied);
+        return Arrays.copyOf(result, size + docs.length - copied);
     }
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Every live match of a condition in one shard. Immutable. */
@@ -24,8 +25,17 @@ public final class Listing {
         this.size = all;
     }
 
-    /** Null as soon as there seem to be more than {@code most}. */
-    public static @Nullable Listing of(Condition condition, List<LeafReaderContext> segments, long most, Runnable pulse)
+    /**
+     * Null as soon as there seem to be more than {@code most}.
+     *
+     * @param known gives a segment's matches, or null if it must be searched
+     */
+    public static @Nullable Listing of(
+            Condition condition,
+            List<LeafReaderContext> segments,
+            long most,
+            IOFunction<LeafReaderContext, int @Nullable []> known,
+            Runnable pulse)
             throws IOException {
         int[][] bySegment = new int[segments.size()][];
         Arrays.fill(bySegment, NONE);
@@ -34,6 +44,12 @@ public final class Listing {
         long earlier = 0;
         for (LeafReaderContext segment : segments) {
             if (condition.rulesOut(segment)) continue;
+            int[] given = known.apply(segment);
+            if (given != null) {
+                bySegment[segment.ord] = given;
+                earlier += given.length;
+                continue;
+            }
             Scan scan = new Scan(condition, segment, 0, segment.reader().maxDoc(), pulse);
             int size = 0;
             while (scan.next(batch)) {
@@ -59,7 +75,7 @@ public final class Listing {
         return docs;
     }
 
-    private static long bound(Condition condition, LeafReaderContext segment) throws IOException {
+    public static long bound(Condition condition, LeafReaderContext segment) throws IOException {
         long docs = segment.reader().maxDoc();
         switch (condition) {
             case Condition.HasTerm has -> docs = has.term().docFreq(segment);

@@ -7,7 +7,6 @@ import io.sluice.index.reader.Position;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
 import java.util.Map;
-import java.util.function.ToIntFunction;
 import org.apache.lucene.index.IndexReader.CacheKey;
 import org.jspecify.annotations.Nullable;
 
@@ -19,24 +18,17 @@ public final class KeptTotals {
     /** At least so many documents matched at the mark, when the segment's odometer had this reading. */
     record Tally(long count, Mark mark, Odometer odometer, long reading) {}
 
-    /** Every document that matches, ascending, but for some of those that were deleted when it had so many deletes. */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Listing(int[] docs, int deleted) {}
-
     /** For conditions that had more matches than the limit. */
     final HeapCache<Signature, Map<CacheKey, Tally>> tallies;
-
-    /** For fixed conditions with few matches. */
-    final HeapCache<Signature, Map<CacheKey, Listing>> listings;
 
     private final Cache<CacheKey, Odometer> odometers =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
     public KeptTotals(MemoryLedger memory) {
-        long share = memory.heapBytes() / 1024;
-        this.tallies = memory.cache("totals", share, (key, kept) -> bytes(key, kept, _ -> 0));
-        this.listings = memory.cache(
-                "totals", 3 * share, (key, kept) -> bytes(key, kept, listing -> Integer.BYTES * listing.docs.length));
+        this.tallies = memory.cache(
+                "totals",
+                memory.heapBytes() / 1024,
+                (key, kept) -> BYTES_AN_ENTRY + key.bytes() + (long) BYTES_A_SEGMENT * kept.size());
     }
 
     /** Null for a position older than another search has seen. */
@@ -45,11 +37,5 @@ public final class KeptTotals {
         Odometer odometer = odometers.get(segment, _ -> new Odometer(position.amendments()));
         long reading = odometer.at(position.amendments());
         return reading < 0 ? null : new Tally(count, Mark.of(position), odometer, reading);
-    }
-
-    private static <T> long bytes(Signature key, Map<CacheKey, T> bySegment, ToIntFunction<T> size) {
-        long bytes = BYTES_AN_ENTRY + key.bytes();
-        for (T kept : bySegment.values()) bytes += BYTES_A_SEGMENT + size.applyAsInt(kept);
-        return bytes;
     }
 }

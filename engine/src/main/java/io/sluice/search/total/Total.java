@@ -9,23 +9,17 @@ import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.match.Scan;
 import io.sluice.search.term.Lexicon;
-import io.sluice.search.total.KeptTotals.Listing;
 import io.sluice.search.total.KeptTotals.Tally;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.lucene.index.IndexReader.CacheKey;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.util.ArrayUtil;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One search's count in one shard. A count that passed the limit still does, until more documents have changed than it had to
- * spare. One that is below the limit must be exact, so the documents that have its terms are kept, and only the deletes and the
- * other filters are checked again.
+ * spare.
  */
 public final class Total {
     /** Counting to a lower limit is as quick as looking it up. */
@@ -33,13 +27,9 @@ public final class Total {
 
     private static final int LEAST_SHARD_DOCS = 100_000;
 
-    /** A smaller segment is soon merged away. */
-    private static final int LEAST_SEGMENT_DOCS = 512;
-
     /** A count goes on for this part of its limit more, which lasts a few minutes of the standard updates. */
     private static final int LIMIT_PER_SPARE = 4;
 
-    private static final int MAX_LISTED = 20_000;
 
     private final Condition condition;
     private final Lexicon lexicon;
@@ -75,23 +65,19 @@ public final class Total {
     }
 
     private long with(KeptTotals kept, Signature signature, long limit) throws IOException {
-        Split split = Split.of(condition);
         Map<CacheKey, Tally> earlier = kept.tallies.getIfPresent(signature);
-        long least = earlier == null ? 0 : leastNow(earlier, split.changing() != null);
+        long least = earlier == null ? 0 : leastNow(earlier, !isFixed(condition));
         if (least > limit) return least;
-        Listings listings = new Listings(split, kept, limit);
         Map<CacheKey, Tally> tallies = new HashMap<>();
         long goal = limit + limit / LIMIT_PER_SPARE;
         long count = 0;
         for (int i = 0; i < segments.size() && count <= goal; i++) {
             LeafReaderContext segment = segments.get(i);
-            int[] listed = listings.in(segment);
-            long here = listed != null ? recheck(listed, split.changing(), segment) : scan(segment, goal - count);
+            long here = scan(segment, goal - count);
             Tally tally = kept.tally(here, lexicon.keyOf(segment), positionOf(segment));
             if (tally != null) tallies.put(lexicon.keyOf(segment), tally);
             count += here;
         }
-        listings.keep();
         if (count > limit) kept.tallies.put(signature, tallies);
         return count;
     }
@@ -111,79 +97,20 @@ public final class Total {
         return least;
     }
 
-    private static int recheck(int[] listed, @Nullable Condition changing, LeafReaderContext segment)
-            throws IOException {
-        if (listed.length == 0) return 0;
-        int[] docs = changing == null ? listed : listed.clone();
-        int size = changing == null
-                ? docs.length
-                : changing.open(segment, docs.length).keep(docs, docs.length);
-        Position position = positionOf(segment);
-        int live = 0;
-        for (int i = 0; i < size; i++) live += position.isLive(docs[i]) ? 1 : 0;
-        return live;
-    }
-
     private static Position positionOf(LeafReaderContext segment) {
         return LiveSegment.of(segment.reader()).position();
     }
 
-    /** The documents that match the fixed part of the condition, for as long as they are few. */
-    private final class Listings {
-        private final Condition fixed;
-        private final KeptTotals kept;
-        private final Signature signature;
-        private final Map<CacheKey, Listing> earlier;
-        private final Map<CacheKey, Listing> all = new HashMap<>();
-        private final int leastDocs = Thresholds.size(LEAST_SEGMENT_DOCS, 1);
-        private int room;
-        private boolean grew;
-
-        Listings(Split split, KeptTotals kept, long limit) throws IOException {
-            this.fixed = split.fixed();
-            this.kept = kept;
-            this.signature = Objects.requireNonNull(Signature.of(lexicon.identity(), fixed));
-            int docs = segments.getLast().docBase + segments.getLast().reader().maxDoc();
-            int most = (int) Math.min(MAX_LISTED, 2 * limit);
-            boolean few = split.fixedShareOf(lexicon.largest()) * docs < most * 0.75;
-            this.room = few ? most : -1;
-            this.earlier = few ? Objects.requireNonNullElse(kept.listings.getIfPresent(signature), Map.of()) : Map.of();
-        }
-
-        /** Null if the segment is to be scanned. */
-        int @Nullable [] in(LeafReaderContext segment) throws IOException {
-            if (room < 0 || segment.reader().maxDoc() < leastDocs) return null;
-            int deleted = positionOf(segment).deletedCount();
-            Listing listing = earlier.get(lexicon.keyOf(segment));
-            if (listing == null || listing.deleted() > deleted) {
-                int[] docs = list(segment);
-                if (docs == null) return null;
-                listing = new Listing(docs, deleted);
-                grew = true;
-            }
-            room -= listing.docs().length;
-            all.put(lexicon.keyOf(segment), listing);
-            return listing.docs();
-        }
-
-        private int @Nullable [] list(LeafReaderContext segment) throws IOException {
-            Scan scan = new Scan(fixed, segment, 0, segment.reader().maxDoc(), pulse);
-            int[] docs = {};
-            int size = 0;
-            while (scan.next(batch)) {
-                if (size + batch.size() > room) {
-                    room = -1;
-                    return null;
-                }
-                docs = ArrayUtil.grow(docs, size + batch.size());
-                System.arraycopy(batch.docs(), 0, docs, size, batch.size());
-                size += batch.size();
-            }
-            return Arrays.copyOf(docs, size);
-        }
-
-        void keep() {
-            if (grew) kept.listings.put(signature, all);
-        }
+    /** Whether no amendment can change what it matches. */
+    private static boolean isFixed(Condition condition) {
+        return switch (condition) {
+            case Condition.HasTerm has -> has.term().isNeverAmended();
+            case Condition.Everything _ -> true;
+            case Condition.Any any -> any.members().stream().allMatch(Total::isFixed);
+            case Condition.All all ->
+                all.required().stream().allMatch(Total::isFixed)
+                        && all.excluded().stream().allMatch(Total::isFixed);
+            default -> Signature.isPhrase(condition);
+        };
     }
 }

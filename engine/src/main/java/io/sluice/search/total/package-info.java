@@ -1,6 +1,7 @@
 /**
- * Counts a search's matches up to its limit, with what the last such search found. Read {@link io.sluice.search.total.Total}
- * first. journal/what-every-search-pays.md has the measurements.
+ * Keeps what a search found for the next like it: a count that passed its limit in {@link io.sluice.search.total.Total}, and a list of
+ * few matches in {@link io.sluice.search.total.KeptListings}. journal/what-every-search-pays.md and journal/one-pass-search.md have the
+ * measurements.
  */
 @NullMarked
 package io.sluice.search.total;
