@@ -40,6 +40,13 @@ public interface ListScorer {
         return segment -> open(formula, words, segment, scratch);
     }
 
+    /** Whether a rewritten query needs none of Lucene's scorers. */
+    static boolean hasOnlyTerms(Query query) {
+        return query instanceof FunctionScoreQuery rescored && rescored.keepsEveryMatch()
+                ? hasOnlyTerms(rescored.query())
+                : Formula.of(query, 1).hasOnlyTerms();
+    }
+
     private static Cursor open(Formula formula, List<ShardWord> words, LeafReaderContext segment, Scratch scratch)
             throws IOException {
         ShardWord.@Nullable Cursor[] cursors = new ShardWord.Cursor[words.size()];

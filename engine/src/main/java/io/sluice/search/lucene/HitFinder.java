@@ -153,6 +153,8 @@ final class HitFinder {
             if (leaders == null) return null;
             List<T> page = pager.apply(leaders);
             if (leaders.all() || page.size() == request.window()) return page;
+            // The scores lie on a plateau, whose end may be thousands of matches away.
+            if (plan.collapse == null && group.listsQuickly(plan.hitQuery)) return null;
         }
         return null;
     }

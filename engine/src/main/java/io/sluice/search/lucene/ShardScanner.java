@@ -40,7 +40,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardScanner extends StoppableSearcher implements Expansions, KnownTerms {
     private static final int LARGE_SEGMENT_DOCS = 100_000;
     private static final double MAX_SHARE_TO_LIST = 0.25;
-    private static final int DOCS_A_BATCH = 1_024;
+    private static final double MAX_SHARE_TO_SCORE = 0.125;
+    private static final int DOCS_SCORED_AT_ONCE = 1_024;
 
     final int rank;
     final Lexicon lexicon;
@@ -140,52 +141,47 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         return Arrays.copyOf(docs, found);
     }
 
-    /** Whether to {@link #list} it. Lucene's ways of skipping by a value cost more than they save, unless much of the shard matches. */
+    /** Whether to {@link #list} it. Lucene's ways of skipping cost more than they save, unless much of the shard matches. */
     boolean listsQuickly(Conjunction query) throws IOException {
         if (shortlist(query, Shortlist.Use.RANKING) != null || leafContexts.isEmpty()) return true;
-        return !query.scoring && conditionOf(query).shareOf(lexicon.largest()) <= MAX_SHARE_TO_LIST;
+        if (query.scoring && (query.scored == null || !ListScorer.hasOnlyTerms(rewrite(query.scored)))) return false;
+        return conditionOf(query).shareOf(lexicon.largest())
+                <= (query.scoring ? MAX_SHARE_TO_SCORE : MAX_SHARE_TO_LIST);
     }
 
-    /** @param base the number of the shard's first document in its group */
+    /** The base is the number of the shard's first document in its group. */
     void list(Conjunction query, int base, MatchSink sink) throws IOException {
         Listing few = alreadyListed(query);
-        if (few != null) {
-            replay(query, few, base, sink);
-            return;
-        }
-        Condition matching = conditionOf(query);
+        if (few != null && few.size() == 0) return;
+        Condition matching = few != null ? new Condition.Listed(few) : conditionOf(query);
+        ListScorer scorer = query.scoring && query.scored != null ? ListScorer.of(query.scored, this, lexicon) : null;
         MatchBatch batch = new MatchBatch();
         for (LeafReaderContext segment : leafContexts) {
+            if (matching.rulesOut(segment)) continue;
             Scan scan = new Scan(matching, segment, 0, segment.reader().maxDoc(), pulse::beat);
+            ListScorer.Cursor scores = scorer == null ? null : scorer.open(segment);
             sink.open(segment, base + segment.docBase);
-            while (scan.next(batch)) sink.take(batch.docs(), null, batch.size());
+            while (scan.next(batch)) {
+                if (scores == null) sink.take(batch.docs(), null, batch.size());
+                else score(batch, scores, sink);
+            }
         }
     }
 
-    private void replay(Conjunction query, Listing matches, int base, MatchSink sink) throws IOException {
-        if (matches.size() == 0) return;
-        ListScorer scorer = query.scoring && query.scored != null ? ListScorer.of(query.scored, this, lexicon) : null;
-        int[] batch = new int[Math.min(DOCS_A_BATCH, matches.size())];
-        for (LeafReaderContext segment : leafContexts) {
-            int[] docs = matches.in(segment);
-            if (docs.length == 0) continue;
-            ListScorer.Cursor scores = scorer == null ? null : scorer.open(segment);
-            sink.open(segment, base + segment.docBase);
-            for (int from = 0; from < docs.length; from += batch.length) {
-                pulse.beat();
-                int size = Math.min(batch.length, docs.length - from);
-                System.arraycopy(docs, from, batch, 0, size);
-                sink.take(batch, scores == null ? null : scores.score(batch, size), size);
-            }
+    /** A few at a time, since each word of the query needs a score for each. */
+    private static void score(MatchBatch batch, ListScorer.Cursor scores, MatchSink sink) throws IOException {
+        for (int from = 0; from < batch.size(); from += DOCS_SCORED_AT_ONCE) {
+            int size = Math.min(DOCS_SCORED_AT_ONCE, batch.size() - from);
+            int[] docs = from == 0 ? batch.docs() : Arrays.copyOfRange(batch.docs(), from, from + size);
+            sink.take(docs, scores.score(docs, size), size);
         }
     }
 
     /** Lets Lucene skip what the collector has no use for. */
     void scan(Conjunction query, Collector collector) throws IOException {
-        Listing few = shortlist(query, Shortlist.Use.FIRST_FEW);
-        if (few != null) {
+        if (shortlist(query, Shortlist.Use.FIRST_FEW) != null) {
             Showing.All showing = new Showing.All(collector);
-            replay(query, few, 0, showing);
+            list(query, 0, showing);
             showing.finish();
             return;
         }

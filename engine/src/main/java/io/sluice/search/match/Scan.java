@@ -7,6 +7,7 @@ import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,11 @@ public final class Scan {
     private final IntsRefBuilder found = new IntsRefBuilder();
     private @Nullable Matcher led;
     private @Nullable WindowScan windows;
-    private int @Nullable [] listed;
-    private int nextListed;
+    /** Matches that are found, and not yet given out. */
+    private int[] waiting = IntsRef.EMPTY_INTS;
+
+    private int nextWaiting;
+    private int endOfWaiting;
     private long step;
     private int next;
 
@@ -45,9 +49,9 @@ public final class Scan {
         this.end = to;
         if (condition.rulesOut(segment)) return;
         if (condition instanceof Condition.Listed(Listing listing)) {
-            listed = listing.in(segment);
-            int place = Arrays.binarySearch(listed, from);
-            nextListed = place < 0 ? ~place : place;
+            waiting = listing.in(segment);
+            nextWaiting = placeOf(waiting, from);
+            endOfWaiting = placeOf(waiting, to);
             return;
         }
         Matcher matcher = condition.open(segment);
@@ -90,26 +94,39 @@ public final class Scan {
         return windows != null ? windows.reached() : next;
     }
 
-    /** Returns false if it was at the end. */
+    /** Returns false if it was at the end. In a sorted segment one step may find more than many batches take. */
     private boolean addSome(MatchBatch batch) throws IOException {
-        if (listed != null) return addListed(listed, batch);
-        if (led == null || next == end) return false;
-        int to = (int) Math.min(end, next + step);
-        found.clear();
-        led.list(next, to, found);
-        next = to;
-        int[] docs = found.ints();
-        int size = found.length();
-        Position position = size == 0 ? null : LiveSegment.of(segment.reader()).position();
-        for (int i = 0; position != null && i < size; i++) {
-            if (position.isLive(docs[i])) batch.add(docs[i]);
+        if (nextWaiting == endOfWaiting) {
+            if (led == null || next == end) return false;
+            step(led);
         }
+        while (nextWaiting < endOfWaiting && !batch.isFull()) batch.add(waiting[nextWaiting++]);
         return true;
     }
 
-    private boolean addListed(int[] docs, MatchBatch batch) {
-        int first = nextListed;
-        while (nextListed < docs.length && docs[nextListed] < end && !batch.isFull()) batch.add(docs[nextListed++]);
-        return nextListed > first;
+    private void step(Matcher matcher) throws IOException {
+        int to = (int) Math.min(end, next + step);
+        found.clear();
+        matcher.list(next, to, found);
+        next = to;
+        waiting = found.ints();
+        nextWaiting = 0;
+        endOfWaiting = found.length() == 0 ? 0 : keepLive(waiting, found.length());
+    }
+
+    private int keepLive(int[] docs, int size) {
+        Position position = LiveSegment.of(segment.reader()).position();
+        if (position.deletedCount() == 0) return size;
+        int kept = 0;
+        for (int i = 0; i < size; i++) {
+            docs[kept] = docs[i];
+            kept += position.isLive(docs[i]) ? 1 : 0;
+        }
+        return kept;
+    }
+
+    private static int placeOf(int[] docs, int doc) {
+        int place = Arrays.binarySearch(docs, doc);
+        return place < 0 ? ~place : place;
     }
 }
