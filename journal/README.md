@@ -55,6 +55,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Measuring large shards](measuring-large-shards.md): the rig, what misled us, and why 4M listings gain less than 31M.
 - [The best hits of a large shard](best-hits.md): finding the first page without visiting most matches.
 - [What every search pays](what-every-search-pays.md): terms, totals and sorts kept across checkpoints, and passes for more kinds of search.
+- [One pass for a search box](one-pass-search.md): postings in memory, and one list of matches for hits, total and facets.
 - [Nested objects](nested.md): children that count as deleted, and one offer changed in place.
 - [Counting every match of a large shard](counting.md): facets and totals from columns and kept counts.
 - [How much further counting can go](counting-further.md): the floor measured again, and what a replica pays for each refresh.
@@ -398,6 +399,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Searching
 
+- [A phrase that began with a stop word got a 503](bugs/phrase-after-a-stop-word.md)
 - [An exclusion dropped empty elements that it did not touch](bugs/exclusion-drops-empty-elements.md)
 - [Four fuzzy words could not be highlighted on a wide index](bugs/fuzzy-highlight-refused.md)
 - [A fuzzy search was not stopped by its `timeout`](bugs/fuzzy-outlives-timeout.md)

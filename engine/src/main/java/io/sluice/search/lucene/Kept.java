@@ -14,6 +14,10 @@ import java.util.function.Function;
 record Kept(KeptTerms terms, KeptFinalists finalists, KeptWalks walks, KeptTotals totals, KeptListings listings) {
     static Kept within(MemoryLedger memory, Function<LiveSegment, ChangeLog> logs) {
         return new Kept(
-                new KeptTerms(memory), new KeptFinalists(memory), new KeptWalks(memory), new KeptTotals(memory), new KeptListings(memory, logs));
+                new KeptTerms(memory),
+                new KeptFinalists(memory),
+                new KeptWalks(memory),
+                new KeptTotals(memory),
+                new KeptListings(memory, logs));
     }
 }

@@ -46,11 +46,16 @@ public final class KeptListings {
 
     public KeptListings(MemoryLedger memory, Function<LiveSegment, ChangeLog> logs) {
         this.logs = logs;
-        this.lists = memory.cache("listings", memory.heapBytes() / 32, Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)), (signature, entry) -> {
-            long bytes = BYTES_AN_ENTRY + signature.bytes();
-            for (Part part : entry.parts.values()) bytes += BYTES_A_SEGMENT + (long) Integer.BYTES * part.docs.length;
-            return bytes;
-        });
+        this.lists = memory.cache(
+                "listings",
+                memory.heapBytes() / 32,
+                Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)),
+                (signature, entry) -> {
+                    long bytes = BYTES_AN_ENTRY + signature.bytes();
+                    for (Part part : entry.parts.values())
+                        bytes += BYTES_A_SEGMENT + (long) Integer.BYTES * part.docs.length;
+                    return bytes;
+                });
     }
 
     /** As {@link Listing#of}. */

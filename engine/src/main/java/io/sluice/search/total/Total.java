@@ -30,7 +30,6 @@ public final class Total {
     /** A count goes on for this part of its limit more, which lasts a few minutes of the standard updates. */
     private static final int LIMIT_PER_SPARE = 4;
 
-
     private final Condition condition;
     private final Lexicon lexicon;
     private final List<LeafReaderContext> segments;
