@@ -42,9 +42,9 @@ public interface ListScorer {
 
     /** Whether a rewritten query needs none of Lucene's scorers. */
     static boolean hasOnlyTerms(Query query) {
-        return query instanceof FunctionScoreQuery rescored && rescored.keepsEveryMatch()
-                ? hasOnlyTerms(rescored.query())
-                : Formula.of(query, 1).hasOnlyTerms();
+        if (query instanceof FunctionScoreQuery rescored && rescored.keepsEveryMatch())
+            return hasOnlyTerms(rescored.query());
+        return Formula.of(query, 1).hasOnlyTerms();
     }
 
     private static Cursor open(Formula formula, List<ShardWord> words, LeafReaderContext segment, Scratch scratch)
