@@ -96,12 +96,14 @@ A new copy has seen no search, and still builds at first use.
 |---|---|---|
 | `bench/thin --listings 600000 --never-repeat`, without and with resident memory on one core: ms | 1.70; 1.63; 1.76 | 1.68; 1.58; 1.75 |
 | `bench/update-cost thick --items 120000` against 0.3.0, over 2,000 and 3,000 refreshes: bytes an update | 3,251; 3,098 | 3,310; 3,139 |
-| Of those, in segments under 1 MB | 1,250; 1,255 | 1,256; 1,255 |
-| The same: CPU µs | 385; 353 | 396; 356 |
+| The same on 150,000 listings, over 2,000 | 3,616 | 3,614 |
+| In those three runs: bytes in segments under 1 MB | 1,250; 1,255; 1,254 | 1,256; 1,255; 1,259 |
+| The same: CPU µs | 385; 353; 345 | 396; 356; 364 |
 | Two nodes and 60,000 listings, beside 0.3.0 on the same three cores, twice: freshness p99, ms | 1,025; 1,116 | 1,085; 1,113 |
 | The same: seconds to load; cores that the nodes used | 72; 94 and 0.59; 0.73 | 71; 86 and 0.63; 0.74 |
 
-The parent field is a constant, and adds nothing that shows to small segments. The 1 to 2% more bytes are all in merges of 1 to 100 MB, about 7 MB in each run. The runs share a seed, so that may be one merge of another shape. We did not confirm it.
+The parent field is a constant, and adds about 4 bytes an update to small segments. The 1 to 2% more bytes on the first shard are about 7 MB in merges of 1 to 100 MB, whatever the length of the run, and the other shard has none. So we take them for one merge of another shape.
+Both builds pass 3 KB on shards so small, in runs so short. An update took 1 to 6% more CPU.
 
 ## What Lucene's own suites found
 
