@@ -35,6 +35,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [The tail of acknowledgments](acknowledgment-tail.md): why the p99 grew on small machines, its floor, and hedging a write with a read.
 - [A busy shard gives way](busy-shards.md): cores, packs and the log on a writer that is overloaded.
 - [How sources are stored](stored-fields.md): a block for each document, and then zstd with a dictionary.
+- [The layout of a segment in format 4](segment-layout.md): one hidden order, checking bytes once, and why a primary ships nothing more.
 - [Sorting segments by routing key](index-sort.md): keeping a seller's listings together.
 - [A shard's local files](local-files.md): who deletes a file, and when it is trusted.
 
