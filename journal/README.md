@@ -59,6 +59,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [One pass for a search box](one-pass-search.md): postings in memory, and one list of matches for hits, total and facets.
 - [Nested objects](nested.md): children that count as deleted, and one offer changed in place.
 - [Counting every match of a large shard](counting.md): facets and totals from columns and kept counts.
+- [Facets for the search box](facet-rows.md): rows of keywords, and the cold start.
 - [How much further counting can go](counting-further.md): the floor measured again, and what a replica pays for each refresh.
 - [Columns shipped in the segment, or packed by each replica](shipped-columns.md): both built and measured.
 - [Searching a shard that is not in memory](cold-shards.md): read-ahead, and a new copy's first minute.
@@ -128,6 +129,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Writes and bulks
 
+- [A kept count's correction lowered `sum_other_doc_count`](bugs/unwanted-term-corrected.md)
 - [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
 - [Many bad items with new fields failed their whole bulk](bugs/bad-items-stall-bulk.md)
 - [A write that waited for a blocked network thread overwrote a newer one](bugs/blocked-network-thread.md)

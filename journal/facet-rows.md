@@ -76,6 +76,9 @@ Against the old columns, counting keywords fell from 12.8% of a faceted search a
 - **Notes of use.** Caffeine records each read. A search of 32 shards made several hundred, and now records one in 32.
 
 On `bench/thin` with 1M standard listings and no repeats, two short turns could not tell the old columns from rows: 6.3 and 6.0 ms against 6.8 and 5.8 for facets with words, and 2.7 and 2.6 against 2.9 and 2.6 without.
+A longer turn of the whole mix gave 1.67 against 1.59, and text, which reads no rows, differed as much. Routed searches were not timed.
+
+Every answer of the rig was checked against its model on 32 shards from cold, at 4M with OR queries after 20,000 updates, and on real words: 4,125 in all, and none wrong.
 
 ## The profile now
 
