@@ -71,7 +71,7 @@ public final class AnalyzeRequest {
         Schema schema = ofIndex == null ? Schema.of(Json.object(), Json.object()) : ofIndex;
         Analyzers analyzers = schema.rules().analyzers();
         if (Stream.of("tokenizer", "filter", "char_filter").anyMatch(step -> options.get(step) != null))
-            return new Analysis(analyzers.chain(options), MappedText.POSITION_GAP);
+            return new Analysis(analyzers.chain(options), Analyzers.POSITION_GAP);
         String normalizer = options.text("normalizer");
         if (normalizer != null)
             return new Analysis(analyzers.requireNormalizer(normalizer, SluiceException::illegalArgument), 0);
@@ -79,9 +79,10 @@ public final class AnalyzeRequest {
         MappedField field = schema.field(options.text("field", ""));
         if (name != null || field == null) {
             // As in OpenSearch, a named analyzer gets its gap from the index.
+            String named = name == null ? "default" : name;
             return new Analysis(
-                    analyzers.requireAnalyzer(name == null ? "default" : name, SluiceException::illegalArgument),
-                    ofIndex == null ? 0 : MappedText.POSITION_GAP);
+                    analyzers.requireAnalyzer(named, SluiceException::illegalArgument),
+                    ofIndex == null ? 0 : analyzers.positionGap(named));
         }
         return switch (field) {
             case MappedText text -> new Analysis(text.analyzer(), text.positionGap());

@@ -76,8 +76,10 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
     }
 
     /** Null if it leaves nothing out. Its boost means nothing. */
+    /** Of a list, OpenSearch takes only the last. */
     private @Nullable Query filter(JsonNode json) {
-        Query filter = compiler.query(json);
+        Query filter = MatchAllDocsQuery.INSTANCE;
+        for (JsonNode each : JsonOptions.oneOrMany(json)) filter = compiler.query(each);
         return (filter instanceof BoostQuery boosted ? boosted.getQuery() : filter) instanceof MatchAllDocsQuery
                 ? null
                 : filter;

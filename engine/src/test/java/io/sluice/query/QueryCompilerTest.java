@@ -48,6 +48,8 @@ class QueryCompilerTest {
             {'query_string': {'query': 'red boot -used', 'default_field': 'title', 'analyzer': 'wide', 'minimum_should_match': '100%'}} ; d0 d2
             {'function_score': {'min_score': 6, 'query': {'boosting': {'boost': 3, 'positive': {'function_score': {'weight': 2, 'boost_mode': 'replace'}}, 'negative': {'term': {'stock': 3}}, 'negative_boost': 0.5}}}} ; d0 d1
             {'query_string': {'query': 'red shoe -used', 'fields': ['title^3'], 'minimum_should_match': '100%'}} ; d0 d1
+            {'function_score': {'min_score': 2, 'functions': [{'weight': 2, 'filter': [{'match_none': {}}, {'ids': {'values': ['d1']}}]}]}} ; d1
+            {'function_score': {'min_score': 2, 'functions': [{'weight': 2, 'filter': []}]}} ; d0 d1 d2
             {'term': {'stock': 1.5}}                                                        ;
             {'term': {'rating': 0.1}}                                                       ; d0
             {'term': {'listed': '2026-02-10'}}                                              ; d0

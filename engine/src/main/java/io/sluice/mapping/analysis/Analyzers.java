@@ -25,6 +25,12 @@ public final class Analyzers {
     /** Keeps the whole text as one term. */
     public static final Analyzer KEYWORD = new KeywordAnalyzer();
 
+    /** The default gap between the values of an array, so that no phrase spans two. */
+    public static final int POSITION_GAP = 100;
+
+    /** With the limit on one document's values, this keeps positions inside an int. */
+    public static final int MAX_POSITION_GAP = 10_000;
+
     private static final int MAX_STEPS = 20;
     private static final int MAX_GROWTH = 32;
     private static final Map<String, Analyzer> BUILT_IN = new ConcurrentHashMap<>();
@@ -40,6 +46,7 @@ public final class Analyzers {
     private final int maxShingleDiff;
     private final Edition edition;
     private final Map<String, Analyzer> analyzers = new HashMap<>();
+    private final Map<String, Integer> positionGaps = new HashMap<>();
     private final Map<String, Analyzer> normalizers = new HashMap<>();
     /** Each step of the settings is built once, however many analyzers name it. Only the constructor adds to it. */
     private final Map<Use, Object> built = new HashMap<>();
@@ -60,7 +67,7 @@ public final class Analyzers {
         define(sections, "char_filter", (name, _) -> charFilter(Json.MAPPER.valueToTree(name)));
         define(sections, "tokenizer", (name, _) -> tokenizer(Json.MAPPER.valueToTree(name)));
         define(sections, "filter", (name, _) -> filter(Json.MAPPER.valueToTree(name), Chain.WHITESPACE));
-        define(sections, "analyzer", (name, options) -> analyzers.put(name, analyzer(options)));
+        define(sections, "analyzer", (name, options) -> analyzers.put(name, analyzer(name, options)));
         define(sections, "normalizer", (name, options) -> normalizers.put(name, normalizer(options)));
         sections.finish();
         built.keySet().removeIf(use -> use.before() != null);
@@ -79,6 +86,11 @@ public final class Analyzers {
         return BUILT_IN.computeIfAbsent(type, _ -> BuiltInAnalyzers.create(type, options(Json.object(), type)));
     }
 
+    /** For a field with that analyzer which gives none of its own. */
+    public int positionGap(String analyzer) {
+        return positionGaps.getOrDefault(analyzer, POSITION_GAP);
+    }
+
     public String nameIfDefined(String name, String fallback) {
         return analyzers.containsKey(name) ? name : fallback;
     }
@@ -86,7 +98,7 @@ public final class Analyzers {
     public Analyzer requireAnalyzer(String name, Function<String, SluiceException> failure) {
         Analyzer analyzer = analyzer(name);
         if (analyzer == null)
-            throw failure.apply("analyzer [" + name + "] has not been configured and is not built in");
+            throw failure.apply("analyzer [" + name + "] not found: it has not been configured and is not built in");
         return analyzer;
     }
 
@@ -110,9 +122,8 @@ public final class Analyzers {
         }
         Set<Trait> traits =
                 steps.stream().flatMap(step -> step.traits().stream()).collect(Collectors.toCollection(HashSet::new));
-        if (steps.stream().anyMatch(step -> step.growth() > 1)
-                || (tokenizer != null && Tokenizers.multiplies(definition("tokenizer", tokenizer))))
-            traits.add(Trait.MULTIPLIES);
+        if (steps.stream().anyMatch(step -> step.growth() > 1)) traits.add(Trait.MULTIPLIES);
+        if (tokenizer != null) traits.addAll(Tokenizers.traits(definition("tokenizer", tokenizer)));
         Chain chain = new Chain(
                 steps.stream().map(CharFilters.Step::wrap).toList(),
                 tokenizer == null ? KeywordTokenizer::new : tokenizer(tokenizer),
@@ -130,9 +141,12 @@ public final class Analyzers {
         return chain.toAnalyzer();
     }
 
-    private Analyzer analyzer(JsonOptions options) {
+    private Analyzer analyzer(String name, JsonOptions options) {
         String type = options.text("type", "custom");
-        if (type.equals("custom")) options.require("tokenizer");
+        if (type.equals("custom")) {
+            options.require("tokenizer");
+            positionGaps.put(name, options.integer("position_increment_gap", POSITION_GAP, 0, MAX_POSITION_GAP));
+        }
         Analyzer analyzer = type.equals("custom") ? chain(options) : BuiltInAnalyzers.create(type, options);
         if (analyzer == null) throw options.error("has the unsupported type [" + type + "]");
         // ElasticPress gives its analyzers a language, which OpenSearch ignores in all of these types.

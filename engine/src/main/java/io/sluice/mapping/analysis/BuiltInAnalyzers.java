@@ -1,5 +1,23 @@
 package io.sluice.mapping.analysis;
 
+import org.apache.lucene.analysis.hy.ArmenianAnalyzer;
+import org.apache.lucene.analysis.eu.BasqueAnalyzer;
+import org.apache.lucene.analysis.bn.BengaliAnalyzer;
+import org.apache.lucene.analysis.bg.BulgarianAnalyzer;
+import org.apache.lucene.analysis.ca.CatalanAnalyzer;
+import org.apache.lucene.analysis.et.EstonianAnalyzer;
+import org.apache.lucene.analysis.gl.GalicianAnalyzer;
+import org.apache.lucene.analysis.ga.IrishAnalyzer;
+import org.apache.lucene.analysis.lv.LatvianAnalyzer;
+import org.apache.lucene.analysis.lt.LithuanianAnalyzer;
+import org.apache.lucene.analysis.ckb.SoraniAnalyzer;
+import org.apache.lucene.analysis.cjk.CJKAnalyzer;
+import org.apache.lucene.analysis.el.GreekAnalyzer;
+import org.apache.lucene.analysis.fa.PersianAnalyzer;
+import org.apache.lucene.analysis.th.ThaiAnalyzer;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.analysis.LowerCaseFilter;
 import io.sluice.json.JsonOptions;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -31,7 +49,7 @@ import org.apache.lucene.analysis.sv.SwedishAnalyzer;
 import org.apache.lucene.analysis.tr.TurkishAnalyzer;
 import org.jspecify.annotations.Nullable;
 
-/** The analyzers that need no chain, and the stop words of their languages. */
+/** The analyzers that have a type of their own, and the stop words of their languages. */
 final class BuiltInAnalyzers {
     private static final int BYTES_FOR_A_WORD = 48;
 
@@ -51,6 +69,8 @@ final class BuiltInAnalyzers {
             case "keyword" -> Analyzers.KEYWORD;
             case "whitespace" -> new WhitespaceAnalyzer();
             case "stop" -> new StopAnalyzer(stopWords(options, EnglishAnalyzer.ENGLISH_STOP_WORDS_SET));
+            case "pattern" -> pattern(options);
+            case "icu_analyzer" -> IcuSteps.analyzer(options);
             default -> {
                 Language language = language(type);
                 if (language == null) yield null;
@@ -59,6 +79,14 @@ final class BuiltInAnalyzers {
                         .apply(stopWords(options, language.stopWords().get()), unstemmed);
             }
         };
+    }
+
+    private static Analyzer pattern(JsonOptions options) {
+        Chain chain = new Chain(List.of(), MeteredPatternTokenizer.read(options, MeteredPatternTokenizer.SPLIT), List.of(), Set.of(Trait.METERED));
+        if (options.flag("lowercase", true)) chain = chain.then(TokenFilters.normalizing(LowerCaseFilter::new));
+        CharArraySet stop = stopWords(options, CharArraySet.EMPTY_SET);
+        if (!stop.isEmpty()) chain = chain.then(TokenFilters.dropping(term -> stop.contains(term.buffer(), 0, term.length())));
+        return chain.toAnalyzer();
     }
 
     /** The {@code stopwords} option: words, and lists named like {@code _english_}. */
@@ -81,24 +109,39 @@ final class BuiltInAnalyzers {
     private static @Nullable Language language(String name) {
         return switch (name) {
             case "arabic" -> new Language(ArabicAnalyzer::getDefaultStopSet, ArabicAnalyzer::new);
+            case "armenian" -> new Language(ArmenianAnalyzer::getDefaultStopSet, ArmenianAnalyzer::new);
+            case "basque" -> new Language(BasqueAnalyzer::getDefaultStopSet, BasqueAnalyzer::new);
+            case "bengali" -> new Language(BengaliAnalyzer::getDefaultStopSet, BengaliAnalyzer::new);
             case "brazilian" -> new Language(BrazilianAnalyzer::getDefaultStopSet, BrazilianAnalyzer::new);
+            case "bulgarian" -> new Language(BulgarianAnalyzer::getDefaultStopSet, BulgarianAnalyzer::new);
+            case "catalan" -> new Language(CatalanAnalyzer::getDefaultStopSet, CatalanAnalyzer::new);
+            case "cjk" -> new Language(CJKAnalyzer::getDefaultStopSet, (stop, _) -> new CJKAnalyzer(stop));
             case "czech" -> new Language(CzechAnalyzer::getDefaultStopSet, CzechAnalyzer::new);
             case "danish" -> new Language(DanishAnalyzer::getDefaultStopSet, DanishAnalyzer::new);
             case "dutch" -> new Language(DutchAnalyzer::getDefaultStopSet, DutchAnalyzer::new);
             case "english" -> new Language(EnglishAnalyzer::getDefaultStopSet, EnglishAnalyzer::new);
+            case "estonian" -> new Language(EstonianAnalyzer::getDefaultStopSet, EstonianAnalyzer::new);
             case "finnish" -> new Language(FinnishAnalyzer::getDefaultStopSet, FinnishAnalyzer::new);
             case "french" -> new Language(FrenchAnalyzer::getDefaultStopSet, FrenchAnalyzer::new);
+            case "galician" -> new Language(GalicianAnalyzer::getDefaultStopSet, GalicianAnalyzer::new);
             case "german" -> new Language(GermanAnalyzer::getDefaultStopSet, GermanAnalyzer::new);
+            case "greek" -> new Language(GreekAnalyzer::getDefaultStopSet, (stop, _) -> new GreekAnalyzer(stop));
             case "hindi" -> new Language(HindiAnalyzer::getDefaultStopSet, HindiAnalyzer::new);
             case "hungarian" -> new Language(HungarianAnalyzer::getDefaultStopSet, HungarianAnalyzer::new);
             case "indonesian" -> new Language(IndonesianAnalyzer::getDefaultStopSet, IndonesianAnalyzer::new);
+            case "irish" -> new Language(IrishAnalyzer::getDefaultStopSet, IrishAnalyzer::new);
             case "italian" -> new Language(ItalianAnalyzer::getDefaultStopSet, ItalianAnalyzer::new);
+            case "latvian" -> new Language(LatvianAnalyzer::getDefaultStopSet, LatvianAnalyzer::new);
+            case "lithuanian" -> new Language(LithuanianAnalyzer::getDefaultStopSet, LithuanianAnalyzer::new);
             case "norwegian" -> new Language(NorwegianAnalyzer::getDefaultStopSet, NorwegianAnalyzer::new);
+            case "persian" -> new Language(PersianAnalyzer::getDefaultStopSet, (stop, _) -> new PersianAnalyzer(stop));
             case "portuguese" -> new Language(PortugueseAnalyzer::getDefaultStopSet, PortugueseAnalyzer::new);
             case "romanian" -> new Language(RomanianAnalyzer::getDefaultStopSet, RomanianAnalyzer::new);
             case "russian" -> new Language(RussianAnalyzer::getDefaultStopSet, RussianAnalyzer::new);
+            case "sorani" -> new Language(SoraniAnalyzer::getDefaultStopSet, SoraniAnalyzer::new);
             case "spanish" -> new Language(SpanishAnalyzer::getDefaultStopSet, SpanishAnalyzer::new);
             case "swedish" -> new Language(SwedishAnalyzer::getDefaultStopSet, SwedishAnalyzer::new);
+            case "thai" -> new Language(ThaiAnalyzer::getDefaultStopSet, (stop, _) -> new ThaiAnalyzer(stop));
             case "turkish" -> new Language(TurkishAnalyzer::getDefaultStopSet, TurkishAnalyzer::new);
             default -> null;
         };

@@ -30,6 +30,7 @@ final class CharFilters {
                 Set<String> kept = Set.copyOf(options.texts("escaped_tags"));
                 yield new Step(reader -> new HTMLStripCharFilter(reader, kept), 1, Set.of(Trait.STRIPS_HTML));
             }
+            case "icu_normalizer" -> IcuSteps.charNormalizer(options);
             case "mapping" -> mapping(options);
             case "pattern_replace" ->
                 new Step(
@@ -62,7 +63,7 @@ final class CharFilters {
         return new Step(reader -> new MappingCharFilter(rules, metered.apply(reader)), growth, Set.of(Trait.METERED));
     }
 
-    private static String unescape(String text) {
+    static String unescape(String text) {
         return ESCAPE.matcher(text).replaceAll(match -> {
             String code = match.group(1);
             if (code.length() == 5)

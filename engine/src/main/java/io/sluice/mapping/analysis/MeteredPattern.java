@@ -1,5 +1,6 @@
 package io.sluice.mapping.analysis;
 
+import java.util.stream.IntStream;
 import io.sluice.error.SluiceException;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +132,27 @@ public final class MeteredPattern {
                             ? text
                             : out.append(text, done, text.length()).toString(),
                     edits);
+        });
+    }
+
+    int groupCount() {
+        return pattern.matcher("").groupCount();
+    }
+
+    /** The start and the end, in turn, of these groups in each match. Empty groups are left out, but for the whole match. */
+    int[] spans(String text, int firstGroup, int lastGroup) {
+        return metered(text, meter -> {
+            Matcher match = matcher(meter);
+            IntStream.Builder spans = IntStream.builder();
+            for (int from = 0; from <= text.length() && find(match, meter, from); ) {
+                for (int group = firstGroup; group <= lastGroup; group++) {
+                    meter.step();
+                    if (group == 0 || match.end(group) > match.start(group))
+                        spans.add(match.start(group)).add(match.end(group));
+                }
+                from = match.end() > match.start() ? match.end() : placeAfter(text, match.start());
+            }
+            return spans.build().toArray();
         });
     }
 

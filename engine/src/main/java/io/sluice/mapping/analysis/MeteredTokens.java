@@ -20,6 +20,8 @@ final class MeteredTokens {
     private static final int COPIED_CHARACTERS_FOR_A_STEP = 32;
     /** Of the square of a token's length; see {@link Trait#SHIFTS}. */
     private static final int SHIFTED_CHARACTERS_FOR_A_STEP = 4096;
+    /** See {@link Trait#TRANSLITERATES}. */
+    private static final int STEPS_FOR_A_TRANSLITERATED_CHARACTER = 200;
     /** No shorter token is worth counting as memory, and no longer one can be indexed. */
     private static final int LONG_TOKEN = 64 << 10;
     /** Folding to ASCII can make four characters of one. */
@@ -82,6 +84,7 @@ final class MeteredTokens {
         private boolean keptByPosition;
         private boolean keptInGraph;
         private boolean shifted;
+        private boolean transliterated;
         private boolean split;
         private int length;
         /** What the next step holds of this one's tokens. */
@@ -99,6 +102,7 @@ final class MeteredTokens {
             keptByPosition = next.contains(Trait.KEEPS_POSITION);
             keptInGraph = next.contains(Trait.KEEPS_GRAPH);
             shifted = next.contains(Trait.SHIFTS);
+            transliterated = next.contains(Trait.TRANSLITERATES);
             split = next.contains(Trait.MULTIPLIES);
         }
 
@@ -118,6 +122,7 @@ final class MeteredTokens {
             meter.addSteps(1
                     + length / CHARACTERS_FOR_A_STEP
                     + (before == null ? 0 : before.length / COPIED_CHARACTERS_FOR_A_STEP)
+                    + (transliterated ? (long) length * STEPS_FOR_A_TRANSLITERATED_CHARACTER : 0)
                     + (shifted ? (long) length * length / SHIFTED_CHARACTERS_FOR_A_STEP : 0));
             if (before == null) longestWord = Math.max(longestWord, length);
             if (length > LONG_TOKEN) countLongToken();

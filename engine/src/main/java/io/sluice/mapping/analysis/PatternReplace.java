@@ -20,35 +20,12 @@ record PatternReplace(MeteredPattern pattern, Replacement replacement, boolean a
     private static final int SLACK = 256;
 
     static PatternReplace read(JsonOptions options, boolean all, boolean corrected) {
-        MeteredPattern pattern;
-        try {
-            pattern = new MeteredPattern(options.requireText("pattern"), flags(options), corrected);
-        } catch (IllegalArgumentException e) {
-            throw options.error("has an invalid [pattern]: " + e.getMessage());
-        }
+        MeteredPattern pattern = PatternOptions.compile(options, "pattern", options.requireText("pattern"), PatternOptions.flags(options), corrected);
         try {
             return new PatternReplace(pattern, pattern.replacement(options.text("replacement", "")), all);
         } catch (IllegalArgumentException e) {
             throw options.error("has an invalid [replacement]: " + e.getMessage());
         }
-    }
-
-    private static int flags(JsonOptions options) {
-        int flags = 0;
-        for (String name : options.text("flags", "").toUpperCase(Locale.ROOT).split("\\|", -1)) {
-            flags |= switch (name.strip()) {
-                case "" -> 0;
-                case "CASE_INSENSITIVE" -> Pattern.CASE_INSENSITIVE;
-                case "MULTILINE" -> Pattern.MULTILINE;
-                case "DOTALL" -> Pattern.DOTALL;
-                case "UNICODE_CASE" -> Pattern.UNICODE_CASE;
-                case "UNIX_LINES" -> Pattern.UNIX_LINES;
-                case "LITERAL" -> Pattern.LITERAL;
-                case "UNICODE_CHAR_CLASS", "UNICODE_CHARACTER_CLASS" -> Pattern.UNICODE_CHARACTER_CLASS;
-                default -> throw options.error("does not support the flag [" + name + "]");
-            };
-        }
-        return flags;
     }
 
     TokenStream inTokens(TokenStream tokens) {

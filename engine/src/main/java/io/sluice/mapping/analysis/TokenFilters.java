@@ -1,5 +1,6 @@
 package io.sluice.mapping.analysis;
 
+import org.apache.lucene.analysis.miscellaneous.KeywordMarkerFilter;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Chain.Filter;
@@ -51,13 +52,15 @@ final class TokenFilters {
     static Filter create(JsonOptions options, Chain before, int maxNgramDiff, int maxShingleDiff, Edition edition) {
         String type = options.requireText("type");
         return switch (type) {
-            case "lowercase" -> normalizing(LowerCaseFilter::new);
+            case "lowercase" -> LanguageFilters.lowercase(options);
             case "uppercase" -> normalizing(UpperCaseFilter::new);
             case "trim" -> normalizing(TrimFilter::new);
             case "decimal_digit" -> normalizing(DecimalDigitFilter::new).with(Trait.SHIFTS);
             case "cjk_width" -> normalizing(CJKWidthFilter::new).with(Trait.SHIFTS);
-            case "german_normalization" ->
-                normalizing(GermanNormalizationFilter::new).with(Trait.SHIFTS);
+            case "cjk_bigram" -> LanguageFilters.bigrams(options);
+            case "icu_normalizer" -> IcuSteps.tokenNormalizer(options);
+            case "icu_folding" -> IcuSteps.folding(options);
+            case "icu_transform" -> IcuSteps.transform(options);
             case "asciifolding" ->
                 options.flag("preserve_original", false)
                         ? new Filter(Kind.NORMALIZING, in -> new ASCIIFoldingFilter(in, true), ASCIIFoldingFilter::new)
@@ -86,10 +89,7 @@ final class TokenFilters {
                 options.onlyDefault("remove_trailing", "true");
                 yield dropping(term -> words.contains(term.buffer(), 0, term.length()));
             }
-            case "keyword_marker" -> {
-                var words = new CharArraySet(options.words("keywords"), options.flag("ignore_case", false));
-                yield other(in -> new SetKeywordMarkerFilter(in, words));
-            }
+            case "keyword_marker" -> keywordMarker(options);
             case "length" -> {
                 int min = options.integer("min", 0, 0, Integer.MAX_VALUE);
                 int max = options.integer("max", Integer.MAX_VALUE, min, Integer.MAX_VALUE);
@@ -114,12 +114,18 @@ final class TokenFilters {
                                                 options, options.flag("all", true), edition.includes(Edition.SINCE_0_3))
                                         ::inTokens)
                         .with(Trait.METERED);
+            case "pattern_capture" -> other(CaptureFilter.read(options)).with(Trait.METERED).with(Trait.MULTIPLIES);
+            case "word_delimiter" -> other(WordDelimiters.flat(options)).with(Trait.MULTIPLIES).with(Trait.SHIFTS_NODES);
             case "word_delimiter_graph" ->
-                wordDelimiter(options).with(Trait.SPLITS).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
+                other(WordDelimiters.graph(options)).with(Trait.SPLITS).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
             case "synonym" -> synonyms(options, before, false, edition).with(Trait.MULTIPLIES);
             case "synonym_graph" ->
                 synonyms(options, before, true, edition).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
-            default -> throw options.error("has the unsupported type [" + type + "]");
+            default -> {
+                UnaryOperator<TokenStream> normalization = LanguageFilters.normalization(type);
+                if (normalization == null) throw options.error("has the unsupported type [" + type + "]");
+                yield normalizing(normalization).with(Trait.SHIFTS);
+            }
         };
     }
 
@@ -167,6 +173,23 @@ final class TokenFilters {
         return difference > 0 ? filter.with(Trait.SHINGLED) : filter;
     }
 
+    private static Filter keywordMarker(JsonOptions options) {
+        var words = new CharArraySet(options.words("keywords"), options.flag("ignore_case", false));
+        String source = options.text("keywords_pattern");
+        if (source == null) return other(in -> new SetKeywordMarkerFilter(in, words));
+        if (!words.isEmpty()) throw options.error("may have [keywords] or [keywords_pattern], not both");
+        MeteredPattern pattern = PatternOptions.compile(options, "keywords_pattern", source, 0, true);
+        return other(in -> new KeywordMarkerFilter(in) {
+                    private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+
+                    @Override
+                    protected boolean isKeyword() {
+                        return pattern.matches(term.toString());
+                    }
+                })
+                .with(Trait.METERED);
+    }
+
     private static Filter stemmerOverride(JsonOptions options) {
         if (options.get("rules_path") != null)
             throw options.error("does not support [rules_path]; list them in [rules]");
@@ -189,23 +212,6 @@ final class TokenFilters {
         }
     }
 
-    private static Filter wordDelimiter(JsonOptions options) {
-        int flags = (options.flag("generate_word_parts", true) ? WordDelimiterGraphFilter.GENERATE_WORD_PARTS : 0)
-                | (options.flag("generate_number_parts", true) ? WordDelimiterGraphFilter.GENERATE_NUMBER_PARTS : 0)
-                | (options.flag("catenate_words", false) ? WordDelimiterGraphFilter.CATENATE_WORDS : 0)
-                | (options.flag("catenate_numbers", false) ? WordDelimiterGraphFilter.CATENATE_NUMBERS : 0)
-                | (options.flag("catenate_all", false) ? WordDelimiterGraphFilter.CATENATE_ALL : 0)
-                | (options.flag("split_on_case_change", true) ? WordDelimiterGraphFilter.SPLIT_ON_CASE_CHANGE : 0)
-                | (options.flag("preserve_original", false) ? WordDelimiterGraphFilter.PRESERVE_ORIGINAL : 0)
-                | (options.flag("split_on_numerics", true) ? WordDelimiterGraphFilter.SPLIT_ON_NUMERICS : 0)
-                | (options.flag("stem_english_possessive", true) ? WordDelimiterGraphFilter.STEM_ENGLISH_POSSESSIVE : 0)
-                | (options.flag("ignore_keywords", false) ? WordDelimiterGraphFilter.IGNORE_KEYWORDS : 0);
-        boolean adjustOffsets = options.flag("adjust_offsets", true);
-        var protectedWords = new CharArraySet(options.words("protected_words"), false);
-        return other(in -> new WordDelimiterGraphFilter(
-                in, adjustOffsets, WordDelimiterIterator.DEFAULT_WORD_DELIM_TABLE, flags, protectedWords));
-    }
-
     // OpenSearch's [synonym] is Lucene's deprecated filter, whose positions differ from a flattened graph's.
     @SuppressWarnings("deprecation")
     private static Filter synonyms(JsonOptions options, Chain before, boolean graph, Edition edition) {
@@ -223,15 +229,15 @@ final class TokenFilters {
         return other(DuplicatesFilter::new).with(Trait.KEEPS_POSITION).with(Trait.DROPS);
     }
 
-    private static Filter dropping(Predicate<CharTermAttribute> unwanted) {
+    static Filter dropping(Predicate<CharTermAttribute> unwanted) {
         return other(in -> new DroppingFilter(in, unwanted)).with(Trait.DROPS);
     }
 
-    private static Filter normalizing(UnaryOperator<TokenStream> wrap) {
+    static Filter normalizing(UnaryOperator<TokenStream> wrap) {
         return new Filter(Kind.NORMALIZING, wrap, wrap);
     }
 
-    private static Filter other(UnaryOperator<TokenStream> wrap) {
+    static Filter other(UnaryOperator<TokenStream> wrap) {
         return new Filter(Kind.OTHER, wrap, UnaryOperator.identity());
     }
 }

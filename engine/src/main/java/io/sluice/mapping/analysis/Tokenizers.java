@@ -1,5 +1,7 @@
 package io.sluice.mapping.analysis;
 
+import org.apache.lucene.analysis.th.ThaiTokenizer;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.JsonOptions;
 import java.util.function.IntPredicate;
@@ -35,6 +37,9 @@ final class Tokenizers {
         return switch (type) {
             case "keyword" -> KeywordTokenizer::new;
             case "letter" -> LetterTokenizer::new;
+            case "thai" -> ThaiTokenizer::new;
+            case "icu_tokenizer" -> IcuSteps::tokenizer;
+            case "pattern" -> MeteredPatternTokenizer.read(options, options.integer("group", MeteredPatternTokenizer.SPLIT, MeteredPatternTokenizer.SPLIT, Integer.MAX_VALUE));
             case "standard" -> {
                 int length = maxTokenLength(options);
                 yield () -> {
@@ -79,8 +84,11 @@ final class Tokenizers {
         };
     }
 
-    static boolean multiplies(JsonNode definition) {
-        return definition.path("type").asText().endsWith("ngram");
+    static Set<Trait> traits(JsonNode definition) {
+        String type = definition.path("type").asText();
+        // A group in a lookahead can catch the same characters many times.
+        if (type.equals("pattern")) return Set.of(Trait.METERED, Trait.MULTIPLIES);
+        return type.endsWith("ngram") ? Set.of(Trait.MULTIPLIES) : Set.of();
     }
 
     static int maxTokenLength(JsonOptions options) {

@@ -34,6 +34,8 @@ public enum Trait {
     TANGLES_PATHS,
     /** It may move the rest of a token for each character that it changes. */
     SHIFTS,
+    /** It takes microseconds for each character. */
+    TRANSLITERATES,
     /** It cuts off the end of a long token. */
     TRUNCATES,
     /** It remembers every token that it lets through. */

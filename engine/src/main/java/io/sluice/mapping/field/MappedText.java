@@ -24,11 +24,6 @@ import org.apache.lucene.util.BytesRef;
 
 /** A string that an analyzer splits into terms. */
 public final class MappedText extends MappedTerms {
-    /** The default gap between the values of an array, so that no phrase spans two. */
-    public static final int POSITION_GAP = 100;
-
-    /** With the limit on one document's values, this keeps positions inside an int. */
-    private static final int MAX_POSITION_GAP = 10_000;
     /** A shorter text could hold a term that is too long only if its analyzer made it 32 times longer. */
     private static final int SAFE_LENGTH = 1024;
 
@@ -67,7 +62,7 @@ public final class MappedText extends MappedTerms {
         alwaysMeasured = Trait.METERED.isOf(analyzer) || Trait.MULTIPLIES.isOf(analyzer);
         searchAnalyzer = analyzers.requireAnalyzer(searchName, SluiceException::mapping);
         phraseAnalyzer = analyzers.requireAnalyzer(phraseName, SluiceException::mapping);
-        positionGap = options.integer("position_increment_gap", POSITION_GAP, 0, MAX_POSITION_GAP);
+        positionGap = options.integer("position_increment_gap", analyzers.positionGap(indexName), 0, Analyzers.MAX_POSITION_GAP);
         indexingAnalyzer = new IndexingAnalyzer(analyzer, positionGap);
         luceneType.setOmitNorms(!options.flag("norms", true));
         luceneType.setIndexOptions(
