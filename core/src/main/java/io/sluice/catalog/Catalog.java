@@ -34,7 +34,8 @@ public final class Catalog {
             SortedMap<String, IndexMetadata> indices,
             List<ShardId> deleted,
             Holds holds,
-            StoredScripts scripts) {}
+            StoredScripts scripts,
+            StoredTemplates templates) {}
 
     public Catalog(String clusterUuid, long version, SortedMap<String, IndexMetadata> indices, List<ShardId> deleted) {
         this(new State(
@@ -44,7 +45,8 @@ public final class Catalog {
                 byName(indices.values()),
                 List.copyOf(deleted),
                 Holds.NONE,
-                StoredScripts.NONE));
+                StoredScripts.NONE,
+                StoredTemplates.NONE));
     }
 
     private Catalog(State state) {
@@ -87,6 +89,10 @@ public final class Catalog {
 
     public StoredScripts scripts() {
         return state.scripts;
+    }
+
+    public StoredTemplates templates() {
+        return state.templates;
     }
 
     /** A definition that was uploaded before this last rose can no longer enter the catalog, so cleanup may take it. */
@@ -132,12 +138,20 @@ public final class Catalog {
     }
 
     public Catalog with(Holds next) {
-        return new Catalog(new State(clusterUuid(), version(), fence(), indices(), deleted(), next, scripts()));
+        return new Catalog(
+                new State(clusterUuid(), version(), fence(), indices(), deleted(), next, scripts(), templates()));
     }
 
     public Catalog with(StoredScripts next) {
         if (next.equals(scripts())) return this;
-        return new Catalog(new State(clusterUuid(), version(), fence(), indices(), deleted(), holds(), next));
+        return new Catalog(
+                new State(clusterUuid(), version(), fence(), indices(), deleted(), holds(), next, templates()));
+    }
+
+    public Catalog with(StoredTemplates next) {
+        if (next.equals(templates())) return this;
+        return new Catalog(
+                new State(clusterUuid(), version(), fence(), indices(), deleted(), holds(), scripts(), next));
     }
 
     /** Throws a 400 while a snapshot of the index is being taken, which its user may be counting on. */
@@ -179,7 +193,8 @@ public final class Catalog {
 
     /** Of two with one name, the later counts. */
     Catalog withIndices(Collection<IndexMetadata> next) {
-        return new Catalog(new State(clusterUuid(), version(), fence(), byName(next), deleted(), holds(), scripts()));
+        return new Catalog(
+                new State(clusterUuid(), version(), fence(), byName(next), deleted(), holds(), scripts(), templates()));
     }
 
     Catalog withDefinitions(Function<IndexMetadata, Definition> next) {
@@ -189,18 +204,21 @@ public final class Catalog {
     }
 
     Catalog withFenceRaised() {
-        return new Catalog(new State(clusterUuid(), version(), fence() + 1, indices(), deleted(), holds(), scripts()));
+        return new Catalog(new State(
+                clusterUuid(), version(), fence() + 1, indices(), deleted(), holds(), scripts(), templates()));
     }
 
     Catalog withVersion(long next) {
-        return new Catalog(new State(clusterUuid(), next, fence(), indices(), deleted(), holds(), scripts()));
+        return new Catalog(
+                new State(clusterUuid(), next, fence(), indices(), deleted(), holds(), scripts(), templates()));
     }
 
     private Catalog withDeleted(Stream<ShardId> next) {
-        return new Catalog(new State(clusterUuid(), version(), fence(), indices(), next.toList(), holds(), scripts()));
+        return new Catalog(new State(
+                clusterUuid(), version(), fence(), indices(), next.toList(), holds(), scripts(), templates()));
     }
 
-    /** Without the holds and the scripts, which a change seldom touches. */
+    /** Without the holds, the scripts and the templates, which a change seldom touches. */
     static Catalog readFrom(Decoder in) {
         return new Catalog(new State(
                 in.string(),
@@ -209,7 +227,8 @@ public final class Catalog {
                 byName(in.list(IndexMetadata::readFrom)),
                 List.copyOf(in.list(ShardId::readFrom)),
                 Holds.NONE,
-                StoredScripts.NONE));
+                StoredScripts.NONE,
+                StoredTemplates.NONE));
     }
 
     void writeTo(Encoder out) {

@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param removed the names that it no longer has
  * @param holds null if they are as they were
  * @param scripts likewise
+ * @param templates likewise
  */
 record CatalogDelta(
         long baseVersion,
         Catalog changed,
         List<String> removed,
         @Nullable Holds holds,
-        @Nullable StoredScripts scripts) {
+        @Nullable StoredScripts scripts,
+        @Nullable StoredTemplates templates) {
     static CatalogDelta between(Catalog base, Catalog next) {
         List<IndexMetadata> differing = new ArrayList<>();
         for (IndexMetadata index : next.indices().values()) {
@@ -39,7 +41,8 @@ record CatalogDelta(
                         .filter(name -> !next.indices().containsKey(name))
                         .toList(),
                 base.holds().equals(next.holds()) ? null : next.holds(),
-                base.scripts().equals(next.scripts()) ? null : next.scripts());
+                base.scripts().equals(next.scripts()) ? null : next.scripts(),
+                base.templates().equals(next.templates()) ? null : next.templates());
     }
 
     /** The base must have {@link #baseVersion}. */
@@ -55,7 +58,8 @@ record CatalogDelta(
                                 : index));
         return changed.withIndices(indices.values())
                 .with(holds == null ? base.holds() : holds)
-                .with(scripts == null ? base.scripts() : scripts);
+                .with(scripts == null ? base.scripts() : scripts)
+                .with(templates == null ? base.templates() : templates);
     }
 
     byte[] toBytes() {
@@ -67,6 +71,7 @@ record CatalogDelta(
         return out.strings(removed)
                 .optional(holds, Holds::writeTo)
                 .optional(scripts, StoredScripts::writeTo)
+                .optional(templates, StoredTemplates::writeTo)
                 .toBytes();
     }
 
@@ -77,6 +82,7 @@ record CatalogDelta(
                 Catalog.readFrom(in),
                 in.strings(),
                 in.optional(Holds::readFrom),
-                in.optional(StoredScripts::readFrom));
+                in.optional(StoredScripts::readFrom),
+                in.optional(StoredTemplates::readFrom));
     }
 }

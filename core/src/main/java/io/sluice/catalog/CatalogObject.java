@@ -33,10 +33,12 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
         return Envelope.CATALOG.wrap(out -> {
             catalog.withDefinitions(index -> index.definition().reference()).writeTo(out);
             out.list(recentChanges, (id, _) -> out.fixedLong(id));
-            boolean hasScripts = !catalog.scripts().equals(StoredScripts.NONE);
-            if (hasScripts || !catalog.holds().equals(Holds.NONE))
+            boolean hasTemplates = !catalog.templates().equals(StoredTemplates.NONE);
+            boolean writesScripts = hasTemplates || !catalog.scripts().equals(StoredScripts.NONE);
+            if (writesScripts || !catalog.holds().equals(Holds.NONE))
                 catalog.holds().writeTo(out);
-            if (hasScripts) catalog.scripts().writeTo(out);
+            if (writesScripts) catalog.scripts().writeTo(out);
+            if (hasTemplates) catalog.templates().writeTo(out);
         });
     }
 
@@ -47,6 +49,7 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
         List<Long> changes = in.list(Decoder::fixedLong);
         if (in.remaining() > 0) catalog = catalog.with(Holds.readFrom(in));
         if (in.remaining() > 0) catalog = catalog.with(StoredScripts.readFrom(in));
+        if (in.remaining() > 0) catalog = catalog.with(StoredTemplates.readFrom(in));
         return new CatalogObject(in.format(), catalog, changes);
     }
 }

@@ -1,44 +1,43 @@
 package io.sluice.mapping.analysis;
 
-import org.apache.lucene.analysis.hy.ArmenianAnalyzer;
-import org.apache.lucene.analysis.eu.BasqueAnalyzer;
-import org.apache.lucene.analysis.bn.BengaliAnalyzer;
-import org.apache.lucene.analysis.bg.BulgarianAnalyzer;
-import org.apache.lucene.analysis.ca.CatalanAnalyzer;
-import org.apache.lucene.analysis.et.EstonianAnalyzer;
-import org.apache.lucene.analysis.gl.GalicianAnalyzer;
-import org.apache.lucene.analysis.ga.IrishAnalyzer;
-import org.apache.lucene.analysis.lv.LatvianAnalyzer;
-import org.apache.lucene.analysis.lt.LithuanianAnalyzer;
-import org.apache.lucene.analysis.ckb.SoraniAnalyzer;
-import org.apache.lucene.analysis.cjk.CJKAnalyzer;
-import org.apache.lucene.analysis.el.GreekAnalyzer;
-import org.apache.lucene.analysis.fa.PersianAnalyzer;
-import org.apache.lucene.analysis.th.ThaiAnalyzer;
+import io.sluice.json.JsonOptions;
 import java.util.List;
 import java.util.Set;
-import org.apache.lucene.analysis.LowerCaseFilter;
-import io.sluice.json.JsonOptions;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.ar.ArabicAnalyzer;
+import org.apache.lucene.analysis.bg.BulgarianAnalyzer;
+import org.apache.lucene.analysis.bn.BengaliAnalyzer;
 import org.apache.lucene.analysis.br.BrazilianAnalyzer;
+import org.apache.lucene.analysis.ca.CatalanAnalyzer;
+import org.apache.lucene.analysis.cjk.CJKAnalyzer;
+import org.apache.lucene.analysis.ckb.SoraniAnalyzer;
 import org.apache.lucene.analysis.core.SimpleAnalyzer;
 import org.apache.lucene.analysis.core.StopAnalyzer;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
 import org.apache.lucene.analysis.cz.CzechAnalyzer;
 import org.apache.lucene.analysis.da.DanishAnalyzer;
 import org.apache.lucene.analysis.de.GermanAnalyzer;
+import org.apache.lucene.analysis.el.GreekAnalyzer;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.es.SpanishAnalyzer;
+import org.apache.lucene.analysis.et.EstonianAnalyzer;
+import org.apache.lucene.analysis.eu.BasqueAnalyzer;
+import org.apache.lucene.analysis.fa.PersianAnalyzer;
 import org.apache.lucene.analysis.fi.FinnishAnalyzer;
 import org.apache.lucene.analysis.fr.FrenchAnalyzer;
+import org.apache.lucene.analysis.ga.IrishAnalyzer;
+import org.apache.lucene.analysis.gl.GalicianAnalyzer;
 import org.apache.lucene.analysis.hi.HindiAnalyzer;
 import org.apache.lucene.analysis.hu.HungarianAnalyzer;
+import org.apache.lucene.analysis.hy.ArmenianAnalyzer;
 import org.apache.lucene.analysis.id.IndonesianAnalyzer;
 import org.apache.lucene.analysis.it.ItalianAnalyzer;
+import org.apache.lucene.analysis.lt.LithuanianAnalyzer;
+import org.apache.lucene.analysis.lv.LatvianAnalyzer;
 import org.apache.lucene.analysis.nl.DutchAnalyzer;
 import org.apache.lucene.analysis.no.NorwegianAnalyzer;
 import org.apache.lucene.analysis.pt.PortugueseAnalyzer;
@@ -46,6 +45,7 @@ import org.apache.lucene.analysis.ro.RomanianAnalyzer;
 import org.apache.lucene.analysis.ru.RussianAnalyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.sv.SwedishAnalyzer;
+import org.apache.lucene.analysis.th.ThaiAnalyzer;
 import org.apache.lucene.analysis.tr.TurkishAnalyzer;
 import org.jspecify.annotations.Nullable;
 
@@ -82,10 +82,15 @@ final class BuiltInAnalyzers {
     }
 
     private static Analyzer pattern(JsonOptions options) {
-        Chain chain = new Chain(List.of(), MeteredPatternTokenizer.read(options, MeteredPatternTokenizer.SPLIT), List.of(), Set.of(Trait.METERED));
+        Chain chain = new Chain(
+                List.of(),
+                MeteredPatternTokenizer.read(options, MeteredPatternTokenizer.SPLIT),
+                List.of(),
+                Set.of(Trait.METERED));
         if (options.flag("lowercase", true)) chain = chain.then(TokenFilters.normalizing(LowerCaseFilter::new));
         CharArraySet stop = stopWords(options, CharArraySet.EMPTY_SET);
-        if (!stop.isEmpty()) chain = chain.then(TokenFilters.dropping(term -> stop.contains(term.buffer(), 0, term.length())));
+        if (!stop.isEmpty())
+            chain = chain.then(TokenFilters.dropping(term -> stop.contains(term.buffer(), 0, term.length())));
         return chain.toAnalyzer();
     }
 
@@ -98,7 +103,9 @@ final class BuiltInAnalyzers {
                 words.add(word);
             } else if (!word.equals("_none_")) {
                 Language language = language(word.substring(1, word.length() - 1));
-                if (language == null) throw options.error("names the unsupported stop word list [" + word + "]");
+                // OpenSearch takes _cjk_ for a word, so the analyzer's list would lose hits that it finds.
+                if (language == null || word.equals("_cjk_"))
+                    throw options.error("names the unsupported stop word list [" + word + "]");
                 words.addAll(language.stopWords().get());
             }
         }

@@ -71,13 +71,15 @@ final class IcuSteps {
         String id = options.text("id", "Null");
         boolean forward = options.choice("dir", Direction.FORWARD) == Direction.FORWARD;
         if (id.length() > MAX_OPTION_LENGTH || id.chars().filter(c -> c == ';').count() > MAX_TRANSFORMS)
-            throw options.error("has an [id] of over " + MAX_OPTION_LENGTH + " characters or " + MAX_TRANSFORMS + " transforms");
+            throw options.error(
+                    "has an [id] of over " + MAX_OPTION_LENGTH + " characters or " + MAX_TRANSFORMS + " transforms");
         // Each makes many letters of any letter, so a few in a row would fill the heap before a meter saw the token.
         String lower = id.toLowerCase(Locale.ROOT);
         if (lower.contains("hex") || lower.contains("name"))
             throw options.error("does not support the transforms [Hex] and [Name]");
         try {
-            Transliterator transform = Transliterator.getInstance(id, forward ? Transliterator.FORWARD : Transliterator.REVERSE);
+            Transliterator transform =
+                    Transliterator.getInstance(id, forward ? Transliterator.FORWARD : Transliterator.REVERSE);
             return inTokens(in -> new ICUTransformFilter(in, transform)).with(Trait.TRANSLITERATES);
         } catch (IllegalArgumentException e) {
             throw options.error("has an invalid [id]: " + e.getMessage());

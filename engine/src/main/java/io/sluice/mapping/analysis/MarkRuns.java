@@ -1,5 +1,6 @@
 package io.sluice.mapping.analysis;
 
+import com.ibm.icu.text.Normalizer2;
 import io.sluice.error.SluiceException;
 import java.io.IOException;
 import java.io.Reader;
@@ -7,7 +8,6 @@ import org.apache.lucene.analysis.CharFilter;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
-import com.ibm.icu.text.Normalizer2;
 
 /** Refuses a long run of combining marks, which ICU puts in order in a time that grows by the square of its length. */
 final class MarkRuns {
@@ -27,7 +27,8 @@ final class MarkRuns {
             if (Character.isHighSurrogate(unit)) continue;
             length = BOUNDARIES.hasBoundaryBefore(character) ? 0 : length + 1;
             if (length > LONGEST)
-                throw SluiceException.illegalArgument("a text that ICU analyzes may have " + LONGEST + " combining or invisible characters in a row");
+                throw SluiceException.illegalArgument(
+                        "a text that ICU analyzes may have " + LONGEST + " combining or invisible characters in a row");
         }
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.mapping.analysis;
 
-import java.util.stream.IntStream;
 import io.sluice.error.SluiceException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.IntStream;
 
 /**
  * A user's regular expression, in Java's syntax, whose work on a text is counted in <em>steps</em> and limited by the text's length.

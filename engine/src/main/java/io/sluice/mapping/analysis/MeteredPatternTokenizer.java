@@ -28,7 +28,8 @@ final class MeteredPatternTokenizer extends Tokenizer {
     }
 
     static Supplier<Tokenizer> read(JsonOptions options, int group) {
-        MeteredPattern pattern = PatternOptions.compile(options, "pattern", options.text("pattern", "\\W+"), PatternOptions.flags(options), true);
+        MeteredPattern pattern = PatternOptions.compile(
+                options, "pattern", options.text("pattern", "\\W+"), PatternOptions.flags(options), true);
         if (group > pattern.groupCount()) throw options.error("has a [pattern] with no [group] " + group);
         return () -> new MeteredPatternTokenizer(pattern, group);
     }

@@ -4,7 +4,6 @@ import io.sluice.json.JsonOptions;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
-import java.util.Locale;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -20,7 +19,8 @@ record PatternReplace(MeteredPattern pattern, Replacement replacement, boolean a
     private static final int SLACK = 256;
 
     static PatternReplace read(JsonOptions options, boolean all, boolean corrected) {
-        MeteredPattern pattern = PatternOptions.compile(options, "pattern", options.requireText("pattern"), PatternOptions.flags(options), corrected);
+        MeteredPattern pattern = PatternOptions.compile(
+                options, "pattern", options.requireText("pattern"), PatternOptions.flags(options), corrected);
         try {
             return new PatternReplace(pattern, pattern.replacement(options.text("replacement", "")), all);
         } catch (IllegalArgumentException e) {

@@ -1,6 +1,5 @@
 package io.sluice.mapping.analysis;
 
-import org.apache.lucene.analysis.miscellaneous.KeywordMarkerFilter;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Chain.Filter;
@@ -12,25 +11,22 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.CharArraySet;
-import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.cjk.CJKWidthFilter;
 import org.apache.lucene.analysis.core.DecimalDigitFilter;
 import org.apache.lucene.analysis.core.FlattenGraphFilter;
 import org.apache.lucene.analysis.core.UpperCaseFilter;
-import org.apache.lucene.analysis.de.GermanNormalizationFilter;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.en.KStemFilter;
 import org.apache.lucene.analysis.en.PorterStemFilter;
 import org.apache.lucene.analysis.fr.FrenchAnalyzer;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.analysis.miscellaneous.KeywordMarkerFilter;
 import org.apache.lucene.analysis.miscellaneous.KeywordRepeatFilter;
 import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
 import org.apache.lucene.analysis.miscellaneous.StemmerOverrideFilter;
 import org.apache.lucene.analysis.miscellaneous.TrimFilter;
 import org.apache.lucene.analysis.miscellaneous.TruncateTokenFilter;
-import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
-import org.apache.lucene.analysis.miscellaneous.WordDelimiterIterator;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.ngram.NGramTokenFilter;
 import org.apache.lucene.analysis.reverse.ReverseStringFilter;
@@ -114,10 +110,15 @@ final class TokenFilters {
                                                 options, options.flag("all", true), edition.includes(Edition.SINCE_0_3))
                                         ::inTokens)
                         .with(Trait.METERED);
-            case "pattern_capture" -> other(CaptureFilter.read(options)).with(Trait.METERED).with(Trait.MULTIPLIES);
-            case "word_delimiter" -> other(WordDelimiters.flat(options)).with(Trait.MULTIPLIES).with(Trait.SHIFTS_NODES);
+            case "pattern_capture" ->
+                other(CaptureFilter.read(options)).with(Trait.METERED).with(Trait.MULTIPLIES);
+            case "word_delimiter" ->
+                other(WordDelimiters.flat(options)).with(Trait.MULTIPLIES).with(Trait.SHIFTS_NODES);
             case "word_delimiter_graph" ->
-                other(WordDelimiters.graph(options)).with(Trait.SPLITS).with(Trait.MULTIPLIES).with(Trait.BRANCHES);
+                other(WordDelimiters.graph(options))
+                        .with(Trait.SPLITS)
+                        .with(Trait.MULTIPLIES)
+                        .with(Trait.BRANCHES);
             case "synonym" -> synonyms(options, before, false, edition).with(Trait.MULTIPLIES);
             case "synonym_graph" ->
                 synonyms(options, before, true, edition).with(Trait.MULTIPLIES).with(Trait.BRANCHES);

@@ -1,9 +1,8 @@
 package io.sluice.mapping.analysis;
 
-import org.apache.lucene.analysis.th.ThaiTokenizer;
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.JsonOptions;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.TokenStream;
@@ -15,6 +14,7 @@ import org.apache.lucene.analysis.email.UAX29URLEmailTokenizer;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
 import org.apache.lucene.analysis.ngram.NGramTokenizer;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
+import org.apache.lucene.analysis.th.ThaiTokenizer;
 
 /** Steps that split text into tokens. */
 final class Tokenizers {
@@ -39,7 +39,14 @@ final class Tokenizers {
             case "letter" -> LetterTokenizer::new;
             case "thai" -> ThaiTokenizer::new;
             case "icu_tokenizer" -> IcuSteps::tokenizer;
-            case "pattern" -> MeteredPatternTokenizer.read(options, options.integer("group", MeteredPatternTokenizer.SPLIT, MeteredPatternTokenizer.SPLIT, Integer.MAX_VALUE));
+            case "pattern" ->
+                MeteredPatternTokenizer.read(
+                        options,
+                        options.integer(
+                                "group",
+                                MeteredPatternTokenizer.SPLIT,
+                                MeteredPatternTokenizer.SPLIT,
+                                Integer.MAX_VALUE));
             case "standard" -> {
                 int length = maxTokenLength(options);
                 yield () -> {

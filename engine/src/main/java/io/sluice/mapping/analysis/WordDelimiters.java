@@ -20,7 +20,8 @@ final class WordDelimiters {
     private WordDelimiters() {}
 
     static UnaryOperator<TokenStream> graph(JsonOptions options) {
-        int flags = flags(options) | (options.flag("ignore_keywords", false) ? WordDelimiterGraphFilter.IGNORE_KEYWORDS : 0);
+        int flags = flags(options)
+                | (options.flag("ignore_keywords", false) ? WordDelimiterGraphFilter.IGNORE_KEYWORDS : 0);
         boolean adjustOffsets = options.flag("adjust_offsets", true);
         byte[] types = types(options);
         var protectedWords = new CharArraySet(options.words("protected_words"), false);
@@ -45,17 +46,20 @@ final class WordDelimiters {
                 | (options.flag("split_on_case_change", true) ? WordDelimiterGraphFilter.SPLIT_ON_CASE_CHANGE : 0)
                 | (options.flag("preserve_original", false) ? WordDelimiterGraphFilter.PRESERVE_ORIGINAL : 0)
                 | (options.flag("split_on_numerics", true) ? WordDelimiterGraphFilter.SPLIT_ON_NUMERICS : 0)
-                | (options.flag("stem_english_possessive", true) ? WordDelimiterGraphFilter.STEM_ENGLISH_POSSESSIVE : 0);
+                | (options.flag("stem_english_possessive", true)
+                        ? WordDelimiterGraphFilter.STEM_ENGLISH_POSSESSIVE
+                        : 0);
     }
 
     private static byte[] types(JsonOptions options) {
         SortedMap<Character, Integer> given = new TreeMap<>();
         for (String rule : options.texts("type_table")) {
-            // As in OpenSearch, this is a comment, so the sign itself has to be escaped.
-            if (rule.isBlank() || rule.startsWith("#")) continue;
             int arrow = rule.lastIndexOf("=>");
-            String character = arrow < 0 ? "" : CharFilters.unescape(rule.substring(0, arrow).trim());
-            Integer type = arrow < 0 ? null : TYPES.get(rule.substring(arrow + 2).trim());
+            String character = arrow < 0
+                    ? ""
+                    : CharFilters.unescape(rule.substring(0, arrow).trim());
+            Integer type =
+                    arrow < 0 ? null : TYPES.get(rule.substring(arrow + 2).trim());
             if (character.length() != 1 || type == null)
                 throw options.error("has a rule in [type_table] that is not like [$ => DIGIT]: [" + rule + "]");
             given.put(character.charAt(0), type);

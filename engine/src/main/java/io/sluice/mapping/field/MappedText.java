@@ -62,7 +62,8 @@ public final class MappedText extends MappedTerms {
         alwaysMeasured = Trait.METERED.isOf(analyzer) || Trait.MULTIPLIES.isOf(analyzer);
         searchAnalyzer = analyzers.requireAnalyzer(searchName, SluiceException::mapping);
         phraseAnalyzer = analyzers.requireAnalyzer(phraseName, SluiceException::mapping);
-        positionGap = options.integer("position_increment_gap", analyzers.positionGap(indexName), 0, Analyzers.MAX_POSITION_GAP);
+        positionGap = options.integer(
+                "position_increment_gap", analyzers.positionGap(indexName), 0, Analyzers.MAX_POSITION_GAP);
         indexingAnalyzer = new IndexingAnalyzer(analyzer, positionGap);
         luceneType.setOmitNorms(!options.flag("norms", true));
         luceneType.setIndexOptions(

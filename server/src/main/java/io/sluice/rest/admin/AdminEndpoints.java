@@ -27,6 +27,7 @@ import io.sluice.rest.admin.indices.IndexLifecycle;
 import io.sluice.rest.admin.indices.OpenCloseEndpoints;
 import io.sluice.rest.admin.indices.ScriptEndpoints;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
+import io.sluice.rest.admin.indices.TemplateEndpoints;
 import io.sluice.rest.admin.indices.WildcardDeletes;
 import io.sluice.shard.LogLoss;
 import io.sluice.snapshot.Snapshots;
@@ -63,6 +64,7 @@ public final class AdminEndpoints {
                         new IndexEndpoints(resolver, editor, lifecycle, schemas, wildcards).routes(),
                         new AnalyzeEndpoint(resolver, schemas).routes(),
                         new ScriptEndpoints(resolver, editor).routes(),
+                        new TemplateEndpoints(resolver, editor).routes(),
                         new AliasEndpoints(resolver, editor, wildcards).routes(),
                         new SnapshotEndpoints(snapshots, resolver, editor, lifecycle, health, wildcards).routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),

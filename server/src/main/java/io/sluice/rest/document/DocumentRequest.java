@@ -59,15 +59,19 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
         Schema schema = schemas.of(target.index());
         onSchema(schema);
         String key = target.documentRouting(routing == null || routing.isEmpty() ? null : routing);
-        if (key != null) {
+        checkRouting(key, schema);
+        item = WriteRouter.Item.of(target.index(), operation(Objects.requireNonNull(id), key, catalog));
+        if (!target.aliases().isEmpty()) item = item.through(named);
+        return item;
+    }
+
+    void checkRouting(@Nullable String key, Schema schema) {
+        if (key != null && !key.isEmpty()) {
             Checks.routing(key);
         } else if (schema.routingRequired()) {
             throw new SluiceException(
                     400, "routing_missing_exception", "routing is required for [" + index + "]/[" + id + "]");
         }
-        item = WriteRouter.Item.of(target.index(), operation(Objects.requireNonNull(id), key, catalog));
-        if (!target.aliases().isEmpty()) item = item.through(named);
-        return item;
     }
 
     /** Takes it back to before {@link #resolve}. */

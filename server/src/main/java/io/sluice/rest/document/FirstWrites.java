@@ -2,6 +2,7 @@ package io.sluice.rest.document;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
+import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexTarget;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
 record FirstWrites(String name, List<WriteRequest> writes) {
     /** Creates the index if it would take one of the writes. If not, each gets the answer that it would have given. */
     CompletableFuture<IndexTarget> create(IndexCreator creator, Catalog catalog, MemoryClaim memory) {
-        EmptyIndex index = new EmptyIndex(memory);
         List<Outcome> refusals = new ArrayList<>();
         List<WriteRequest> creating =
                 writes.stream().filter(WriteRequest::createsIndex).toList();
+        if (creating.isEmpty()) return CompletableFuture.failedFuture(SluiceException.indexNotFound(name));
+        Schema schema = creator.schemaOfNew(name, catalog);
+        EmptyIndex index = new EmptyIndex(schema, memory);
         for (WriteRequest write : creating) {
-            Outcome refusal = refusalOf(write, index, catalog);
+            Outcome refusal = refusalOf(write, index, schema, catalog);
             if (refusal == null) return creator.createForWrite(name);
             refusals.add(refusal);
         }
@@ -30,9 +33,9 @@ record FirstWrites(String name, List<WriteRequest> writes) {
         return CompletableFuture.failedFuture(SluiceException.indexNotFound(name));
     }
 
-    private static @Nullable Outcome refusalOf(WriteRequest write, EmptyIndex index, Catalog catalog) {
+    private static @Nullable Outcome refusalOf(WriteRequest write, EmptyIndex index, Schema schema, Catalog catalog) {
         try {
-            if (write.routing != null) Checks.routing(write.routing);
+            write.checkRouting(write.routing, schema);
             return index.refusalOf(write.operation(Objects.requireNonNull(write.id), null, catalog));
         } catch (SluiceException e) {
             return new Outcome.Failed(e);

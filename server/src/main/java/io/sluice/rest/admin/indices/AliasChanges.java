@@ -60,10 +60,20 @@ public record AliasChanges(List<Action> actions, boolean ofNewIndex) {
                         .<Action>map(alias -> new Add(
                                 IndexExpression.of(List.of(index)),
                                 List.of(alias.getKey()),
-                                options(Bodies.object(
-                                        alias.getValue(), "alias", OPTION_FIELDS.toArray(String[]::new)))))
+                                onlyOptions(alias.getValue())))
                         .toList(),
                 true);
+    }
+
+    /** A new index's aliases, as an answer shows them. */
+    static ObjectNode canonical(ObjectNode aliases) {
+        ObjectNode shown = Json.object();
+        aliases.forEachEntry((alias, given) -> shown.set(alias, onlyOptions(given)));
+        return shown;
+    }
+
+    private static ObjectNode onlyOptions(JsonNode given) {
+        return options(Bodies.object(given, "alias", OPTION_FIELDS.toArray(String[]::new)));
     }
 
     static AliasChanges forRestored(IndexMetadata index) {

@@ -3,10 +3,12 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.StoredTemplates;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Uuids;
 import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 
 /** Creates indices, on request or on a first write, and waits until they can be used. */
@@ -37,6 +40,8 @@ public final class IndexLifecycle implements IndexCreator {
     /** The index exists. These say whether every live node knows of it, and whether enough of its copies serve. */
     record Outcome(boolean acknowledged, boolean shardsAcknowledged) {}
 
+    private record Draft(StoredTemplates templates, IndexMetadata index, AliasChanges aliases, int neededCopies) {}
+
     public IndexLifecycle(IndexResolver resolver, CatalogEditor editor, ClusterView cluster, HealthWatch health) {
         this.resolver = resolver;
         this.editor = editor;
@@ -52,28 +57,43 @@ public final class IndexLifecycle implements IndexCreator {
     CompletableFuture<Outcome> create(
             String name, ObjectNode body, String activeCopies, Duration storeTimeout, Duration timeout) {
         Bodies.object(body, "create index", "settings", "mappings", "aliases");
-        IndexMetadata index = IndexSettings.parse(body.path("settings"))
-                .newIndex(
-                        name,
-                        Uuids.next(random),
-                        System.currentTimeMillis(),
-                        untyped(Bodies.anyObject(body.path("mappings"), "mappings")));
-        AliasChanges aliases = AliasChanges.forNewIndex(name, Bodies.anyObject(body.path("aliases"), "aliases"));
-        int needed = neededCopies(activeCopies, index);
-        Predicate<ClusterHealth> enough =
-                now -> now.indices().size() == 1 && now.shards().allMatch(shard -> shard.active() >= needed);
-        return editor.store(new Narrowing(catalog -> add(catalog, index, aliases)), storeTimeout)
-                .thenCompose(stored -> {
-                    CompletableFuture<Boolean> acknowledged = editor.acknowledgment(stored, timeout);
-                    if (needed == 0) return acknowledged.thenApply(known -> new Outcome(known, true));
-                    // An index that is deleted meanwhile has nothing left to wait for.
-                    return health.await(
-                                    IndexExpression.lenient(List.of(name)),
-                                    now -> now.indices().isEmpty()
-                                            || (enough.test(now) && now.count(WantedCopy.State.INITIALIZING) == 0),
-                                    timeout)
-                            .thenCombine(acknowledged, (last, known) -> new Outcome(known, enough.test(last)));
-                });
+        Blueprint request = Blueprint.read(body);
+        AtomicReference<Draft> draft = new AtomicReference<>(
+                draft(name, request, activeCopies, resolver.cached().templates()));
+        Narrowing adding = new Narrowing(catalog -> {
+            // The templates that count are those of the catalog that the index enters.
+            if (!catalog.templates().equals(draft.get().templates()))
+                draft.set(draft(name, request, activeCopies, catalog.templates()));
+            return add(catalog, draft.get().index(), draft.get().aliases());
+        });
+        return editor.store(adding, storeTimeout).thenCompose(stored -> {
+            int needed = draft.get().neededCopies();
+            Predicate<ClusterHealth> enough =
+                    now -> now.indices().size() == 1 && now.shards().allMatch(shard -> shard.active() >= needed);
+            CompletableFuture<Boolean> acknowledged = editor.acknowledgment(stored, timeout);
+            if (needed == 0) return acknowledged.thenApply(known -> new Outcome(known, true));
+            // An index that is deleted meanwhile has nothing left to wait for.
+            return health.await(
+                            IndexExpression.lenient(List.of(name)),
+                            now -> now.indices().isEmpty()
+                                    || (enough.test(now) && now.count(WantedCopy.State.INITIALIZING) == 0),
+                            timeout)
+                    .thenCombine(acknowledged, (last, known) -> new Outcome(known, enough.test(last)));
+        });
+    }
+
+    private Draft draft(String name, Blueprint request, String activeCopies, StoredTemplates templates) {
+        Blueprint whole = TemplateRules.apply(templates, name, request);
+        IndexMetadata index = whole.newIndex(name, Uuids.next(random), System.currentTimeMillis());
+        return new Draft(
+                templates, index, AliasChanges.forNewIndex(name, whole.aliases()), neededCopies(activeCopies, index));
+    }
+
+    @Override
+    public Schema schemaOfNew(String name, Catalog catalog) {
+        IndexMetadata index =
+                draft(name, Blueprint.EMPTY, "1", catalog.templates()).index();
+        return Schema.of(index.settings(), index.mappings());
     }
 
     /** The catalog with a new index and its aliases, or a 400 if a name is taken or there is no room. */

@@ -49,7 +49,7 @@ final class Names {
         return !catalog.byAlias(name).isEmpty();
     }
 
-    private static @Nullable String flaw(String name) {
+    static @Nullable String flaw(String name) {
         if (name.isEmpty()) return "must not be empty";
         if (name.equals(".") || name.equals("..")) return "must not be '.' or '..'";
         if ("_-+".indexOf(name.charAt(0)) >= 0) return "must not start with '_', '-', or '+'";

@@ -1,0 +1,99 @@
+package io.sluice.rest.admin.indices;
+
+import io.sluice.catalog.StoredTemplates;
+import io.sluice.catalog.StoredTemplates.Key;
+import io.sluice.catalog.StoredTemplates.Kind;
+import io.sluice.error.SluiceException;
+import io.sluice.source.Wildcards;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Which templates shape a new index, and which changes to the templates are allowed. */
+final class TemplateRules {
+    private TemplateRules() {}
+
+    /** The composable template of the highest priority, or if none matches, every legacy one. The request wins over both. */
+    static Blueprint apply(StoredTemplates stored, String index, Blueprint request) {
+        Optional<Template> best = Template.allOf(stored, Kind.COMPOSABLE).stream()
+                .filter(template -> template.appliesTo(index))
+                .max(Comparator.comparingInt(Template::rank));
+        if (best.isPresent())
+            return composed(best.get(), stored).forIndex(index).under(request, MappingLayers::overlay);
+        return Template.allOf(stored, Kind.LEGACY).stream()
+                .filter(template -> template.appliesTo(index))
+                .sorted(Comparator.comparingInt(Template::rank).reversed())
+                .map(template -> template.blueprint().forIndex(index))
+                .reduce(request, (stronger, weaker) -> weaker.under(stronger, MappingLayers::blend));
+    }
+
+    private static Blueprint composed(Template template, StoredTemplates stored) {
+        Map<String, Template> components =
+                Template.allOf(stored, Kind.COMPONENT).stream().collect(Collectors.toMap(Template::name, each -> each));
+        List<String> missing = template.components().stream()
+                .filter(name -> !components.containsKey(name))
+                .toList();
+        if (!missing.isEmpty())
+            throw template.invalid("index template [" + template.name() + "] specifies component templates " + missing
+                    + " that do not exist");
+        Blueprint all = Blueprint.EMPTY;
+        for (String name : template.components())
+            all = all.under(Objects.requireNonNull(components.get(name)).blueprint(), MappingLayers::overlay);
+        return all.under(template.blueprint(), MappingLayers::overlay);
+    }
+
+    /** It compiles each template that the change affects, so that a mistake is not left for a first write to find. */
+    static StoredTemplates put(StoredTemplates before, Template template, boolean onlyIfNew) {
+        if (onlyIfNew && before.bodies().containsKey(template.key()))
+            throw SluiceException.illegalArgument("template [" + template.name() + "] already exists");
+        StoredTemplates after = before.with(template.key(), template.body().toString());
+        if (template.key().kind() == Kind.COMPOSABLE) {
+            refuseRivals(template, before);
+            composed(template, after).check();
+        } else {
+            template.blueprint().check();
+        }
+        for (Template user : usersOf(List.of(template.key()), after))
+            composed(user, after).check();
+        return after;
+    }
+
+    private static void refuseRivals(Template template, StoredTemplates stored) {
+        for (Template other : Template.allOf(stored, Kind.COMPOSABLE)) {
+            if (other.key().equals(template.key()) || other.rank() != template.rank() || !template.overlaps(other))
+                continue;
+            throw SluiceException.illegalArgument(
+                    "index template [" + template.name() + "] has index patterns " + template.patterns()
+                            + " that overlap those of [" + other.name() + "], " + other.patterns()
+                            + ", which has the same priority ["
+                            + other.rank() + "]. Give one a different priority");
+        }
+    }
+
+    static StoredTemplates delete(StoredTemplates before, Kind kind, String pattern) {
+        List<Key> keys = before.bodies().keySet().stream()
+                .filter(key -> key.kind() == kind && Wildcards.matches(pattern, key.name()))
+                .toList();
+        if (keys.isEmpty() && !pattern.equals("*"))
+            throw new SluiceException(
+                    404, "index_template_missing_exception", "index_template [" + pattern + "] missing");
+        List<Template> users = usersOf(keys, before);
+        if (!users.isEmpty())
+            throw SluiceException.illegalArgument("component templates [" + pattern
+                    + "] cannot be removed as they are still in use by index templates "
+                    + users.stream().map(Template::name).toList());
+        StoredTemplates after = before;
+        for (Key key : keys) after = after.without(key);
+        return after;
+    }
+
+    private static List<Template> usersOf(List<Key> keys, StoredTemplates stored) {
+        return Template.allOf(stored, Kind.COMPOSABLE).stream()
+                .filter(user ->
+                        user.components().stream().anyMatch(name -> keys.contains(new Key(Kind.COMPONENT, name))))
+                .toList();
+    }
+}
