@@ -9,7 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The cluster's index templates, each as JSON. They are part of the catalog, which must stay small. Immutable. */
-public record StoredTemplates(SortedMap<Key, String> bodies) {
+public record StoredTemplates(SortedMap<TemplateName, String> bodies) {
     public static final StoredTemplates NONE = new StoredTemplates(new TreeMap<>());
 
     /** Of names and bodies together. */
@@ -18,18 +18,18 @@ public record StoredTemplates(SortedMap<Key, String> bodies) {
     private static final int MAX_COUNT = 1_000;
 
     /** Each has names of its own. The order is stored. */
-    public enum Kind {
+    public enum TemplateKind {
         LEGACY,
         COMPOSABLE,
         COMPONENT
     }
 
-    public record Key(Kind kind, String name) implements Comparable<Key> {
-        private static final Comparator<Key> ORDER =
-                Comparator.comparing(Key::kind).thenComparing(Key::name);
+    public record TemplateName(TemplateKind kind, String name) implements Comparable<TemplateName> {
+        private static final Comparator<TemplateName> ORDER =
+                Comparator.comparing(TemplateName::kind).thenComparing(TemplateName::name);
 
         @Override
-        public int compareTo(Key other) {
+        public int compareTo(TemplateName other) {
             return ORDER.compare(this, other);
         }
     }
@@ -38,8 +38,8 @@ public record StoredTemplates(SortedMap<Key, String> bodies) {
         bodies = Collections.unmodifiableSortedMap(new TreeMap<>(bodies));
     }
 
-    public StoredTemplates with(Key key, String body) {
-        SortedMap<Key, String> next = new TreeMap<>(bodies);
+    public StoredTemplates with(TemplateName key, String body) {
+        SortedMap<TemplateName, String> next = new TreeMap<>(bodies);
         next.put(key, body);
         long characters = next.entrySet().stream()
                 .mapToLong(each ->
@@ -52,16 +52,16 @@ public record StoredTemplates(SortedMap<Key, String> bodies) {
         return new StoredTemplates(next);
     }
 
-    public StoredTemplates without(Key key) {
-        SortedMap<Key, String> next = new TreeMap<>(bodies);
+    public StoredTemplates without(TemplateName key) {
+        SortedMap<TemplateName, String> next = new TreeMap<>(bodies);
         next.remove(key);
         return new StoredTemplates(next);
     }
 
     static StoredTemplates readFrom(Decoder in) {
-        SortedMap<Key, String> bodies = new TreeMap<>();
+        SortedMap<TemplateName, String> bodies = new TreeMap<>();
         for (int left = in.count(); left > 0; left--)
-            bodies.put(new Key(in.choice(Kind.values()), in.string()), in.string());
+            bodies.put(new TemplateName(in.choice(TemplateKind.values()), in.string()), in.string());
         return new StoredTemplates(bodies);
     }
 

@@ -3,15 +3,15 @@ package io.sluice.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.catalog.StoredTemplates.Key;
-import io.sluice.catalog.StoredTemplates.Kind;
+import io.sluice.catalog.StoredTemplates.TemplateKind;
+import io.sluice.catalog.StoredTemplates.TemplateName;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class StoredTemplatesTest {
-    private static final Key LEGACY = new Key(Kind.LEGACY, "a");
-    private static final Key COMPONENT = new Key(Kind.COMPONENT, "a");
+    private static final TemplateName LEGACY = new TemplateName(TemplateKind.LEGACY, "a");
+    private static final TemplateName COMPONENT = new TemplateName(TemplateKind.COMPONENT, "a");
     private static final Catalog EMPTY = Catalog.empty(new Random(1));
     private static final Catalog WITH_TWO =
             EMPTY.with(StoredTemplates.NONE.with(LEGACY, "{}").with(COMPONENT, "{ }"));

@@ -3,8 +3,8 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.StoredTemplates;
-import io.sluice.catalog.StoredTemplates.Key;
-import io.sluice.catalog.StoredTemplates.Kind;
+import io.sluice.catalog.StoredTemplates.TemplateKind;
+import io.sluice.catalog.StoredTemplates.TemplateName;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
@@ -15,11 +15,11 @@ import java.util.Locale;
 import java.util.Map;
 
 /** One template of any kind. The body is as an answer shows it, and as it is stored. */
-record Template(Key key, ObjectNode body) {
+record Template(TemplateName key, ObjectNode body) {
     private static final int MAX_LIST_LENGTH = 100;
 
     /** In the order of their names. */
-    static List<Template> allOf(StoredTemplates stored, Kind kind) {
+    static List<Template> allOf(StoredTemplates stored, TemplateKind kind) {
         return stored.bodies().entrySet().stream()
                 .filter(each -> each.getKey().kind() == kind)
                 .map(each -> new Template(
@@ -27,23 +27,24 @@ record Template(Key key, ObjectNode body) {
                 .toList();
     }
 
-    static Template parse(Key key, ObjectNode given) {
+    static Template parse(TemplateName key, ObjectNode given) {
         JsonOptions options = new JsonOptions(given, "the template [" + key.name() + "]", SluiceException::parsing);
         ObjectNode body = Json.object();
         Template template = new Template(key, body);
-        if (key.kind() != Kind.COMPONENT) {
+        if (key.kind() != TemplateKind.COMPONENT) {
             List<String> patterns = options.texts("index_patterns");
             if (patterns.isEmpty()) throw SluiceException.invalid("index patterns are missing");
             patterns.forEach(body.putArray("index_patterns")::add);
         }
         if (options.get("version") != null)
             body.put("version", options.integer("version", 0, Integer.MIN_VALUE, Integer.MAX_VALUE));
-        if (key.kind() == Kind.LEGACY) {
+        if (key.kind() == TemplateKind.LEGACY) {
             body.put("order", options.integer("order", 0, Integer.MIN_VALUE, Integer.MAX_VALUE));
             List.of("settings", "mappings", "aliases").forEach(options::get);
             body.setAll(Blueprint.read(given).toJson());
         } else {
-            JsonNode inner = key.kind() == Kind.COMPONENT ? options.require("template") : options.get("template");
+            JsonNode inner =
+                    key.kind() == TemplateKind.COMPONENT ? options.require("template") : options.get("template");
             if (inner != null) {
                 Bodies.object(inner, "template", "settings", "mappings", "aliases");
                 body.set(
@@ -57,7 +58,7 @@ record Template(Key key, ObjectNode body) {
             JsonNode meta = options.get("_meta");
             if (meta != null) body.set("_meta", Bodies.anyObject(meta, "_meta"));
         }
-        if (key.kind() == Kind.COMPOSABLE) {
+        if (key.kind() == TemplateKind.COMPOSABLE) {
             if (options.get("data_stream") != null)
                 throw SluiceException.illegalArgument(
                         "data streams are not supported. Leave [data_stream] out, and write to an index or an alias");
@@ -104,12 +105,13 @@ record Template(Key key, ObjectNode body) {
 
     /** The higher wins. */
     int rank() {
-        return body.path(key.kind() == Kind.LEGACY ? "order" : "priority").asInt();
+        return body.path(key.kind() == TemplateKind.LEGACY ? "order" : "priority")
+                .asInt();
     }
 
     /** Without its components. */
     Blueprint blueprint() {
-        return Blueprint.read(key.kind() == Kind.LEGACY ? body : body.path("template"));
+        return Blueprint.read(key.kind() == TemplateKind.LEGACY ? body : body.path("template"));
     }
 
     boolean appliesTo(String index) {

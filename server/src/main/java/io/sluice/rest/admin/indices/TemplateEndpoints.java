@@ -3,8 +3,8 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.StoredTemplates;
-import io.sluice.catalog.StoredTemplates.Key;
-import io.sluice.catalog.StoredTemplates.Kind;
+import io.sluice.catalog.StoredTemplates.TemplateKind;
+import io.sluice.catalog.StoredTemplates.TemplateName;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.rest.IndexResolver;
@@ -29,10 +29,10 @@ public final class TemplateEndpoints {
     }
 
     public List<Route> routes() {
-        return Stream.of(Kind.values()).flatMap(this::routesOf).toList();
+        return Stream.of(TemplateKind.values()).flatMap(this::routesOf).toList();
     }
 
-    private static String noun(Kind kind) {
+    private static String noun(TemplateKind kind) {
         return switch (kind) {
             case LEGACY -> "template";
             case COMPOSABLE -> "index_template";
@@ -40,7 +40,7 @@ public final class TemplateEndpoints {
         };
     }
 
-    private Stream<Route> routesOf(Kind kind) {
+    private Stream<Route> routesOf(TemplateKind kind) {
         String all = "/_" + noun(kind);
         String one = all + "/{name}";
         return Stream.of(
@@ -48,7 +48,7 @@ public final class TemplateEndpoints {
                         .on("PUT POST", one)
                         .params(CatalogEditor.TIMEOUTS)
                         .params("create", "cause")
-                        .params(kind == Kind.LEGACY ? List.of("order") : List.of())
+                        .params(kind == TemplateKind.LEGACY ? List.of("order") : List.of())
                         .body()
                         .to(request -> put(kind, request)),
                 Route.named("get_" + noun(kind), Role.READ)
@@ -65,10 +65,10 @@ public final class TemplateEndpoints {
                                 edit(request, stored -> TemplateRules.delete(stored, kind, request.required("name")))));
     }
 
-    private CompletableFuture<RestResponse> put(Kind kind, RestRequest request) {
+    private CompletableFuture<RestResponse> put(TemplateKind kind, RestRequest request) {
         ObjectNode body = request.json();
         if (request.has("order") && !body.has("order")) body.put("order", request.param("order"));
-        Template template = Template.parse(new Key(kind, request.required("name")), body);
+        Template template = Template.parse(new TemplateName(kind, request.required("name")), body);
         boolean onlyIfNew = request.flag("create", false);
         return edit(request, stored -> TemplateRules.put(stored, template, onlyIfNew));
     }
@@ -84,13 +84,13 @@ public final class TemplateEndpoints {
         });
     }
 
-    private static RestResponse get(Kind kind, RestRequest request, StoredTemplates stored) {
+    private static RestResponse get(TemplateKind kind, RestRequest request, StoredTemplates stored) {
         List<String> names = request.list("name");
         List<Template> found = Template.allOf(stored, kind).stream()
                 .filter(template -> names.isEmpty() || Wildcards.matchesAny(names, template.name()))
                 .toList();
         if (found.isEmpty()
-                && kind != Kind.LEGACY
+                && kind != TemplateKind.LEGACY
                 && !names.isEmpty()
                 && names.stream().noneMatch(Wildcards::isPattern))
             throw new SluiceException(
@@ -98,7 +98,7 @@ public final class TemplateEndpoints {
                     "resource_not_found_exception",
                     noun(kind).replace('_', ' ') + " matching " + names + " not found");
         ObjectNode answer = Json.object();
-        if (kind == Kind.LEGACY) {
+        if (kind == TemplateKind.LEGACY) {
             // As in OpenSearch, the other kinds ignore it.
             boolean flat = request.flag("flat_settings", false);
             for (Template template : found)

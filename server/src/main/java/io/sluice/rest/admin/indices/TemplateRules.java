@@ -1,8 +1,8 @@
 package io.sluice.rest.admin.indices;
 
 import io.sluice.catalog.StoredTemplates;
-import io.sluice.catalog.StoredTemplates.Key;
-import io.sluice.catalog.StoredTemplates.Kind;
+import io.sluice.catalog.StoredTemplates.TemplateKind;
+import io.sluice.catalog.StoredTemplates.TemplateName;
 import io.sluice.error.SluiceException;
 import io.sluice.source.Wildcards;
 import java.util.Comparator;
@@ -18,12 +18,12 @@ final class TemplateRules {
 
     /** The composable template of the highest priority, or if none matches, every legacy one. The request wins over both. */
     static Blueprint apply(StoredTemplates stored, String index, Blueprint request) {
-        Optional<Template> best = Template.allOf(stored, Kind.COMPOSABLE).stream()
+        Optional<Template> best = Template.allOf(stored, TemplateKind.COMPOSABLE).stream()
                 .filter(template -> template.appliesTo(index))
                 .max(Comparator.comparingInt(Template::rank));
         if (best.isPresent())
             return composed(best.get(), stored).forIndex(index).under(request, MappingLayers::overlay);
-        return Template.allOf(stored, Kind.LEGACY).stream()
+        return Template.allOf(stored, TemplateKind.LEGACY).stream()
                 .filter(template -> template.appliesTo(index))
                 .sorted(Comparator.comparingInt(Template::rank).reversed())
                 .map(template -> template.blueprint().forIndex(index))
@@ -31,8 +31,8 @@ final class TemplateRules {
     }
 
     private static Blueprint composed(Template template, StoredTemplates stored) {
-        Map<String, Template> components =
-                Template.allOf(stored, Kind.COMPONENT).stream().collect(Collectors.toMap(Template::name, each -> each));
+        Map<String, Template> components = Template.allOf(stored, TemplateKind.COMPONENT).stream()
+                .collect(Collectors.toMap(Template::name, each -> each));
         List<String> missing = template.components().stream()
                 .filter(name -> !components.containsKey(name))
                 .toList();
@@ -50,7 +50,7 @@ final class TemplateRules {
         if (onlyIfNew && before.bodies().containsKey(template.key()))
             throw SluiceException.illegalArgument("template [" + template.name() + "] already exists");
         StoredTemplates after = before.with(template.key(), template.body().toString());
-        if (template.key().kind() == Kind.COMPOSABLE) {
+        if (template.key().kind() == TemplateKind.COMPOSABLE) {
             refuseRivals(template, before);
             composed(template, after).check();
         } else {
@@ -62,7 +62,7 @@ final class TemplateRules {
     }
 
     private static void refuseRivals(Template template, StoredTemplates stored) {
-        for (Template other : Template.allOf(stored, Kind.COMPOSABLE)) {
+        for (Template other : Template.allOf(stored, TemplateKind.COMPOSABLE)) {
             if (other.key().equals(template.key()) || other.rank() != template.rank() || !template.overlaps(other))
                 continue;
             throw SluiceException.illegalArgument(
@@ -73,8 +73,8 @@ final class TemplateRules {
         }
     }
 
-    static StoredTemplates delete(StoredTemplates before, Kind kind, String pattern) {
-        List<Key> keys = before.bodies().keySet().stream()
+    static StoredTemplates delete(StoredTemplates before, TemplateKind kind, String pattern) {
+        List<TemplateName> keys = before.bodies().keySet().stream()
                 .filter(key -> key.kind() == kind && Wildcards.matches(pattern, key.name()))
                 .toList();
         if (keys.isEmpty() && !pattern.equals("*"))
@@ -86,14 +86,14 @@ final class TemplateRules {
                     + "] cannot be removed as they are still in use by index templates "
                     + users.stream().map(Template::name).toList());
         StoredTemplates after = before;
-        for (Key key : keys) after = after.without(key);
+        for (TemplateName key : keys) after = after.without(key);
         return after;
     }
 
-    private static List<Template> usersOf(List<Key> keys, StoredTemplates stored) {
-        return Template.allOf(stored, Kind.COMPOSABLE).stream()
-                .filter(user ->
-                        user.components().stream().anyMatch(name -> keys.contains(new Key(Kind.COMPONENT, name))))
+    private static List<Template> usersOf(List<TemplateName> keys, StoredTemplates stored) {
+        return Template.allOf(stored, TemplateKind.COMPOSABLE).stream()
+                .filter(user -> user.components().stream()
+                        .anyMatch(name -> keys.contains(new TemplateName(TemplateKind.COMPONENT, name))))
                 .toList();
     }
 }
