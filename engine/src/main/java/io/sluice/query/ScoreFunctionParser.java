@@ -75,8 +75,7 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
                 new SearchScript(Script.parse(options.require("script")), Purpose.NUMBER, scope.schema(), scope::now));
     }
 
-    /** Null if it leaves nothing out. Its boost means nothing. */
-    /** Of a list, OpenSearch takes only the last. */
+    /** Null if it leaves nothing out. Its boost means nothing. Of a list, OpenSearch takes only the last. */
     private @Nullable Query filter(JsonNode json) {
         Query filter = MatchAllDocsQuery.INSTANCE;
         for (JsonNode each : JsonOptions.oneOrMany(json)) filter = compiler.query(each);
