@@ -19,6 +19,7 @@ import io.sluice.rest.admin.health.WantedCopy;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -61,13 +62,15 @@ public final class IndexLifecycle implements IndexCreator {
         AtomicReference<Draft> draft = new AtomicReference<>(
                 draft(name, request, activeCopies, resolver.cached().templates()));
         Narrowing adding = new Narrowing(catalog -> {
+            Draft used = Objects.requireNonNull(draft.get());
             // The templates that count are those of the catalog that the index enters.
-            if (!catalog.templates().equals(draft.get().templates()))
-                draft.set(draft(name, request, activeCopies, catalog.templates()));
-            return add(catalog, draft.get().index(), draft.get().aliases());
+            if (!catalog.templates().equals(used.templates()))
+                used = draft(name, request, activeCopies, catalog.templates());
+            draft.set(used);
+            return add(catalog, used.index(), used.aliases());
         });
         return editor.store(adding, storeTimeout).thenCompose(stored -> {
-            int needed = draft.get().neededCopies();
+            int needed = Objects.requireNonNull(draft.get()).neededCopies();
             Predicate<ClusterHealth> enough =
                     now -> now.indices().size() == 1 && now.shards().allMatch(shard -> shard.active() >= needed);
             CompletableFuture<Boolean> acknowledged = editor.acknowledgment(stored, timeout);
