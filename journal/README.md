@@ -74,6 +74,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 
 - [The HTTP layer](http-server.md): routes, bodies, passwords, health and OpenSearch's REST suite.
 - [Mappings and queries: one encoding, and OpenSearch as the judge](mappings-and-queries.md): what random requests to both engines found.
+- [Analysis steps and index templates](setting-up.md): metered patterns, limits for ICU, and templates in the catalog.
 - [Two rules for text queries](two-rules-for-text.md): all that OpenSearch finds, and nothing else that lacks a word.
 - [One memory budget for each node](memory-budget.md): counting every request until its answer is read.
 - [One ledger for the heap](memory-ledger.md): limits that added up to twice the heap, and caches that give way.
