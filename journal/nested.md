@@ -54,3 +54,34 @@ begin to postpone in the middle of a family, and that listing would count twice.
 `VariantsTest` compares hits, scores, inner hits and aggregations with `PlainVariants`, which looks at every object of every source, under
 whole writes, updates, scripts, deletes, merges and takeovers. `Comparison` sends such searches, and richer ones, to OpenSearch 3.5.
 Probing by hand found what both missed: a `bool` keeps one of its equal clauses, so two that differed only in `inner_hits` were one.
+
+Four whole seeds of `Comparison` showed no difference in any request about nested objects. An earlier run showed one: `top_hits` lacked the search's
+inner hits. The generator avoids two requests that OpenSearch answers with a 500. Hibernate Search with variants boots, and passes every step but `_explain`.
+
+## Measurements
+
+100,000 generated listings with 524,000 offers, one in 500 with 120, in one shard. Each search has a word, four conditions on one offer, an exact
+total, and facets of brand and colour. "Flat" is the same sources and conditions with `offers` as a plain object. The figures are a node's whole CPU
+for a search in ms, in six alternating rounds after 45 s of warming. All shared three cores of a busy machine, and both engines were still getting
+faster, so they are rough. The sums of totals and nested counts equalled OpenSearch's in each round, and after 30,000 scripted updates.
+
+| Round | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Nested | 3.9 | 3.2 | 1.9 | 2.1 | 2.4 | 1.4 |
+| Flat | 4.2 | 3.4 | 2.1 | 2.9 | 2.4 | 1.8 |
+| OpenSearch 3.5, nested | 9.7 | 7.8 | 8.5 | 7.0 | 6.2 | 6.3 |
+
+That is no more than a flat search, and 0.22 to 0.40 of OpenSearch's: three rounds were within a third, and three were not. What `HasChild` gains by itself was not measured.
+
+One offer's price by script, in bulks of 2,000, took 224, 111 and 92 µs of CPU beside OpenSearch's 452, 922 and 329, and then 92, 80 and 76 by itself.
+`VariantsTest` holds such a change to under 100 bytes of log and 40 of reader state, with no new file. The rate of an 8-core writer was not measured.
+
+## Next steps
+
+- Measure at millions of listings, warm, and the 50,000 changes a second. Give `bench search-box` and `sluice check` offers.
+- A scored `nested` query goes through `NestedScorer`, with no bound on its scores, so nothing is skipped. A nested sort reads doc values, not columns.
+- `terms` with `reverse_nested` inside is not additive, so its counts are not kept.
+- Each hit with amended offers has its list split by Jackson (`RawJson.withElements`), and each inner hit splits its root's source again.
+- Only `Comparison` checks `collapse` with `inner_hits`, highlights of inner hits and nested `top_hits`. No test covers the limits, `copy_to` out of a
+  nested object, `include_in_parent`, `nested` in a dynamic template, or an index with `index.sort.*`.
+- `inner_hits` in the filter of a score function, or in the `negative` of `boosting`, are not shown.
