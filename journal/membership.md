@@ -80,7 +80,7 @@ With the patch, `OperationsIT` ran four real nodes under its light load, on four
 - **The office changed hands all the time under throttling.** At a third of the requests that the nodes need, one kill led to as many as three elections in 30 s, with up to 13 bids. A controller took its slow writes for a fault of its own and invited an heir, who did the same. Candidates also bid within 200 ms of each other and undid each other's rounds. Now a controller that is being refused waits 30 s, and each node backs one candidate, who keeps the backing while it bids. In 20 seeds there was then one bid each, and a new layout after 1.0 to 7.8 s.
 - **The models held, and the catalog's promise broke in the simulator.** Three causes were [in code that today's nodes share](bugs/change-missed-a-node.md). The fourth was new: the layout that dropped a node could arrive without a vouch, and so without the news that there was now a stray.
 - **A shortcut that was not in the model was wrong.** An heir that every member had answered vouched at once, while a process that had just lost its name still relied on the last controller. 650 runs had passed before two seeds showed it. The shortcut is in the model now.
-- **Two more came only past seed 400.** Probes left with the layout that dropped a node before the controller had noted the stray. And a node that was counted out for less than a lease did not notice a break in its vouches, so it never read the change that it had missed. **By reading, today's `Agent` and `Standing` share the second, which is not fixed there.** Faults at this rate mean that the next few thousand seeds may find more.
+- **Two more came only past seed 400.** Probes left with the layout that dropped a node before the controller had noted the stray. And a node that was counted out for less than a lease did not notice a break in its vouches, so it never read the change that it had missed. Today's `Agent` and `Standing` shared the second, and have the same fix, so the patch needs `git apply -3` and those files deleted. Faults at this rate mean that the next few thousand seeds may find more.
 - **A candidate left old addresses behind.** It calls nodes where the roll has them, and the layout corrected an address only when that changed. One change of the catalog was then never confirmed.
 - **One slow read was remembered for good,** so after an outage a second process with a live name took minutes to give up.
 - **Real nodes refused searches when the roll was lost.** Each gave up its name the moment that it read a roll without it. That was never needed, since a successor waits out the whole lease. Only the patch's `OperationsIT` showed it.

@@ -203,6 +203,8 @@ final class Agent implements AutoCloseable {
             LayoutDelta delta = LayoutDelta.fromBytes(encoded);
             next = delta.applyTo(next);
             if (!Stamp.of(next).equals(delta.to())) continue;
+            // A whole layout does not say what came before it.
+            if (delta.from().equals(Stamp.NONE) || !next.isAlive(self.name())) host.onCountedOut();
             delta.nodes()
                     .forEach((name, change) ->
                             change.ifPresent(member -> addresses.put(name, member.transportAddress())));

@@ -14,6 +14,9 @@ public interface Host {
     /** A probe has come. It confirms the last if a controller in office has had the answer to that one. See also {@link Probe}. */
     default void onProbe(boolean confirmsLast, boolean unrivalled, boolean holdsRoll) {}
 
+    /** It may have been counted as absent, however briefly, so a change of the catalog may have passed it by. */
+    default void onCountedOut() {}
+
     /** See {@link Probe#displaced}. It comes before the layout that has this process. */
     default void onDisplacedAnother() {}
 

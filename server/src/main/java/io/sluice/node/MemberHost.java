@@ -41,6 +41,11 @@ final class MemberHost implements Host {
     }
 
     @Override
+    public void onCountedOut() {
+        standing.onCountedOut();
+    }
+
+    @Override
     public void onDisplacedAnother() {
         predecessors.onDisplaced();
     }

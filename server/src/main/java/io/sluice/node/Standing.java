@@ -76,6 +76,11 @@ final class Standing implements SharedCatalog.Footing {
         vouchedAt = previous;
     }
 
+    /** On the thread that takes probes. */
+    void onCountedOut() {
+        wasAlive = false;
+    }
+
     /** The roll is null if the bucket has none. */
     void onRoll(@Nullable Roll roll, Moment sentAt) {
         Reading before = reading;

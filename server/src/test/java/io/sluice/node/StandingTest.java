@@ -51,6 +51,18 @@ final class StandingTest implements Clock {
     }
 
     @Test
+    void anAbsenceShorterThanTheLeaseMakesItReadTheCatalogAgain() {
+        join();
+        int before = returns;
+        now += 200;
+        standing.onCountedOut();
+        assertThat(standing.isLiveMember()).isFalse();
+        standing.onProbe(true, true, true);
+        assertThat(standing.isLiveMember()).isTrue();
+        assertThat(returns).isEqualTo(before + 1);
+    }
+
+    @Test
     void theRollTellsACutFromAMissingController() {
         join();
         now += 20_000;
