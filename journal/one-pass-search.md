@@ -46,7 +46,8 @@ The parent commit already checks busy bytes once, and counts facets from rows. T
 | 4M in one shard, three pairs | 4.64; 3.77 | 2.33; 2.06 |
 | | 5.02; 3.93 | 2.23; 2.03 |
 | | 4.59; 4.10 | 1.71; 1.72 |
-| 1M in 32 shards | 15.7 | 3.3 |
+| 8M in one shard | 6.83; 5.10 | 2.83; 2.24 |
+| 1M in 32 shards, no repeats: with updates; without | 15.7; 14.6 | 3.3; 4.0 |
 | 500,000 listings of real product text, a fifth by any word and a fifth boosted | 2.63; 2.83 | 1.77; 1.44 |
 | `bench/thin`, 2M standard listings: whole-catalog; routed | 1.30; 0.45 | 1.11; 0.34 |
 

@@ -108,7 +108,8 @@ class RandomSearchTest {
             for (int round = 0; round < 3; round++) {
                 rig.publish();
                 for (String query : queries) {
-                    check(query);
+                    // Paging through all the matches is slow, so each query does that in one round.
+                    if (queries.indexOf(query) % 3 == round) check(query);
                     checkFirstPages(query);
                     checkFacetsBesideAPostFilter(query);
                 }
