@@ -83,5 +83,6 @@ One offer's price by script, in bulks of 2,000, took 224, 111 and 92 µs of CPU 
 - `terms` with `reverse_nested` inside is not additive, so its counts are not kept.
 - Each hit with amended offers has its list split by Jackson (`RawJson.withElements`), and each inner hit splits its root's source again.
 - Only `Comparison` checks `collapse` with `inner_hits`, highlights of inner hits and nested `top_hits`. No test covers the limits, `copy_to` out of a
-  nested object, `include_in_parent`, `nested` in a dynamic template, or an index with `index.sort.*`.
-- `inner_hits` in the filter of a score function, or in the `negative` of `boosting`, are not shown.
+  nested object, `include_in_parent`, `nested` in a dynamic template, or an index with `index.sort.*`. Each of those but the limit on fields gave OpenSearch's answers once, by hand. A scroll and a
+  restored snapshot of the measured index each had exactly its listings.
+- `inner_hits` in the filter of a score function are not shown. OpenSearch is believed to do the same, which was not checked.

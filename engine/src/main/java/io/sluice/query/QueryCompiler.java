@@ -167,6 +167,8 @@ public final class QueryCompiler {
 
     private Query boosting(JsonOptions options) {
         options.require("negative_boost");
+        if (options.require("negative").findValue("inner_hits") != null)
+            throw options.error("does not support [inner_hits] in [negative]");
         var demotion = new Scoring.Part(
                 query(options.require("negative")),
                 new ScoreFunction.Constant(1),
