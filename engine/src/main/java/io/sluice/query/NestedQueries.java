@@ -41,6 +41,11 @@ public final class NestedQueries {
         return QueryScope.failure("[nested] failed to find nested object under path [" + path + "]");
     }
 
+    /** That of the documents which the clause being compiled is about. */
+    String level() {
+        return level;
+    }
+
     /** For what {@link #within} made. */
     Query within(POJONode json) {
         Within within = (Within) json.getPojo();

@@ -151,7 +151,8 @@ public final class QueryCompiler {
 
     private Query script(JsonOptions options) {
         return leaf(new ScriptQuery(
-                new SearchScript(Script.parse(options.require("script")), Purpose.FILTER, scope.schema(), scope::now)));
+                new SearchScript(Script.parse(options.require("script")), Purpose.FILTER, scope.schema(), scope::now),
+                nested.level()));
     }
 
     private Query wrapper(JsonOptions options) {

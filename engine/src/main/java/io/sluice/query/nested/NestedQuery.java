@@ -2,6 +2,7 @@ package io.sluice.query.nested;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.Descent;
+import io.sluice.query.score.Probe;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,7 @@
 package io.sluice.query.nested;
 
 import io.sluice.mapping.Descent;
+import io.sluice.query.score.Probe;
 import java.io.IOException;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Scorer;

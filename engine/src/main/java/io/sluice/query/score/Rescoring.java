@@ -2,11 +2,9 @@ package io.sluice.query.score;
 
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 
@@ -32,25 +30,25 @@ public final class Rescoring {
 
     public Cursor open(LeafReaderContext segment) throws IOException {
         ScoreFunction.Values[] values = new ScoreFunction.Values[filters.length];
-        @Nullable DocIdSetIterator[] applying = new DocIdSetIterator[filters.length];
+        @Nullable Probe[] applying = new Probe[filters.length];
         for (int i = 0; i < values.length; i++) {
             values[i] = scoring.parts().get(i).function().open(segment.reader());
             Weight weight = filters[i];
             if (weight == null) continue;
-            Scorer filter = weight.scorer(segment);
-            applying[i] = filter == null ? DocIdSetIterator.empty() : filter.iterator();
+            // An iterator would go on to its next match, and run a script on documents that the search does not find.
+            applying[i] = new Probe(weight.scorer(segment));
         }
         return (doc, queryScore) -> score(doc, queryScore, values, applying);
     }
 
-    private float score(int doc, float queryScore, ScoreFunction.Values[] values, @Nullable DocIdSetIterator[] applying)
+    private float score(int doc, float queryScore, ScoreFunction.Values[] values, @Nullable Probe[] applying)
             throws IOException {
         double folded = 1;
         double weights = 0;
         boolean any = false;
         for (int i = 0; i < values.length && !(any && scoring.fold() == Scoring.Fold.FIRST); i++) {
-            DocIdSetIterator filter = applying[i];
-            if (filter != null && (filter.docID() < doc ? filter.advance(doc) : filter.docID()) != doc) continue;
+            Probe filter = applying[i];
+            if (filter != null && !filter.matches(doc)) continue;
             float weight = scoring.parts().get(i).weight();
             double value = values[i].of(doc, queryScore) * weight;
             folded = any ? scoring.fold().apply(folded, value) : value;

@@ -1,7 +1,11 @@
 package io.sluice.query.script;
 
+import io.sluice.mapping.Descent;
 import io.sluice.query.limit.RequestWork;
+import java.io.IOException;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.ConstantScoreScorer;
@@ -23,9 +27,12 @@ public final class ScriptQuery extends Query {
     private static final float MATCH_COST = 1_000_000;
 
     private final SearchScript script;
+    private final String level;
 
-    public ScriptQuery(SearchScript script) {
+    /** The level is the path of the nested objects that it is about, or empty for whole documents. */
+    public ScriptQuery(SearchScript script, String level) {
         this.script = script;
+        this.level = level;
     }
 
     /**
@@ -60,16 +67,15 @@ public final class ScriptQuery extends Query {
         LongConsumer listener = RequestWork.listener();
         return new ConstantScoreWeight(this, boost) {
             @Override
-            public ScorerSupplier scorerSupplier(LeafReaderContext segment) {
+            public ScorerSupplier scorerSupplier(LeafReaderContext segment) throws IOException {
                 SegmentScript test = script.open(segment.reader(), listener);
-                Bits live = segment.reader().getLiveDocs();
+                IntPredicate asked = askedIn(segment.reader());
                 var matches = new TwoPhaseIterator(
                         DocIdSetIterator.all(segment.reader().maxDoc())) {
                     @Override
                     public boolean matches() {
                         int doc = approximation.docID();
-                        // A deleted document must not make the search fail.
-                        return (live == null || live.get(doc)) && test.test(doc);
+                        return asked.test(doc) && test.test(doc);
                     }
 
                     @Override
@@ -87,6 +93,15 @@ public final class ScriptQuery extends Query {
         };
     }
 
+    /** A deleted document, or one of another level, must not make the search fail. A nested one lives as long as its root. */
+    private IntPredicate askedIn(LeafReader segment) throws IOException {
+        Bits live = segment.getLiveDocs();
+        IntPredicate isLive = doc -> live == null || live.get(doc);
+        if (level.isEmpty()) return isLive;
+        Descent descent = Descent.of(segment, "", level);
+        return doc -> descent != null && descent.children().get(doc) && isLive.test(descent.parentFrom(doc));
+    }
+
     @Override
     public void visit(QueryVisitor visitor) {
         visitor.visitLeaf(this);
@@ -99,11 +114,11 @@ public final class ScriptQuery extends Query {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof ScriptQuery that && script.equals(that.script);
+        return other instanceof ScriptQuery that && script.equals(that.script) && level.equals(that.level);
     }
 
     @Override
     public int hashCode() {
-        return script.hashCode();
+        return 31 * script.hashCode() + level.hashCode();
     }
 }

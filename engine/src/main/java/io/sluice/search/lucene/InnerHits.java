@@ -6,7 +6,7 @@ import io.sluice.json.Json;
 import io.sluice.json.RawJson;
 import io.sluice.mapping.Descent;
 import io.sluice.query.nested.NestedQuery;
-import io.sluice.query.nested.Probe;
+import io.sluice.query.score.Probe;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.request.InnerRequest;

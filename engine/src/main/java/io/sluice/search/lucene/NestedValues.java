@@ -7,7 +7,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.query.NestedQueries;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.limit.RequestWork;
-import io.sluice.query.nested.Probe;
+import io.sluice.query.score.Probe;
 import io.sluice.search.request.NestedOrder;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -31,6 +31,7 @@ import io.sluice.write.Operations;
 import io.sluice.write.WriteCondition;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -152,13 +153,7 @@ class VariantsTest {
         SearchBody body = new SearchBody(Json.toBytes(search));
         try (ShardView view = rig.storage.acquire()) {
             assertThat(view.reader().numDocs()).isEqualTo(listings.size());
-            Findings found = lucene.search(
-                            new Task(body, 0, Task.ANY_AGE, false, null, null),
-                            List.of(new OpenShard(0, new IndexRef("items", "uuid", 1, null), schema, view.reader())),
-                            Share.WHOLE,
-                            body.request().countLimit(),
-                            () -> {})
-                    .findings();
+            Findings found = find(rig, body);
             ObjectNode answer = Json.object().put("total", (int) found.matches().total());
             ArrayNode hits = answer.putArray("hits");
             for (Hit hit : found.matches().hits())
@@ -218,6 +213,52 @@ class VariantsTest {
             assertThat(rig.get("a")).isEqualTo(saved);
             merge(rig);
             assertThat(rig.get("a")).isEqualTo(saved);
+        }
+    }
+
+    /** The scripts fail on a document without a price, so they must be asked about no other level and nothing deleted or unmatched. */
+    @Test
+    void aScriptIsAskedAboutTheLiveObjectsOfItsLevelThatTheSearchFinds() throws IOException {
+        try (ShardRig rig = new ShardRig(folder, RandomVariants.MAPPINGS, 1 << 30)) {
+            rig.write(
+                    Operations.index(
+                            "cheap", "{'brand': 'a', 'price': 1, 'offers': [{'price': 1, 'depots': [{'days': 3}]}]}"),
+                    Operations.index("bare", "{'brand': 'b'}"),
+                    Operations.index("gone", "{'offers': [{'colour': 'red'}]}"),
+                    Operations.index("dear", "{'brand': 'a', 'price': 9, 'offers': [{'price': 1}, {'price': 9}]}"));
+            rig.publish();
+            rig.write(Operations.delete("gone", WriteCondition.NONE));
+            rig.publish();
+
+            String dearOffer =
+                    "{'nested': {'path': 'offers', 'query': {'script': {'script': 'doc[`offers.price`].value > 5'}}}}";
+            assertThat(ids(rig, dearOffer)).containsExactly("dear");
+            assertThat(ids(rig, "{'bool': {'must_not': " + dearOffer + "}}"))
+                    .containsExactlyInAnyOrder("cheap", "bare");
+            assertThat(ids(rig, """
+                    {'function_score': {'query': {'term': {'brand': 'a'}},
+                      'functions': [{'filter': {'script': {'script': 'doc.price.value > 5'}}, 'weight': 3}]}}""")).containsExactly("dear", "cheap");
+        }
+    }
+
+    private List<String> ids(ShardRig rig, String query) throws IOException {
+        String json = ("{'query': " + query + "}").replace('\'', '"').replace('`', '\'');
+        return find(rig, new SearchBody(json.getBytes(StandardCharsets.UTF_8))).matches().hits().stream()
+                .map(hit -> Json.parse(hit.json()).path("_id").asText())
+                .toList();
+    }
+
+    private Findings find(ShardRig rig, SearchBody body) throws IOException {
+        Schema schema =
+                Schema.of(rig.catalog.index().settings(), rig.catalog.index().mappings());
+        try (ShardView view = rig.storage.acquire()) {
+            return lucene.search(
+                            new Task(body, 0, Task.ANY_AGE, false, null, null),
+                            List.of(new OpenShard(0, new IndexRef("items", "uuid", 1, null), schema, view.reader())),
+                            Share.WHOLE,
+                            body.request().countLimit(),
+                            () -> {})
+                    .findings();
         }
     }
 

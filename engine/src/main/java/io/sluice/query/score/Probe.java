@@ -1,4 +1,4 @@
-package io.sluice.query.nested;
+package io.sluice.query.score;
 
 import java.io.IOException;
 import java.util.Objects;
@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class Probe {
     private final @Nullable Scorer scorer;
     private final @Nullable TwoPhaseIterator confirmation;
-    final DocIdSetIterator candidates;
+    public final DocIdSetIterator candidates;
 
     // Lucene may confirm a document only once.
     private int lastAsked = -1;
     private boolean lastMatched;
 
-    Probe(@Nullable Scorer scorer) {
+    public Probe(@Nullable Scorer scorer) {
         this.scorer = scorer;
         this.confirmation = scorer == null ? null : scorer.twoPhaseIterator();
         if (scorer == null) this.candidates = DocIdSetIterator.empty();
@@ -46,7 +46,7 @@ public final class Probe {
         return Objects.requireNonNull(scorer).score();
     }
 
-    float matchCost() {
+    public float matchCost() {
         return confirmation == null ? 0 : confirmation.matchCost();
     }
 }
