@@ -108,6 +108,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Bugs found by the checks](bugs-found-by-checks.md): each with its fix, and the bugs planted to test the checks.
 - [Models of the protocol](protocol-models.md): what Spin covers, and what it found.
 - [A load generator that checks its answers](load-generator.md): judging every hit at full speed.
+- [A benchmark for the search box](search-box-benchmark.md): shoppers' traffic, a model of its answers, and the roofline.
 - [The baseline](baseline.md): the commit that speed is compared with.
 - [Modules](modules.md): how the code is divided.
 
@@ -191,6 +192,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A lost owner record started the shard again, empty](bugs/missing-owner-empties-shard.md)
 - [One unreadable owner record stopped the searches of a writer's other shards](bugs/owner-read-stops-searches.md)
 - [A second outage of the store stopped searches early](bugs/read-dated-from-first-try.md)
+- [A writer that had released its shards retried a log slot for ever](bugs/released-writer-retries-its-log.md)
 - [A refresh waited 10 s for a node that had stopped as planned](bugs/refresh-waits-for-stopped-node.md)
 - [A merge waited for ever after its replica moved](bugs/shared-dictionary-stops-merge.md)
 - [A deletion that the store held up stalled requests for other indices](bugs/stuck-deletion-stalls-others.md)
@@ -400,6 +402,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Lowercasing turned a regular expression's `\D` into `\d`](bugs/lowercase-inverts-regexp-class.md)
 - [Prefixes skipped `truncate`, and went through `pattern_replace`](bugs/prefix-normalizes-otherwise.md)
 - [Beside an operator, a query string counted several words as one](bugs/query-string-minimum-counts-runs.md)
+- [A script in a nested query matched nothing](bugs/script-misses-nested-objects.md)
 - [`truncate` cut regular expressions short](bugs/truncate-cuts-regexp.md)
 
 ### Searching
@@ -496,6 +499,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [The Java clients threw on a missing index's error, and on `_stats`](bugs/java-clients-cannot-read-answers.md)
 - [The high-level Java client could not use `flags` of `simple_query_string`](bugs/numeric-flags-refused.md)
 - [A right password with a NUL byte appended was accepted](bugs/password-with-a-zero.md)
+- [A paused node blamed its clients for stalled bodies](bugs/paused-node-blames-client.md)
 - [Connections that sent probes and read nothing ended a node](bugs/pipelined-requests.md)
 - [One accepted number made `pretty` and `filter_path` a 500](bugs/pretty-huge-exponent.md)
 - [A planned restart reset connections](bugs/restart-resets-connections.md)

@@ -7,7 +7,6 @@ could not be set up. PORT is the first of its free ports, and CONTROL=1 leaves i
 import http.client
 import json
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -18,7 +17,6 @@ import traceback
 import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 SLUICE = os.path.abspath(os.environ.get("SLUICE", "bin/sluice"))
 PORT = int(os.environ.get("PORT", "9600"))
@@ -124,37 +122,8 @@ class Cluster:
     def up(self):
         self.run("up", "--dir", self.dir, "--port", self.port, *self.options)
 
-    def down(self):
-        self.run("down", "--dir", self.dir)
-
     def start(self, name):
         self.run("start", "--dir", self.dir, name)
-
-    @contextmanager
-    def moved(self, node, other, name):
-        """Runs a stopped node under that name, with the other cluster's coordinator and store."""
-        process, theirs = self.process(node), other.process("node-1")["arguments"]
-        arguments = process["arguments"]
-        arguments[arguments.index("--name") + 1] = name
-        for option in ("--coordinator", "--store-url"):
-            arguments[arguments.index(option) + 1] = theirs[theirs.index(option) + 1]
-        with subprocess.Popen(
-            [self.sluice, *arguments],
-            env={**os.environ, **process["environment"]},
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-        ) as started:
-            try:
-                until(lambda: call("GET", process["url"] + "/_ready")[0] == 200, 120)
-                yield started
-            finally:
-                started.kill()
-
-    def remove(self, node):
-        self.run("drain", node, "--cluster", self.dir)
-        self.signal(node, signal.SIGTERM)
-        until(lambda: not self.alive(node), what=f"{node} to end")
-        self.wipe(node)
 
     def processes(self, role=None):
         path = os.path.join(self.dir, "cluster.json")
@@ -189,18 +158,6 @@ class Cluster:
 
     def pause(self, name):
         self.signal(name, signal.SIGSTOP)
-
-    def resume(self, name):
-        self.signal(name, signal.SIGCONT)
-
-    def wipe(self, name):
-        shutil.rmtree(self.process(name)["dataDir"], ignore_errors=True)
-
-    def log(self, name):
-        with open(
-            os.path.join(self.dir, "logs", name + ".log"), errors="replace"
-        ) as file:
-            return file.read()
 
     def url(self, node=None):
         return self.process(node or next(n for n in self.nodes() if self.alive(n)))[
@@ -247,18 +204,3 @@ class Cluster:
             for r in rows
             if (r["index"], r["shard"], r["prirep"]) == (index, str(shard), kind)
         ]
-
-    def log_slots(self, node):
-        """The keys of a writer's log, oldest first."""
-        listing = call(
-            "GET", f"{self.store_url()}/sluice?list-type=2&prefix=writers/{node}-"
-        )[1]
-        keys = re.findall(r"<Key>(writers/[^<]*/log/\d+)</Key>", listing)
-        return sorted(keys, key=lambda key: int(key.rsplit("/", 1)[1]))
-
-    def flip_a_bit(self, key):
-        url = f"{self.store_url()}/sluice/{key}"
-        content = bytearray(urllib.request.urlopen(url).read())
-        content[len(content) // 2] ^= 1
-        if call("PUT", url, bytes(content))[0] != 200:
-            raise RuntimeError(f"the store refused {key}")

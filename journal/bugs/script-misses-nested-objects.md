@@ -10,6 +10,6 @@
 
 The same test got a 400 from a script in a function's `filter`. The filter's iterator went on to its next match, and so ran the script on documents that the search does not find. It is now asked about single documents.
 
-**What remains.** A scripted `terms` aggregation under `nested` with `min_doc_count: 0` still takes its empty buckets from the roots. That is by reading.
+A scripted `terms` aggregation under `nested` with `min_doc_count: 0` would take its empty buckets from the roots, and gets a 400.
 
 **Test.** `VariantsTest.aScriptIsAskedAboutTheLiveObjectsOfItsLevelThatTheSearchFinds`.

@@ -1,6 +1,7 @@
 package io.sluice.write.primary;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -239,6 +240,15 @@ class VariantsTest {
                     {'function_score': {'query': {'term': {'brand': 'a'}},
                       'functions': [{'filter': {'script': {'script': 'doc.price.value > 5'}}, 'weight': 3}]}}""")).containsExactly("dear", "cheap");
         }
+    }
+
+    @Test
+    void aScriptsEmptyBucketsAreRefusedAmongNestedObjects() {
+        byte[] search = """
+                {"aggs": {"o": {"nested": {"path": "offers"}, "aggs": {"t": {"terms": {"script": "1", "min_doc_count": 0}}}}}}"""
+                .getBytes(StandardCharsets.UTF_8);
+        assertThatThrownBy(() -> new SearchBody(search))
+                .hasMessageContaining("[min_doc_count] of 0");
     }
 
     private List<String> ids(ShardRig rig, String query) throws IOException {
