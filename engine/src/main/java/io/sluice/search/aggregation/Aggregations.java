@@ -116,7 +116,10 @@ public final class Aggregations {
         }
         JsonNode body = options.require(type);
         // Its empty buckets would come from running the script on whole documents.
-        if (!level.isEmpty() && type.equals("terms") && body.has("script") && body.path("min_doc_count").asInt(1) == 0)
+        if (!level.isEmpty()
+                && type.equals("terms")
+                && body.has("script")
+                && body.path("min_doc_count").asInt(1) == 0)
             throw SluiceException.illegalArgument(
                     "[terms] does not support [script] with a [min_doc_count] of 0 inside a [nested] aggregation");
         Aggregation aggregation = type.equals("nested") || type.equals("reverse_nested")

@@ -245,10 +245,8 @@ class VariantsTest {
     @Test
     void aScriptsEmptyBucketsAreRefusedAmongNestedObjects() {
         byte[] search = """
-                {"aggs": {"o": {"nested": {"path": "offers"}, "aggs": {"t": {"terms": {"script": "1", "min_doc_count": 0}}}}}}"""
-                .getBytes(StandardCharsets.UTF_8);
-        assertThatThrownBy(() -> new SearchBody(search))
-                .hasMessageContaining("[min_doc_count] of 0");
+                {"aggs": {"o": {"nested": {"path": "offers"}, "aggs": {"t": {"terms": {"script": "1", "min_doc_count": 0}}}}}}""".getBytes(StandardCharsets.UTF_8);
+        assertThatThrownBy(() -> new SearchBody(search)).hasMessageContaining("[min_doc_count] of 0");
     }
 
     private List<String> ids(ShardRig rig, String query) throws IOException {

@@ -10,6 +10,7 @@ import io.sluice.cluster.FakeView;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryBudget;
+import io.sluice.rest.IndexResolver;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.FakeCatalog;
 import io.sluice.write.route.WriteRouter;
@@ -46,7 +47,7 @@ class CatalogEditorTest {
     @Test
     void aNewIndexWaitsOutAnAbsentNodeWhosePatternsWouldMissIt() {
         catalog.telling = () -> new Change(true, true);
-        var lifecycle = new IndexLifecycle(null, editor, view, null);
+        var lifecycle = new IndexLifecycle(new IndexResolver(catalog), editor, view, null);
 
         var outcome = lifecycle.create("logs", Json.object(), "0", DEFAULT_TIMEOUT, DEFAULT_TIMEOUT);
 
