@@ -104,9 +104,25 @@ The profile on 8M is flat. Listing took 20%, scoring 5, reading sort values 3, t
 `NeighboursTest` compares 1,000 fuzzy words with Lucene's choice. `KeptTotalsTest` failed when we made a kept list ignore amendments.
 The rig checked every answer against its brute-force model, on 32 shards and on real product text.
 
+## On 31M listings
+
+[Real processes](../docs/performance.md#the-search-box) took 0.39 of the release's CPU at 80 searches a second, and 6.2 ms a search at 400. The target is 2 ms, and the floor 0.6 to 1.8. The shard was in the order of routing keys, in 39 segments.
+This is a 20 s profile of the whole node at 400 a second, in percent.
+
+| Where | % | Mostly |
+|---|---|---|
+| Listing matches | 28 | `HeldDocs.siftByBits` 6.5, `seek` 3.8, `MatchBatch.add` 3.4, `Packed.keep` 2.7 |
+| Counting facets | 30 | `Packed.gather` 8 with sort values, `fetched` 2.9, `countSlot` 2.1 |
+| The rest of a shard's search | 17 | Sort values 3.6, misspellings 2 |
+| Outside it | 25 | Fetching, HTTP, updates and compilers |
+
+Unlike on 8M, scattered reads lead. So category order, which gained nothing on 4M, is the first thing to time here.
+
+The first minute is no better than the release's for its slowest searches, and some outlast the 10 s for which their copy was known to be fresh. A restarted node packs rows and holds postings only once they are asked for, and all at once. We did not profile that minute.
+
 ## Next
 
-1. Measure on 31M listings and a quiet machine. The list's limit and the share up to which all matches are scored are reasoned, and not tuned.
+1. Make a restarted node and a new copy arrive ready, and time category order on 31M. The list's limit and the share up to which all matches are scored are reasoned, and not tuned.
 2. A merged segment arrives with nothing held. Its terms are read from the file until they are due again, and the search that decodes a term of millions waits for that. `LiveSegment.keepReady` could do it ahead.
 3. A misspelled search costs four to five times the mean, for the up to 50 terms that each word stands for. Their statistics could come from the vocabulary, so that only the rarest word's are looked up.
 4. A phrase's positions are read to match and again to score. `function_score` reads its values from the files, and the passes their postings.
