@@ -65,6 +65,7 @@ in calls that a node's low limits on inlining leave as calls.
 `Comparison` sends 100 generated searches and 20 updates for each seed. What it and single probes taught:
 
 - `x += y` on a `def` casts back to the type that `x` had, so `price += 0.5` on `10` does nothing. We follow, and the manual says so.
-- A conditional's branches take the wanted type each by itself after `return`, but are promoted in a last expression.
+- A conditional's branches take the wanted type each by itself after `return`, but are promoted in a last expression. A generated script once gave `7` for `7.0`, and we blamed the `Math.signum` in it. The cause was `int >> def`, which is an `int`.
+  Putting a conditional in each of 60 places, and each operator in a branch, showed four more: a store into a `def` wants no type, and a `Map`'s key, the sides of `?:` and a lambda's value do. `language.txt` has them all.
 - OpenSearch refuses some scripts that Sluice runs: `0x7fffffff` (it takes the `f` for a suffix), `&` on booleans, `?:` under a primitive cast, and arithmetic on `Integer`. The generator avoids those.
 - One answer differed: a declined `scripted_upsert` has `"get": {"found": false}`. No value that both computed differed.

@@ -16,6 +16,9 @@ final class Assignments {
     private final Body body;
     private final List<Code> steps = new ArrayList<>();
 
+    /** Such an owner wants no type of what is stored in it, so the value and the assignment keep their own. */
+    private boolean ownerIsDef;
+
     private Assignments(Body body) {
         this.body = body;
     }
@@ -24,7 +27,7 @@ final class Assignments {
         Assignments work = new Assignments(body);
         Variable target = work.target(assignment.expression(0));
         String symbol = assignment.op.getText();
-        if (symbol.equals("=")) return work.store(target, body.expressions.as(assignment.expression(1), target.type()));
+        if (symbol.equals("=")) return work.replace(target, assignment.expression(1));
         Code old = work.keep(target.load());
         Code operand = body.expressions.of(assignment.expression(1));
         return work.store(target, work.changed(old, symbol.substring(0, symbol.length() - 1), operand, assignment.op));
@@ -44,18 +47,28 @@ final class Assignments {
             when primary.primary() instanceof NameContext name && name.arguments() == null -> body.variable(name.start);
             case MemberExpressionContext member
             when member.arguments() == null && member.op.getText().equals(".") ->
-                Members.field(keep(body.expressions.of(member.expression())), member.member().start, member.op, body);
-            case IndexExpressionContext index ->
-                Members.element(
-                        keep(body.expressions.of(index.expression(0))),
-                        keep(body.expressions.of(index.expression(1))),
-                        Members.bracket(index),
-                        body);
+                Members.field(owner(member.expression()), member.member().start, member.op, body);
+            case IndexExpressionContext index -> {
+                Code owner = owner(index.expression(0));
+                yield Members.element(owner, keep(body.expressions.key(index, owner)), Members.bracket(index), body);
+            }
             default -> null;
         };
         if (target == null || target.storer() == null)
             throw new Mistake(expression.start, "invalid assignment: the left side is read-only");
         return target;
+    }
+
+    private Code owner(ExpressionContext expression) {
+        Code owner = keep(body.expressions.of(expression));
+        ownerIsDef = owner.type() == Types.DEF;
+        return owner;
+    }
+
+    private Code replace(Variable target, ExpressionContext value) {
+        if (!ownerIsDef) return store(target, body.expressions.as(value, target.type()));
+        Code kept = keep(new Argument.Plain(value, body).unconverted(Types.DEF));
+        return Code.of(Code.of(steps), target.store(body.box(kept, value.start)), kept);
     }
 
     private Code keep(Code value) {

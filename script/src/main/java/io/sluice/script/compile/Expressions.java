@@ -24,6 +24,7 @@ import io.sluice.script.grammar.PainlessParser.PrimaryContext;
 import io.sluice.script.grammar.PainlessParser.PrimaryExpressionContext;
 import io.sluice.script.grammar.PainlessParser.StaticMemberContext;
 import java.lang.classfile.Opcode;
+import java.util.Map;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.TerminalNode;
 
@@ -41,9 +42,11 @@ final class Expressions {
         Code code = switch (expression) {
             case PrimaryExpressionContext primary -> primary(primary.primary());
             case MemberExpressionContext member -> member(member);
-            case IndexExpressionContext index ->
-                Members.element(of(index.expression(0)), of(index.expression(1)), Members.bracket(index), body)
+            case IndexExpressionContext index -> {
+                Code owner = of(index.expression(0));
+                yield Members.element(owner, key(index, owner), Members.bracket(index), body)
                         .load();
+            }
             case PostfixExpressionContext postfix ->
                 Assignments.increment(postfix.expression(), postfix.op, true, body);
             case PrefixExpressionContext prefix -> prefix(prefix);
@@ -81,8 +84,27 @@ final class Expressions {
             body.unit.ascend();
             return choice;
         }
+        if (unwrapped(expression) instanceof ElvisExpressionContext elvis && !type.isPrimitive()) {
+            body.unit.descend(elvis.start);
+            Code choice =
+                    firstPresent(as(elvis.expression(0), type, explicit), as(elvis.expression(1), type, explicit));
+            body.unit.ascend();
+            return choice;
+        }
         Code value = of(expression);
         return explicit ? body.cast(value, type, expression.start) : body.convert(value, type, expression.start);
+    }
+
+    /** Only an owner of a known type wants a type of its key. */
+    Code key(IndexExpressionContext index, Code owner) {
+        boolean wantsDef = Map.class.isAssignableFrom(owner.type()) && hasBranches(index.expression(1));
+        return wantsDef ? as(index.expression(1), Types.DEF) : of(index.expression(1));
+    }
+
+    /** Whether its value depends on a type being wanted of it. */
+    static boolean hasBranches(ExpressionContext expression) {
+        ExpressionContext inner = unwrapped(expression);
+        return inner instanceof ConditionalExpressionContext || inner instanceof ElvisExpressionContext;
     }
 
     static ExpressionContext unwrapped(ExpressionContext expression) {
@@ -181,10 +203,12 @@ final class Expressions {
         if (first.type().isPrimitive()) throw new Mistake(elvis.op, "the left side of [?:] cannot be null");
         Code second = of(elvis.expression(1));
         Class<?> type = common(first.type(), second.type());
-        Variable kept = body.temporary(type);
-        return Code.of(
-                kept.store(body.convert(first, type, elvis.op)),
-                Code.choice(kept.load().jumps(Opcode.IFNONNULL), kept.load(), body.convert(second, type, elvis.op)));
+        return firstPresent(body.convert(first, type, elvis.op), body.convert(second, type, elvis.op));
+    }
+
+    private Code firstPresent(Code first, Code second) {
+        Variable kept = body.temporary(first.type());
+        return Code.of(kept.store(first), Code.choice(kept.load().jumps(Opcode.IFNONNULL), kept.load(), second));
     }
 
     private static Class<?> common(Class<?> a, Class<?> b) {

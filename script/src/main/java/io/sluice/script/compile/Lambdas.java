@@ -74,7 +74,12 @@ record Lambdas(ArgumentContext argument, Body enclosing) implements Argument {
         parts.add(
                 lambda.block() != null
                         ? statements.whole(lambda.block().statement()).code()
-                        : result(body.expressions.of(lambda.expression()), lambda.start, body));
+                        : result(
+                                Expressions.hasBranches(lambda.expression())
+                                        ? body.expressions.as(lambda.expression(), Types.DEF)
+                                        : body.expressions.of(lambda.expression()),
+                                lambda.start,
+                                body));
         return Code.of(parts);
     }
 

@@ -63,8 +63,9 @@ final class Operators {
         boolean adds = symbol.equals("+");
         if (adds && (left.type() == String.class || right.type() == String.class))
             return join(body.box(left, at), Code.of(body.box(right, at), body.mark(at)));
+        boolean shifts = symbol.length() > 1;
         if (Types.isDynamic(left.type()) || Types.isDynamic(right.type())) {
-            return Code.call(
+            Code result = Code.call(
                     Arithmetic.class,
                     operator.method(),
                     Types.DEF,
@@ -73,10 +74,13 @@ final class Operators {
                     body.box(right, at),
                     body.mark(at),
                     adds ? Code.RUN : Code.NOTHING);
+            // A shift's type is its left side's, whatever the distance is.
+            return shifts && Types.isWhole(left.type())
+                    ? body.convert(result, Types.promoted(left.type(), int.class), at)
+                    : result;
         }
         if (left.type() == boolean.class && right.type() == boolean.class && "&|^".contains(symbol))
             return apply(operator.opcodes().getFirst(), boolean.class, left, right);
-        boolean shifts = symbol.length() > 1;
         Class<?> type = Types.promoted(left.type(), shifts ? int.class : right.type());
         int width = OPERANDS.indexOf(type);
         if (!Types.isNumber(left.type())
