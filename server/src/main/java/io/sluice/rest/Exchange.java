@@ -6,6 +6,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.http.Sockets;
 import io.sluice.http.VertxInternals;
 import io.sluice.json.JsonSize;
+import io.sluice.load.Caller;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.metrics.RequestMetrics;
@@ -19,6 +20,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -122,20 +124,24 @@ final class Exchange {
     private void admit(User user) {
         stage = Stage.READING;
         try {
+            Caller caller = new Caller(
+                    user.name(),
+                    http.remoteAddress().host(),
+                    Objects.requireNonNullElse(http.getHeader(OPAQUE_ID), ""));
             RestRequest head = new RestRequest(
-                    http.method().name(), Uris.parameters(http.query()), NO_BODY, memory, user, arrival);
+                    http.method().name(), Uris.parameters(http.query()), NO_BODY, memory, user, arrival, caller);
             presentation = Presentation.of(head);
             Router.Found found = checks.route(services.router());
             Route route = found.route();
             routeName = route.name();
             RequestChecks.requireRole(route, user);
-            if (route.hasRoom() != null && !(backlog.admits() && route.hasRoom().getAsBoolean())) {
+            checks.checkParameters(route, head);
+            head.params().putAll(found.variables());
+            if (route.hasRoom() != null && !(backlog.admits() && route.hasRoom().test(head))) {
                 answer(TOO_BUSY);
                 return;
             }
             memory.add(REQUEST_BYTES + 4L * http.uri().length());
-            checks.checkParameters(route, head);
-            head.params().putAll(found.variables());
             readBody(route, head);
         } catch (RuntimeException e) {
             refuse(e);

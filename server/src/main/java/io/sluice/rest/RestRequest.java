@@ -6,6 +6,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.json.Json;
 import io.sluice.json.TimeValues;
+import io.sluice.load.Caller;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.security.User;
 import io.sluice.source.SourceFilter;
@@ -23,14 +24,20 @@ import org.jspecify.annotations.Nullable;
  * @param memory counts the body, and the body as a tree unless it holds documents. A handler adds whatever else it keeps.
  */
 public record RestRequest(
-        String method, Map<String, String> params, byte[] body, MemoryClaim memory, User user, Arrival arrival) {
+        String method,
+        Map<String, String> params,
+        byte[] body,
+        MemoryClaim memory,
+        User user,
+        Arrival arrival,
+        Caller caller) {
     /** One that no client sent. */
     public RestRequest(String method, Map<String, String> params, byte[] body) {
-        this(method, params, body, MemoryClaim.uncounted(), User.ANYONE, Arrival.prompt());
+        this(method, params, body, MemoryClaim.uncounted(), User.ANYONE, Arrival.prompt(), Caller.NONE);
     }
 
     RestRequest withBody(byte[] other) {
-        return new RestRequest(method, params, other, memory, user, arrival);
+        return new RestRequest(method, params, other, memory, user, arrival, caller);
     }
 
     public boolean has(String name) {

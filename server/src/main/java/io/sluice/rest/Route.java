@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,7 @@ public record Route(
         boolean takesBody,
         boolean failsByItem,
         boolean changes,
-        @Nullable BooleanSupplier hasRoom,
+        @Nullable Predicate<RestRequest> hasRoom,
         Handler handler) {
 
     /** A method and a path, in which <code>{name}</code> stands for one segment. A literal segment outranks it. */
@@ -60,7 +60,7 @@ public record Route(
         private boolean takesBody;
         private boolean failsByItem;
         private boolean changes;
-        private @Nullable BooleanSupplier hasRoom;
+        private @Nullable Predicate<RestRequest> hasRoom;
 
         private Builder(String name, Role role) {
             this.name = name;
@@ -102,7 +102,7 @@ public record Route(
         }
 
         /** Its requests get a 429, unread, while there is no room for them or the network thread is behind. */
-        public Builder shedUnless(BooleanSupplier room) {
+        public Builder shedUnless(Predicate<RestRequest> room) {
             hasRoom = room;
             return this;
         }

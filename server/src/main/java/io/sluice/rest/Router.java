@@ -71,7 +71,7 @@ final class Router {
         }
         String segment = segments.get(depth);
         Leaf literal = find(branch.literals.get(segment), method, segments, depth + 1, allowed);
-        // An API that we lack, such as /_tasks, is reported as that and not as a badly named index.
+        // An API that we lack, such as /_ingest, is reported as that and not as a badly named index.
         boolean namesAnApi = depth == 0 && segment.startsWith("_") && !segment.equals("_all");
         return literal != null || namesAnApi || segment.isEmpty()
                 ? literal

@@ -10,6 +10,7 @@ import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.json.Json;
+import io.sluice.load.Caller;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.rest.Errors;
@@ -50,6 +51,8 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
 
     volatile Freshness proof = () -> 100;
     volatile boolean loading;
+    /** Who its clients are. */
+    volatile Caller caller = Caller.NONE;
 
     /** What happens to each call before its handler runs. A future that never completes is a pause. */
     volatile Function<Action, CompletableFuture<?>> gate = _ -> CompletableFuture.completedFuture(null);
@@ -59,7 +62,7 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
 
     private final SearchRig rig;
     private final Map<Action, Handler> handlers = new ConcurrentHashMap<>();
-    private final SearchService service;
+    final SearchService service;
     private final List<Route> routes;
 
     RigNode(String name, SearchRig rig) {
@@ -90,6 +93,8 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
                 .allMatch(key -> key.equals("index") || route.params().contains(key));
         RestRequest request =
                 new RestRequest("POST", params, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+        request = new RestRequest(
+                "POST", params, request.body(), request.memory(), request.user(), request.arrival(), caller);
         return Cancellable.then(CompletableFuture.completedFuture(request), route.handler()::handle);
     }
 

@@ -3,6 +3,7 @@ package io.sluice.search.message;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
+import io.sluice.load.Caller;
 import io.sluice.search.hit.Hit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,8 @@ public record Task(
         boolean wide,
         @Nullable Lease lease,
         @Nullable Hit after,
-        boolean mixedSort) {
+        boolean mixedSort,
+        Caller caller) {
     /** The age limit for views that were judged when they were opened. */
     public static final long ANY_AGE = Long.MAX_VALUE;
 
@@ -34,6 +36,7 @@ public record Task(
         }
     }
 
+    /** One that no client sent. */
     public Task(
             SearchBody body,
             long nowMillis,
@@ -41,7 +44,7 @@ public record Task(
             boolean wide,
             @Nullable Lease lease,
             @Nullable Hit after) {
-        this(body, nowMillis, maxAgeMillis, wide, lease, after, false);
+        this(body, nowMillis, maxAgeMillis, wide, lease, after, false, Caller.NONE);
     }
 
     static Task readFrom(Decoder in, SearchBodies bodies) {
@@ -52,13 +55,14 @@ public record Task(
                 in.flag(),
                 in.optional(_ -> new Lease(in.string(), in.number())),
                 in.optional(Hit::readFrom),
-                in.flag());
+                in.flag(),
+                Caller.readFrom(in));
     }
 
     void writeTo(Encoder out) {
         out.bytes(body.bytes()).number(nowMillis).number(maxAgeMillis).flag(wide);
         out.optional(lease, (held, _) -> out.string(held.id()).number(held.keepAliveMillis()));
         out.optional(after, Hit::writeTo);
-        out.flag(mixedSort);
+        caller.writeTo(out.flag(mixedSort));
     }
 }

@@ -45,7 +45,8 @@ final class MultiSearchLines {
                     lines.remove().getBytes(StandardCharsets.UTF_8),
                     request.memory(),
                     request.user(),
-                    request.arrival()));
+                    request.arrival(),
+                    request.caller()));
             items.add(search(searches, parameters));
         }
         if (items.isEmpty()) throw SluiceException.invalid("no requests added");

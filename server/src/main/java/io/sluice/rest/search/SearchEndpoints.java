@@ -32,7 +32,7 @@ public final class SearchEndpoints {
                 .params(BodyParameters.ALL)
                 .params("scroll")
                 .body()
-                .shedUnless(searches.service()::admits)
+                .shedUnless(searches::hasRoomFor)
                 .to(this::search));
         routes.add(Route.named("count", Role.READ)
                 .on("GET POST", "/_count", "/{index}/_count")
@@ -41,7 +41,7 @@ public final class SearchEndpoints {
                 .params(BodyParameters.QUERY_STRING)
                 .params("min_score")
                 .body()
-                .shedUnless(searches.service()::admits)
+                .shedUnless(searches::hasRoomFor)
                 .to(this::count));
         routes.add(Route.named("msearch", Role.READ)
                 .on("GET POST", "/_msearch", "/{index}/_msearch")
@@ -50,7 +50,7 @@ public final class SearchEndpoints {
                 .params("max_concurrent_searches")
                 .body()
                 .failsByItem()
-                .shedUnless(searches.service()::admits)
+                .shedUnless(searches::hasRoomFor)
                 .to(request -> MultiSearch.run(searches, request)));
         return routes;
     }

@@ -48,6 +48,11 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
     /** A collector reserves room for its whole window at once, so no index setting may go past this. */
     private static final int LARGEST_WINDOW = 1_000_000;
 
+    /** For a request whose body has not been read. */
+    boolean hasRoomFor(RestRequest head) {
+        return service.admits();
+    }
+
     SearchBody body(SearchParameters parameters, boolean countAll) {
         SearchBody body = service.bodies()
                 .parse(BodyParameters.forSearch(parameters.request(), countAll || parameters.totalAsInt()));
@@ -180,7 +185,8 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
                 shards.size() > Search.MAX_NARROW_SHARDS,
                 lease,
                 null,
-                mixedSort);
+                mixedSort,
+                parameters.request().caller());
         return new Search(
                 task,
                 shards,

@@ -11,6 +11,7 @@ import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Renewal;
 import io.sluice.search.gather.Search;
+import io.sluice.search.insight.RunningSearches;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.serve.Lane;
 import io.sluice.shard.Freshness;
@@ -32,6 +33,7 @@ public final class Answers {
     private final CatalogService catalog;
     private final Schemas schemas;
     private final Lane costly;
+    private final RunningSearches running = new RunningSearches();
 
     public Answers(Gatherer gatherer, CatalogService catalog, Schemas schemas, Lane costly) {
         this.gatherer = gatherer;
@@ -42,7 +44,12 @@ public final class Answers {
 
     /** It never throws, so a caller may leave its tidying to the future. Cancelling that stops the search. */
     public CompletableFuture<Answer> to(Search search, AnswerStyle style) {
-        return Cancellable.then(CompletableFuture.completedFuture(search), _ -> run(search, style));
+        return running.track(
+                search, Cancellable.then(CompletableFuture.completedFuture(search), _ -> run(search, style)));
+    }
+
+    public RunningSearches running() {
+        return running;
     }
 
     private CompletableFuture<Answer> run(Search search, AnswerStyle style) {

@@ -60,7 +60,15 @@ public record Search(
     /** The search that opens a fixed view. It must be whole, or every later page would lack a shard without saying so. */
     public Search under(Task.Lease lease) {
         return new Search(
-                new Task(task.body(), task.nowMillis(), task.maxAgeMillis(), task.wide(), lease, null),
+                new Task(
+                        task.body(),
+                        task.nowMillis(),
+                        task.maxAgeMillis(),
+                        task.wide(),
+                        lease,
+                        null,
+                        false,
+                        task.caller()),
                 shards,
                 preference,
                 false,

@@ -137,7 +137,15 @@ final class OpenView {
         if (paging) throw SluiceException.rejected("the previous page of this scroll is still being made");
         Hit last = position.endOf(after);
         paging = true;
-        return new Task(task.body(), task.nowMillis(), Task.ANY_AGE, task.wide(), renew(newKeepAliveMillis), last);
+        return new Task(
+                task.body(),
+                task.nowMillis(),
+                Task.ANY_AGE,
+                task.wide(),
+                renew(newKeepAliveMillis),
+                last,
+                false,
+                task.caller());
     }
 
     private byte[] render(Answer answer, long after) {
