@@ -551,5 +551,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 - [An expected failure stopped a build by chance](bugs/busy-cluster-test-varies.md)
 - [A node could go by a catalog that lacked an acknowledged change](bugs/change-missed-a-node.md)
+- [A process that had lost its name could confirm a refresh](bugs/replaced-process-confirms-a-refresh.md)
 - [Checks were weaker than their promises](bugs/checks-weaker-than-promises.md)
 - [A test of idle cores failed now and then](bugs/idle-cores-test-races.md)

@@ -13,7 +13,7 @@ Writes rest on seals and conditional writes, whoever believes that it is the con
 | Promise | How it is kept | What that needs |
 |---|---|---|
 | After an acknowledged change of aliases or indices, no node goes by the old catalog | A node trusts its catalog for 1.5 s after a controller has *vouched* for it, or after its own read. A change waits that long if a node has not confirmed it | No two controllers vouch at once. Every process that trusts a read is in the layout, or is announced as a *stray* |
-| After a refresh, every copy has the write or refuses | Heads list copies by name. A process serves for 4 s after it last learned that it has its name | A name that has changed hands is *contested* until then, and its new process confirms no refresh |
+| After a refresh, every copy has the write or refuses | Heads list copies by name. A process serves for 4 s after it last learned that it has its name | A name that has changed hands is *contested* until then, and its new process neither serves nor confirms a refresh |
 
 ## The design
 
@@ -94,7 +94,7 @@ With the patch, `OperationsIT` ran four real nodes under its light load, on four
 | Most nodes fall silent together with the controller | They may be at work behind a partition, so the rest take office after 3.75 s, and miss the 4 s for writes |
 | Every machine is replaced or rebooted at once | Changes of the catalog wait about 14 s, and refreshes 18 s. With new names the nodes join after about 9 s. A restart in the same folders, with no reboot, waits for nothing |
 | A controller changes while a member is dead | Changes of the catalog wait up to about 6 s in all. Meanwhile each node reads the roll every 2 s, and the catalog every 1.5 s |
-| A writer with an old layout asks a process that has just lost its name | That process may confirm a refresh for up to 4 s, while its successor serves too. By reading, this is so today as well. Letting a contested name serve nothing would close it, at 4 s for each replaced machine |
+| A machine is replaced under the same name | It [serves only after 4 s](bugs/replaced-process-confirms-a-refresh.md) |
 
 ## The cut-over
 

@@ -1,8 +1,9 @@
 /*
  * What the roll's entries promise. It follows Entries and Leases.
  *
- * Names: refreshes wait for a node by its name, so a process may confirm one only if no other with its name may be serving.
- * A process serves for a while after it last read that the roll has it. Levels: no member lacks the roll's feature level.
+ * Names: refreshes wait for a node by its name, and a writer may ask any process that has had it. So one may confirm a refresh only
+ * if no other with its name can serve without that write. A process serves for a while after it last read that the roll has it,
+ * uncontested, and only on a proof from after the contest. Levels: no member lacks the roll's feature level.
  *
  * Two processes share a name, and only the first has the newer level. The controller may change at any time, and then knows only
  * the roll. A wait ends all that was granted before it began. Each BREAK_ flag removes one rule.
@@ -14,6 +15,8 @@ byte holder = FREE, level = 1;  /* The roll. */
 bool contested;
 
 byte serves, sure;  /* A bit for each process. */
+byte proven, lacks; /* Its copy has a proof; it lacks a write that was confirmed. */
+byte wasOut;        /* Its last word was that it is out, or contested. */
 bool waited;        /* The controller has waited since it stored the holder. */
 
 #define levelOf(p) (3 - (p))
@@ -28,15 +31,29 @@ inline change(next) {
 proctype Process(byte p) {
   do
   :: atomic {
-       holder == p -> serves = serves | p; assert(levelOf(p) >= level);
-#ifndef BREAK_CONFIRMS_WHILE_CONTESTED
-       if :: contested -> sure = sure & ~p :: else -> sure = sure | p fi
-#else
-       sure = sure | p
+       holder == p -> assert(levelOf(p) >= level);
+       if
+       :: contested ->
+          wasOut = wasOut | p;
+#ifdef BREAK_SERVES_WHILE_CONTESTED
+          serves = serves | p;
 #endif
+#ifdef BREAK_CONFIRMS_WHILE_CONTESTED
+          sure = sure | p
+#else
+          sure = sure & ~p
+#endif
+       :: else ->
+#ifndef BREAK_KEEPS_A_PROOF_FROM_THE_CONTEST
+          proven = proven & (serves | ~wasOut | ~p);
+#endif
+          serves = serves | p; sure = sure | p; wasOut = wasOut & ~p
+       fi
      }
-  /* A write that it confirms must be on every copy that may serve. One that has lost the name hears of none. */
-  :: atomic { holder == p && (sure & serves & p) -> assert(serves == p) }
+  :: atomic { proven = proven | p; lacks = lacks & ~p }
+  /* The other process hears nothing of the write that this one confirms. */
+  :: atomic { sure & p -> lacks = 3 - p }
+  :: assert(!(serves & proven & lacks & p))
   :: atomic { serves = serves & ~p; sure = sure & ~p }
   /* It asks to be let in only after it has read that it is out. */
   :: atomic {
@@ -45,7 +62,7 @@ proctype Process(byte p) {
 #endif
        holder != p ->
 #ifndef BREAK_READMITTED_WITHOUT_KNOWING
-       sure = sure & ~p;
+       sure = sure & ~p; wasOut = wasOut | p;
 #endif
        contested = holder != FREE; change(p)
      }

@@ -12,11 +12,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leases implements SharedCatalog.Footing {
     /** What the roll said of this process at some instant after {@code at}. */
-    private record Word(Moment at, boolean named, boolean alive, boolean contested) {}
+    private record Word(Moment at, boolean named, boolean alive, boolean contested) {
+        boolean isSole() {
+            return named && !contested;
+        }
+    }
 
     private final MemberContext node;
     private volatile @Nullable Word word;
     private volatile @Nullable Moment namedAt;
+    private volatile @Nullable Moment soleAt;
+    private volatile long soleSince;
     private volatile @Nullable Moment vouchedAt;
     private volatile boolean aliveWhenVouched;
     private volatile boolean wasVouchedFor;
@@ -45,7 +51,15 @@ public final class Leases implements SharedCatalog.Footing {
         return isWithin(vouchedAt, Timing.VOUCH_LEASE);
     }
 
-    /** Whether its copies may serve. Refreshes wait for copies by their node's name, so a process that has lost it would miss them. */
+    /**
+     * For how long no other process can have confirmed a refresh in its name, or -1 if one still may. Its copies serve only on proofs
+     * from within that time.
+     */
+    public long soleForMillis() {
+        return isWithin(soleAt, Timing.NAME_LEASE) ? node.now() - soleSince : -1;
+    }
+
+    /** Whether the roll has named it lately, even if another process had the name just before. */
     public boolean holdsItsName() {
         // A later roll that lacks it does not cut that short. Its successor waits in any case, and the roll may only
         // have been lost.
@@ -55,7 +69,7 @@ public final class Leases implements SharedCatalog.Footing {
     /** Whether another process with its name may be serving, so that refreshes must wait. */
     public boolean mayHaveTwin() {
         Word last = word;
-        return last == null || !last.named() || last.contested() || !isWithin(last.at(), Timing.NAME_LEASE);
+        return last == null || !last.isSole() || !isWithin(last.at(), Timing.NAME_LEASE);
     }
 
     /** Whether a process that the layout does not list may be serving, so that changes of the catalog must wait out its lease. */
@@ -120,6 +134,11 @@ public final class Leases implements SharedCatalog.Footing {
     private boolean note(Word next) {
         Word last = word;
         if (last != null && next.at().millis() < last.at().millis()) return false;
+        if (next.isSole()) {
+            // A process is let in again only once it has read that it is out, so a mere lapse hides no other.
+            if ((last == null || !last.isSole()) && soleForMillis() < 0) soleSince = node.now();
+            soleAt = next.at();
+        }
         word = next;
         if (next.named()) namedAt = next.at();
         return true;

@@ -4,11 +4,16 @@ import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.shard.Freshness;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A head lists copies by their node's name, so a proof is too old for a plain search unless this process still has that name. */
-record NamedCopies(LocalCopies copies, BooleanSupplier holdsName) implements LocalCopies {
+/**
+ * A head lists copies by their node's name, and any process with that name may confirm a refresh. So a proof is too old for a plain
+ * search unless this process has had the name to itself ever since.
+ *
+ * @param soleForMillis for how long it has, or -1
+ */
+record NamedCopies(LocalCopies copies, LongSupplier soleForMillis) implements LocalCopies {
     @Override
     public @Nullable ProvenView acquire(ShardId shard) {
         ProvenView proven = copies.acquire(shard);
@@ -27,6 +32,10 @@ record NamedCopies(LocalCopies copies, BooleanSupplier holdsName) implements Loc
     }
 
     private Freshness whileNamed(Freshness proof) {
-        return () -> Math.max(proof.ageMillis(), holdsName.getAsBoolean() ? 0 : Freshness.LIMIT_MILLIS + 1);
+        return () -> {
+            long sole = soleForMillis.getAsLong();
+            long age = proof.ageMillis();
+            return age <= sole ? age : Math.max(age, Freshness.LIMIT_MILLIS + 1);
+        };
     }
 }

@@ -202,7 +202,9 @@ final class Node {
         Gauge.builder("sluice.log.limit.bytes", () -> NodeContext.forBusyShards(context.logBytes()))
                 .description("Unpublished log at which this node holds writes back")
                 .register(meters);
-        LocalCopies copies = new NamedCopies(new ServedCopies(fibers, replication), standing::holdsItsName);
+        LocalCopies copies = new NamedCopies(
+                new ServedCopies(fibers, replication),
+                () -> standing.holdsItsName() ? predecessors.goneForMillis() : -1);
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters, ledger);
         brake.watch(searches.load()::isSearched, searches::gathers, searches.load()::strainNanos);
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
@@ -251,7 +253,7 @@ final class Node {
                 new RestServer.Options(options.bind, options.port, security, memory),
                 routes,
                 meters,
-                () -> !stopping && standing.isMember() && readiness.isReady());
+                () -> !stopping && standing.isMember() && !predecessors.mayServe() && readiness.isReady());
         RollKeeper keeper = new RollKeeper(roll, cluster.self());
         fibers.start(() -> keeper.keep(cluster::attendance));
         fibers.start(() -> roll.consult(standing));

@@ -218,15 +218,21 @@ public final class Follower {
     }
 
     private void scheduleReads() {
+        boolean hadTwin = false;
         while (true) {
             headReader.tidy();
+            boolean mayHaveTwin = node.cluster().mayHaveTwin();
+            // The twin may have confirmed refreshes since the last proofs, so those do not count.
+            if (hadTwin && !mayHaveTwin)
+                copies.values().forEach(copy -> copy.source().readSoon());
+            hadTwin = mayHaveTwin;
             Map<String, List<Copy>> byWriter = copies.values().stream()
                     .filter(Copy::isOpen)
                     .collect(Collectors.groupingBy(
                             copy -> Objects.requireNonNullElse(copy.source().writer(), UNKNOWN),
                             TreeMap::new,
                             Collectors.toList()));
-            long wait = 1_000;
+            long wait = mayHaveTwin ? TWIN_POLL_MILLIS : 1_000;
             for (Map.Entry<String, List<Copy>> group : byWriter.entrySet()) {
                 if (reading.contains(group.getKey())) continue;
                 long dueIn = group.getValue().stream()

@@ -183,6 +183,9 @@ final class ElectionTest {
         cluster.await(
                 "the successor has the name", 15_000, () -> !successor.leases().mayHaveTwin());
         assertThat(cutOff.leases().holdsItsName()).isFalse();
+        assertThat(successor.leases().soleForMillis())
+                .as("proofs from the contest do not count")
+                .isBetween(0L, 100L);
     }
 
     /** Every member answers the heir at once, but the process that has lost its name is no member. */
@@ -326,7 +329,7 @@ final class ElectionTest {
                 .orElseThrow());
         cluster.world.every(
                 20,
-                () -> assertThat(cluster.nodes()).allMatch(node -> node.leases().holdsItsName()));
+                () -> assertThat(cluster.nodes()).allMatch(node -> node.leases().soleForMillis() >= 0));
         run(30);
         assertThat(cluster.allAreVouchedFor()).isTrue();
         assertThat(epoch()).isGreaterThan(epoch);

@@ -42,18 +42,19 @@ final class MembershipPromises {
                 require(
                         node.catalog.current().version() >= acknowledgedVersion,
                         node.address() + " trusts a catalog that lacks an acknowledged change");
+            // A writer with an old layout may ask a process that the roll no longer has.
+            if (!node.leases().mayHaveTwin())
+                require(
+                        nodes.stream()
+                                .noneMatch(twin -> !twin.equals(node)
+                                        && twin.name().equals(node.name())
+                                        && twin.leases().soleForMillis() >= 0),
+                        node.address() + " would confirm a refresh that its twin misses");
             if (roll == null) continue;
             require(node.leases().level() <= roll.office().level(), node.address() + " is ahead of the feature level");
             Roll.Entry entry = roll.entry(node.name());
             if (entry == null || entry.incarnation() != node.settings.self().incarnation()) continue;
             require(node.settings.highestLevel() >= roll.office().level(), node.address() + " lacks the feature level");
-            if (node.leases().mayHaveTwin()) continue;
-            require(
-                    nodes.stream()
-                            .noneMatch(twin -> !twin.equals(node)
-                                    && twin.name().equals(node.name())
-                                    && twin.leases().holdsItsName()),
-                    node.address() + " would confirm a refresh that its twin misses");
         }
     }
 
