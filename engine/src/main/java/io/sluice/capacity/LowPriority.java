@@ -30,12 +30,12 @@ public final class LowPriority {
 
     /** A thread for each task, with the priority of {@link #forThisThread}. */
     public static Executor threads(String name) {
-        return pool(name, NICER_BY);
+        return Executors.newCachedThreadPool(factory(name, NICER_BY));
     }
 
     /** A thread for each task. They yield even to those of {@link #threads}. */
     public static Executor backgroundThreads(String name) {
-        return pool(name, 2 * NICER_BY);
+        return Executors.newCachedThreadPool(inBackground(name));
     }
 
     /**
@@ -54,12 +54,17 @@ public final class LowPriority {
         }
     }
 
-    private static Executor pool(String name, int nicerBy) {
+    /** Threads with the priority of {@link #backgroundThreads}. */
+    static ThreadFactory inBackground(String name) {
+        return factory(name, 2 * NICER_BY);
+    }
+
+    private static ThreadFactory factory(String name, int nicerBy) {
         ThreadFactory factory = Thread.ofPlatform().daemon().name(name, 0).factory();
-        return Executors.newCachedThreadPool(work -> factory.newThread(() -> {
+        return work -> factory.newThread(() -> {
             lower(THIS_THREAD, nicerBy);
             work.run();
-        }));
+        });
     }
 
     private static void lower(int thread, int nicerBy) {

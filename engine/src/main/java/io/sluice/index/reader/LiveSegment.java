@@ -1,7 +1,9 @@
 package io.sluice.index.reader;
 
+import io.sluice.capacity.Builders;
 import io.sluice.index.amendment.AmendedReader;
 import io.sluice.index.document.Families;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
@@ -11,9 +13,13 @@ import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A segment as one checkpoint sees it: a shared core at that checkpoint's {@link Position}. It is reference counted. */
 public final class LiveSegment extends AmendedReader {
+    private static final Logger LOG = LoggerFactory.getLogger(LiveSegment.class);
+
     private final SegmentReader core;
     private final ReaderState.Segment state;
     private final Position position;
@@ -101,7 +107,7 @@ public final class LiveSegment extends AmendedReader {
     }
 
     /**
-     * Says that a search uses something that is built for each segment. For the next ten minutes, this shard builds it for each merged
+     * Says that a search uses something that is built for each segment. For the next ten minutes of searching, this shard builds it for each merged
      * segment that it warms ahead of its checkpoint. That segment then has no deletes or amendments.
      *
      * @param key equal for equal work
@@ -109,6 +115,23 @@ public final class LiveSegment extends AmendedReader {
      */
     public void keepReady(Object key, IOConsumer<LiveSegment> build) {
         if (recipes != null) recipes.note(key, build);
+    }
+
+    /**
+     * Has the {@link Builders} build something of this segment, so that no search waits for it. The build is given the segment at this
+     * position, open for as long as it runs, and is left out if the segment has closed by then. A failure is only logged: searches go
+     * on reading the file, and report its damage if they meet it.
+     */
+    public void buildAside(IOConsumer<LiveSegment> build) {
+        LiveSegment lasting = at(position);
+        Builders.SHARED.execute(() -> {
+            if (!lasting.core.tryIncRef()) return;
+            try (Closeable _ = lasting.core::decRef) {
+                build.accept(lasting);
+            } catch (IOException | RuntimeException e) {
+                LOG.debug("cannot prepare {}", lasting, e);
+            }
+        });
     }
 
     /** The segment as it was written, with its original values. Its live docs may be a writer's, and mean nothing. */

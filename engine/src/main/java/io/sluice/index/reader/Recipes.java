@@ -2,6 +2,7 @@ package io.sluice.index.reader;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.capacity.BusyTicker;
 import java.io.IOException;
 import java.time.Duration;
 import org.apache.lucene.util.IOConsumer;
@@ -12,16 +13,19 @@ import org.slf4j.LoggerFactory;
 final class Recipes {
     private static final Logger LOG = LoggerFactory.getLogger(Recipes.class);
 
-    private static final int MOST = 256;
+    private static final int MOST = 2_048;
     private static final Duration KEPT_FOR = Duration.ofMinutes(10);
 
+    private final BusyTicker searching = new BusyTicker(System::nanoTime);
     private final Cache<Object, IOConsumer<LiveSegment>> recent = Caffeine.newBuilder()
             .maximumSize(MOST)
+            .ticker(searching)
             .expireAfterAccess(KEPT_FOR)
             .executor(Runnable::run)
             .build();
 
     void note(Object key, IOConsumer<LiveSegment> build) {
+        searching.onUse();
         if (recent.getIfPresent(key) == null) recent.put(key, build);
     }
 

@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,10 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ColumnCache {
     private static final Logger LOG = LoggerFactory.getLogger(ColumnCache.class);
-
-    static final Executor PACKERS = Executors.newFixedThreadPool(
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4),
-            Thread.ofPlatform().daemon().name("search-packer-", 1).factory());
 
     private static final int BYTES_PER_ENTRY = 400;
 

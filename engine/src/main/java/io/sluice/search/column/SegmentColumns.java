@@ -2,6 +2,8 @@ package io.sluice.search.column;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.capacity.Builders;
+import io.sluice.capacity.BusyTicker;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
@@ -52,18 +54,20 @@ public final class SegmentColumns {
     /** How often each field of keywords has lately been asked for. These are what a new segment's rows hold. */
     private final Cache<ColumnKey, LongAdder> inUse;
 
+    private final BusyTicker searching = new BusyTicker(System::nanoTime);
     private final long maxColumnBytes;
     private final boolean hasNumbers;
 
     /** @param onDropped hears of a dictionary that no longer counts against the limit, so that nothing else keeps it */
     public SegmentColumns(MemoryLedger memory, Consumer<TermIds> onDropped) {
-        this(memory, onDropped, ColumnCache.PACKERS);
+        this(memory, onDropped, Builders.SHARED);
     }
 
     SegmentColumns(MemoryLedger memory, Consumer<TermIds> onDropped, Executor packers) {
         this.cache = new ColumnCache(memory, onDropped, packers);
         this.inUse = Caffeine.newBuilder()
                 .maximumSize(MOST_FIELDS_IN_USE)
+                .ticker(searching)
                 .expireAfterAccess(Duration.ofMinutes(10))
                 .executor(Runnable::run)
                 .build();
@@ -123,8 +127,10 @@ public final class SegmentColumns {
     /** Ask for all of a search's fields before reading any, so that they are packed side by side. */
     public Keywords keywords(String index, String field) {
         ColumnKey key = new ColumnKey(null, index, field);
-        if (ColumnCache.notesThisUse() || inUse.policy().getIfPresentQuietly(key) == null)
+        if (ColumnCache.notesThisUse() || inUse.policy().getIfPresentQuietly(key) == null) {
+            searching.onUse();
             inUse.get(key, _ -> new LongAdder()).increment();
+        }
         return new Keywords(index, field, cache.dictionary(key));
     }
 

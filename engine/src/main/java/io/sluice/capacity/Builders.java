@@ -1,0 +1,36 @@
+package io.sluice.capacity;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The threads that build what searches keep of a segment, while those searches read its files. There is one for each processor, so
+ * a node that has just started is soon ready, and they yield to searches on a busy one. Any thread may call it.
+ */
+public final class Builders implements Executor {
+    public static final Builders SHARED = new Builders();
+
+    private final Executor threads = Executors.newFixedThreadPool(
+            Runtime.getRuntime().availableProcessors(), LowPriority.inBackground("search-builder-"));
+    private final AtomicInteger unfinished = new AtomicInteger();
+
+    private Builders() {}
+
+    /** Nothing bounds the queue, so hand over each structure only once. */
+    @Override
+    public void execute(Runnable build) {
+        unfinished.incrementAndGet();
+        threads.execute(() -> {
+            try {
+                build.run();
+            } finally {
+                unfinished.decrementAndGet();
+            }
+        });
+    }
+
+    public boolean areIdle() {
+        return unfinished.get() == 0;
+    }
+}
