@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** One try of a request, with the hedges that it gets if it is slow. */
 final class Attempt<T> {
     private static final int MAX_HEDGES = 4;
+    private static final long MOST_BYTES_TWICE = 256 << 10;
+
+    record Try<T>(CompletableFuture<T> answer, CompletableFuture<Long> tookMillis) {}
 
     private final Sender sender;
     private final Fibers fibers;
@@ -21,8 +24,9 @@ final class Attempt<T> {
     private final @Nullable Hedge<T> hedge;
     private final boolean hot;
     private final Pace pace;
-    private final List<CompletableFuture<T>> tries = new ArrayList<>();
+    private final List<Try<T>> tries = new ArrayList<>();
     private final List<CompletableFuture<T>> looks = new ArrayList<>();
+    private @Nullable Try<T> earlier;
     private int hedges;
     private long hedgeAt = Fibers.FOREVER;
     private boolean looksNext;
@@ -48,20 +52,21 @@ final class Attempt<T> {
      * The finished request, or null if it ran out of time.
      *
      * @param pacedSince when the request was first tried, or null for one that must leave together with others
+     * @param overdue the last attempt's try, whose answer still counts. It takes this one's if that runs out of time too
      */
     @Nullable
-    CompletableFuture<T> run(long patience, @Nullable Long pacedSince) {
+    CompletableFuture<T> run(long patience, @Nullable Long pacedSince, Overdue<T> overdue) {
         sender.checkWanted();
-        if (sender.priority() != Priority.URGENT || pacedSince == null) return runInTurn(patience, pacedSince);
+        if (sender.priority() != Priority.URGENT || pacedSince == null) return runInTurn(patience, pacedSince, overdue);
         Runnable leave = sender.budget().urgentLines().enter(errand.key(), pacedSince, sender::checkWanted);
         try {
-            return runInTurn(patience, pacedSince);
+            return runInTurn(patience, pacedSince, overdue);
         } finally {
             leave.run();
         }
     }
 
-    private @Nullable CompletableFuture<T> runInTurn(long patience, @Nullable Long pacedSince) {
+    private @Nullable CompletableFuture<T> runInTurn(long patience, @Nullable Long pacedSince, Overdue<T> overdue) {
         sender.budget().acquire(sender.priority(), sender.job(), errand.requests(), sender::checkWanted);
         try {
             // Hot keys go round in turn. If the oldest kept its place, it would take every turn.
@@ -70,7 +75,10 @@ final class Attempt<T> {
                 pace.awaitTurn(
                         sender.priority() == Priority.URGENT && !errand.isDownload(), pacedSince, sender::checkWanted);
             long start = fibers.millis();
-            tries.add(issue(request));
+            earlier = overdue.take();
+            CompletableFuture<T> late = answer();
+            if (late != null) return late;
+            tries.add(issueTry());
             if (hedge != null && !sender.budget().underPressure())
                 hedgeAt = start + hedge.policy().onSent(errand.bytes());
             for (long left; (left = patience - (fibers.millis() - start)) > 0; ) {
@@ -80,11 +88,15 @@ final class Attempt<T> {
                     // The others are left to finish: cancelling them would close good connections.
                     tries.clear();
                     looks.clear();
+                    overdue.keep(earlier);
+                    earlier = null;
                     return answer;
                 }
                 sender.checkWanted();
                 if (hedge != null && fibers.millis() >= hedgeAt) sendHedge(hedge);
             }
+            // Two downloads would write the same bytes, and two large uploads would share a link that is slow already.
+            if (!errand.isDownload() && errand.bytes() <= MOST_BYTES_TWICE) overdue.keep(tries.removeFirst());
             return null;
         } finally {
             underWay().forEach(sent -> sent.cancel(true));
@@ -100,11 +112,16 @@ final class Attempt<T> {
     }
 
     private Stream<CompletableFuture<T>> underWay() {
-        return Stream.concat(tries.stream(), looks.stream());
+        return Stream.concat(Stream.concat(Stream.ofNullable(earlier), tries.stream()).map(Try::answer), looks.stream());
     }
 
     /** A definite answer, a look that found the write, or the failure of the last try that was under way. */
     private @Nullable CompletableFuture<T> answer() {
+        Try<T> late = earlier;
+        if (late != null && late.answer().isDone()) {
+            earlier = null;
+            if (note(late)) return late.answer();
+        }
         for (Iterator<CompletableFuture<T>> each = looks.iterator(); each.hasNext(); ) {
             CompletableFuture<T> look = each.next();
             if (hedge == null || !look.isDone()) continue;
@@ -117,11 +134,11 @@ final class Attempt<T> {
             looksNext = false;
             hedgeAt = fibers.millis();
         }
-        for (Iterator<CompletableFuture<T>> each = tries.iterator(); each.hasNext(); ) {
-            CompletableFuture<T> sent = each.next();
-            if (!sent.isDone()) continue;
+        for (Iterator<Try<T>> each = tries.iterator(); each.hasNext(); ) {
+            Try<T> sent = each.next();
+            if (!sent.answer().isDone()) continue;
             each.remove();
-            if (note(sent) || tries.isEmpty()) return sent;
+            if (note(sent) || tries.isEmpty()) return sent.answer();
         }
         return null;
     }
@@ -135,15 +152,29 @@ final class Attempt<T> {
         if (looksNext && how.look() != null) {
             looks.add(issue(how.look()));
         } else {
-            tries.add(issue(request));
+            tries.add(issueTry());
             sentAgain = true;
             looksNext = true;
         }
     }
 
+    private Try<T> issueTry() {
+        long due = fibers.millis() + errand.bytes() / Sender.SLOW_BYTES_PER_MILLI;
+        CompletableFuture<T> sent = issue(request);
+        // Timed where it ends, since a busy node's fibers run late.
+        return new Try<>(sent, sent.handle((_, _) -> Math.max(0, fibers.millis() - due)));
+    }
+
     private CompletableFuture<T> issue(Function<BlobStore, CompletableFuture<T>> call) {
         sender.health().onSent(sender.priority());
         return call.apply(sender.store());
+    }
+
+    private boolean note(Try<T> finished) {
+        boolean definite = note(finished.answer());
+        if (definite && sender.priority() == Priority.URGENT)
+            sender.health().latencyOf(errand).onAnswer(fibers.await(finished.tookMillis()));
+        return definite;
     }
 
     /** Learns from a finished request, and says whether its answer was definite. */

@@ -23,8 +23,12 @@ record Sender(
     private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long MAX_PAUSE_MILLIS = 1_000;
-    private static final long URGENT_PATIENCE_MILLIS = 1_000;
-    private static final long SLOW_BYTES_PER_MILLI = 10_000;
+    private static final long LEAST_PATIENCE_MILLIS = 1_000;
+
+    /** On S3 the slowest request in a hundred takes five times the median. */
+    private static final int PATIENCE_IN_MEDIANS = 5;
+
+    static final long SLOW_BYTES_PER_MILLI = 10_000;
 
     /** Under a cap that all keys share, the pace lets two in three through, so this many in a row point to the key itself. */
     private static final int REFUSALS_OF_A_HOT_KEY = 6;
@@ -60,19 +64,19 @@ record Sender(
             Function<BlobStore, CompletableFuture<T>> request) {
         // Bulk transfers may take any time; the client ends those that stall.
         long patience = priority == Priority.URGENT
-                ? URGENT_PATIENCE_MILLIS + errand.bytes() / SLOW_BYTES_PER_MILLI
+                ? Math.max(LEAST_PATIENCE_MILLIS, PATIENCE_IN_MEDIANS * health.latencyOf(errand).usualMillis()) + errand.bytes() / SLOW_BYTES_PER_MILLI
                 : Fibers.FOREVER;
         long pause = FIRST_PAUSE_MILLIS;
         long since = fibers.millis();
         int refusals = 0;
-        try (Trouble trouble = watch(errand)) {
+        try (Trouble trouble = watch(errand); Overdue<T> overdue = new Overdue<>()) {
             for (int attempt = 1; ; attempt++) {
                 if (trouble.keepsFailing()) whileStuck.run();
                 BlobException failure;
                 boolean hot = refusals >= REFUSALS_OF_A_HOT_KEY;
                 try {
                     CompletableFuture<T> answer =
-                            new Attempt<>(this, errand, request, attempt == 1 ? hedge : null, hot).run(patience, since);
+                            new Attempt<>(this, errand, request, attempt == 1 ? hedge : null, hot).run(patience, since, overdue);
                     if (answer != null) {
                         T result = fibers.await(answer);
                         if (errand.stores()) onMoved(errand.bytes());
@@ -108,7 +112,7 @@ record Sender(
     /** Exactly one request, whose failure is thrown. */
     <T> T sendOnce(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
         return fibers.await(
-                Objects.requireNonNull(new Attempt<>(this, errand, request, null, false).run(Fibers.FOREVER, null)));
+                Objects.requireNonNull(new Attempt<>(this, errand, request, null, false).run(Fibers.FOREVER, null, new Overdue<>())));
     }
 
     void onMoved(long bytes) {

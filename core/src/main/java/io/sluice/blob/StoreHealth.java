@@ -27,6 +27,9 @@ public final class StoreHealth {
     private final Set<Trouble> troubles = new LinkedHashSet<>();
 
     private final SortedMap<String, Long> damageUntil = new TreeMap<>();
+    private final Latency reads;
+    private final Latency writes;
+    private @Nullable String slowness;
     private long unansweredSince = -1;
     private volatile @Nullable String unsafe;
     private double recentRequests;
@@ -36,6 +39,26 @@ public final class StoreHealth {
 
     StoreHealth(Clock clock) {
         this.clock = clock;
+        this.reads = new Latency(clock);
+        this.writes = new Latency(clock);
+    }
+
+    /** How long a small urgent request has lately taken: a read or a write, whichever is slower. */
+    public long usualMillis() {
+        return Math.max(reads.usualMillis(), writes.usualMillis());
+    }
+
+    /** How much slower the store is for this node than for others, in words, or null. */
+    public @Nullable String slowness() {
+        return slowness;
+    }
+
+    public void setSlowness(@Nullable String finding) {
+        slowness = finding;
+    }
+
+    Latency latencyOf(Errand errand) {
+        return errand.stores() ? writes : reads;
     }
 
     /**

@@ -44,6 +44,11 @@ public record Layout(
         return member != null && member.alive();
     }
 
+    public boolean isSearchOnly(String node) {
+        Member member = nodes.get(node);
+        return member != null && member.searchOnly();
+    }
+
     /** How many of the replicas that a shard normally has are absent or loading. One that is only moving is not missed. */
     public int missingReplicas(Assignment shard) {
         int ready = 0;
@@ -73,11 +78,15 @@ public record Layout(
                 String name, String zone, String httpUrl, String transportAddress, boolean alive, boolean draining) {
             this(name, zone, httpUrl, transportAddress, alive, draining, Seat.NONE);
         }
+
+        public boolean searchOnly() {
+            return seat.searchOnly();
+        }
     }
 
-    /** A node's group, numbered from 1, and whether it is that group's writer. Only the next controller needs it. */
-    public record Seat(int group, boolean writer) {
-        public static final Seat NONE = new Seat(0, false);
+    /** A node's group, numbered from 1, and its part there. A search-only node holds one more replica of each of the group's shards. */
+    public record Seat(int group, boolean writer, boolean searchOnly) {
+        public static final Seat NONE = new Seat(0, false, false);
     }
 
     /**
@@ -92,7 +101,7 @@ public record Layout(
             this(group, replicas, copies, pin, Order.NONE);
         }
 
-        /** How many replicas it is lent beyond those, for being hot. */
+        /** How many replicas it has beyond those: lent for being hot, or on search-only nodes. */
         public int loans() {
             return Math.max(0, copies.size() - 1 - replicas);
         }

@@ -30,11 +30,20 @@ public record NodeStatus(
      *
      * @param stopsWrites whether its primaries acknowledge nothing meanwhile
      * @param holdsUpFiles whether it may keep index files from being stored or fetched
+     * @param slow whether the node is so much slower than its peers that it should hand its primaries over
      */
-    public record Problem(String reason, boolean stopsWrites, boolean holdsUpFiles, List<ShardId> withoutPrimary) {
+    public record Problem(String reason, boolean stopsWrites, boolean holdsUpFiles, List<ShardId> withoutPrimary, boolean slow) {
+        public Problem(String reason, boolean stopsWrites, boolean holdsUpFiles, List<ShardId> withoutPrimary) {
+            this(reason, stopsWrites, holdsUpFiles, withoutPrimary, false);
+        }
+
         /** One that keeps no particular shard's primary from starting. */
         public Problem(String reason, boolean stopsWrites, boolean holdsUpFiles) {
             this(reason, stopsWrites, holdsUpFiles, List.of());
+        }
+
+        public static Problem slowness(String reason) {
+            return new Problem(reason, false, false, List.of(), true);
         }
     }
 

@@ -8,8 +8,14 @@ import io.sluice.binary.Formats;
  * Who a node is and where to find it.
  *
  * @param incarnation differs for each run of the node's process
+ * @param searchOnly whether it takes no primaries, and only replicas beyond those that indices ask for
  */
-public record Registration(String name, String zone, String httpUrl, String transportAddress, long incarnation) {
+public record Registration(String name, String zone, String httpUrl, String transportAddress, long incarnation, boolean searchOnly) {
+    /** A node that takes any copy. */
+    public Registration(String name, String zone, String httpUrl, String transportAddress, long incarnation) {
+        this(name, zone, httpUrl, transportAddress, incarnation, false);
+    }
+
     /**
      * Reads a node's entry in the coordinator, which a node of any release may have written. It starts with the newest
      * format that the node reads, and a later release only adds to its end.
@@ -39,10 +45,10 @@ public record Registration(String name, String zone, String httpUrl, String tran
     }
 
     public static Registration readFrom(Decoder in) {
-        return new Registration(in.string(), in.string(), in.string(), in.string(), in.fixedLong());
+        return new Registration(in.string(), in.string(), in.string(), in.string(), in.fixedLong(), in.format() >= 4 && in.flag());
     }
 
     public void writeTo(Encoder out) {
-        out.string(name).string(zone).string(httpUrl).string(transportAddress).fixedLong(incarnation);
+        out.string(name).string(zone).string(httpUrl).string(transportAddress).fixedLong(incarnation).flag(searchOnly);
     }
 }

@@ -62,7 +62,7 @@ public final class StatusDelta {
                 (problem, to) -> to.string(problem.reason())
                         .flag(problem.stopsWrites())
                         .flag(problem.holdsUpFiles())
-                        .list(problem.withoutPrimary(), ShardId::writeTo));
+                        .list(problem.withoutPrimary(), ShardId::writeTo).flag(problem.slow()));
     }
 
     public static NodeStatus read(NodeStatus base, Decoder in) {
@@ -77,7 +77,7 @@ public final class StatusDelta {
                 readChanges(base.primaries(), PrimaryStatus::shard, StatusDelta::readPrimary, in),
                 readLoad(base.load(), in),
                 in.list(from ->
-                        new NodeStatus.Problem(from.string(), from.flag(), from.flag(), from.list(ShardId::readFrom))));
+                        new NodeStatus.Problem(from.string(), from.flag(), from.flag(), from.list(ShardId::readFrom), from.flag())));
     }
 
     public static <T> Map<ShardId, T> byShard(List<T> values, Function<T, ShardId> shardOf) {

@@ -72,6 +72,7 @@ public final class WriteTrials {
 
     /** Each kind of key has trials of its own, so that one which fails on every node hides no other. */
     public void run() {
+        fibers.start(new SpeedTrials(fibers, bucket, this, cluster.localNode())::run);
         while (true) {
             fibers.sleep(LOOK_EVERY_MILLIS);
             for (Trouble suspect : bucket.health().suspectWrites(STUCK_MILLIS)) {
@@ -125,7 +126,7 @@ public final class WriteTrials {
         return next;
     }
 
-    private @Nullable String nextPeer(Set<String> asked) {
+    @Nullable String nextPeer(Set<String> asked) {
         Layout layout = cluster.layout();
         List<String> peers = layout.nodes().keySet().stream()
                 .filter(node -> layout.isAlive(node) && !node.equals(cluster.localNode()))
@@ -174,7 +175,7 @@ public final class WriteTrials {
         return key.equals(Keys.CATALOG) || key.startsWith(Keys.DEFINITIONS);
     }
 
-    private boolean worksOn(String peer, Errand errand) {
+    boolean worksOn(String peer, Errand errand) {
         return ask(
                 peer,
                 TRY,
@@ -225,7 +226,7 @@ public final class WriteTrials {
         convalescingKeys.remove(key);
     }
 
-    private boolean worksAtOnce(Errand errand) {
+    boolean worksAtOnce(Errand errand) {
         try {
             imitate(errand, keyLike(errand), briefly());
             return true;

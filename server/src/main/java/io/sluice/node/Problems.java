@@ -33,6 +33,8 @@ record Problems(StoreHealth store, DiskRoom room, SegmentMemory segments, Catalo
         boolean stopsWrites = store.hasStuckWriteUnder(Keys.WRITERS, Freshness.LIMIT_MILLIS);
         store.lastingTroubles()
                 .forEach((verb, reason) -> problems.add(new Problem(reason, stopsWrites, FOR_FILES.contains(verb))));
+        String slowness = store.slowness();
+        if (slowness != null) problems.add(Problem.slowness(slowness));
         store.damage().forEach(cause -> problems.add(new Problem(cause, false, false)));
         catalogs.current().damage().forEach(cause -> problems.add(new Problem(cause, false, false)));
         schemas.refused()

@@ -2,6 +2,7 @@ package io.sluice.cluster.plan;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -38,9 +39,9 @@ final class Absences {
     }
 
     /** Returns the nodes whose time is up, and forgets them. */
-    List<NodeState> giveUp(int nodeCount, long nowMillis) {
-        int withCopies = Group.count(sinceMillis.keySet(), node -> !node.assigned.isEmpty());
-        boolean outage = withCopies >= Math.max(OUTAGE_MIN_NODES, nodeCount * OUTAGE_SHARE);
+    List<NodeState> giveUp(Collection<NodeState> everyNode, long nowMillis) {
+        int withCopies = Group.count(sinceMillis.keySet(), node -> !node.assigned.isEmpty() && !node.searchOnly);
+        boolean outage = withCopies >= OUTAGE_MIN_NODES && withCopies >= OUTAGE_SHARE * Group.count(everyNode, node -> !node.searchOnly);
         if (outage) stragglersUntilMillis = nowMillis + replaceAfterMillis;
         else if (nowMillis < stragglersUntilMillis) return List.of();
         long deadline = nowMillis - replaceAfterMillis * (outage ? OUTAGE_PATIENCE : 1);

@@ -53,7 +53,9 @@ final class ClusterState {
     void setStatus(NodeState node, NodeStatus status) {
         Map<ShardId, CopyStatus> oldCopies = node.copies;
         Map<ShardId, PrimaryStatus> oldPrimaries = node.primaries;
+        boolean wasSlow = node.slow;
         node.setStatus(status);
+        if (node.slow != wasSlow) touch(node);
         for (ShardState shard : node.assigned) {
             CopyStatus copy = node.copies.get(shard.id);
             PrimaryStatus primary = node.primaries.get(shard.id);
@@ -105,8 +107,9 @@ final class ClusterState {
         node.alive = member.alive();
 
         node.draining = member.draining();
+        node.searchOnly = member.searchOnly();
         nodes.put(node.name, node);
-        if (member.seat().equals(Layout.Seat.NONE)) return;
+        if (member.seat().group() == 0) return;
         Group group = groups.withId(member.seat().group());
         group.seat(node);
         if (member.seat().writer()) group.writer = node;
@@ -127,8 +130,8 @@ final class ClusterState {
         if (assignment.goal().group() != 0)
             shard.moveHome(groups.withId(assignment.goal().group()));
         shard.goal().reversed().stream()
-                .filter(node -> node.group == null || !node.group.equals(shard.home))
-                .limit(assignment.goal().loans())
+                .filter(node -> !node.searchOnly && (node.group == null || !node.group.equals(shard.home)))
+                .limit(Math.max(0, assignment.goal().loans() - shard.searchers()))
                 .forEach(shard.loans::add);
         shards.put(id, shard);
         unsettled.add(shard);

@@ -65,10 +65,10 @@ final class CopySteps {
 
     /** How many of the wanted copies wait for a node to return: one in the goal, or one that would be if it were here. */
     private static int placesOfAbsentNodes(ShardState shard, Collection<NodeState> everyNode) {
-        int inGoal = Group.count(shard.goal(), node -> !node.isPresent());
-        int vacant = shard.wantedReplicas + 1 - shard.goal().size();
+        int inGoal = Group.count(shard.goal(), node -> !node.isPresent() && !node.searchOnly);
+        int vacant = shard.wantedReplicas + 1 + shard.searchers() - shard.goal().size();
         if (vacant <= 0) return inGoal;
-        int expected = Group.count(everyNode, node -> !node.isPresent() && !node.draining);
+        int expected = Group.count(everyNode, node -> !node.isPresent() && !node.draining && !node.searchOnly);
         return Math.max(inGoal, Math.min(inGoal + vacant, expected));
     }
 

@@ -70,6 +70,9 @@ final class Goals {
             chosen.stream().filter(node -> !isMember(node)).forEach(borrowed::add);
         shard.loans.removeIf(node -> !node.isFit() || shard.shuns(node) || chosen.contains(node));
         chosen.addAll(shard.loans);
+        for (NodeState searcher : group.searchers) {
+            if (canKeep(searcher, shard) && !shard.shuns(searcher) && !chosen.contains(searcher)) chosen.add(searcher);
+        }
         // The order of replicas means nothing, and changing it would send a new layout.
         chosen.subList(1, chosen.size()).sort(Comparator.comparing(node -> node.name));
         shard.setGoal(chosen);
@@ -107,8 +110,8 @@ final class Goals {
                 .or(() -> Optional.ofNullable(writer))
                 .or(() -> everyNode.stream().filter(canLead).min(preference))
                 // A poor primary is better than none.
-                .or(() -> Optional.ofNullable(current).filter(NodeState::isPresent))
-                .or(() -> everyNode.stream().filter(NodeState::isPresent).min(preference))
+                .or(() -> Optional.ofNullable(current).filter(NodeState::canLead))
+                .or(() -> everyNode.stream().filter(NodeState::canLead).min(preference))
                 .orElse(current);
     }
 
@@ -175,7 +178,12 @@ final class Goals {
         return group.equals(node.group);
     }
 
+    /** As one of the copies that its index asks for. Those must outlast every search-only node. */
     private static boolean canHold(NodeState node, ShardState shard) {
+        return !node.searchOnly && canKeep(node, shard);
+    }
+
+    private static boolean canKeep(NodeState node, ShardState shard) {
         return !node.draining && (node.holds(shard) || (node.isPresent() && node.hasRoomFor(shard)));
     }
 

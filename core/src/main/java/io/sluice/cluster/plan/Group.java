@@ -18,6 +18,9 @@ final class Group {
 
     final int id;
     final List<NodeState> members = new ArrayList<>();
+    /** Its search-only nodes, which are not members. */
+    final List<NodeState> searchers = new ArrayList<>();
+
     final Set<ShardState> shards = new LinkedHashSet<>();
     private final Map<String, Integer> shardsByIndex = new HashMap<>();
 
@@ -33,12 +36,13 @@ final class Group {
     void seat(NodeState node) {
         if (node.group != null) node.group.unseat(node);
         node.group = this;
-        members.add(node);
+        (node.searchOnly ? searchers : members).add(node);
         stale = true;
     }
 
     void unseat(NodeState node) {
         members.remove(node);
+        searchers.remove(node);
         node.group = null;
         if (node.equals(writer)) writer = null;
         stale = true;
@@ -57,6 +61,18 @@ final class Group {
 
     int siblingsOf(ShardState shard) {
         return shardsByIndex.getOrDefault(shard.id.indexUuid(), 0);
+    }
+
+    /** At least one. */
+    int searchProcessors() {
+        int processors = 0;
+        for (NodeState node : members) {
+            if (!node.isWriter()) processors += node.processors;
+        }
+        for (NodeState node : searchers) {
+            if (node.isPresent()) processors += node.processors;
+        }
+        return Math.max(1, processors);
     }
 
     int membersIn(String zone) {

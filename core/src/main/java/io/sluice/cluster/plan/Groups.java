@@ -96,6 +96,7 @@ final class Groups {
 
     private void dissolve(Group group) {
         List.copyOf(group.members).forEach(group::unseat);
+        List.copyOf(group.searchers).forEach(group::unseat);
         List.copyOf(group.shards).forEach(shard -> shard.moveHome(null));
         byId.remove(group.id);
     }

@@ -39,9 +39,12 @@ final class Moves {
         boolean primary = from.equals(shard.primary);
         refuseIf(!from.holds(shard), "node [" + from.name + "] has no copy of that shard");
         refuseIf(from.equals(to), "a copy cannot move to the node that it is on");
+        for (NodeState node : List.of(from, to))
+            refuseIf(node.searchOnly, "node [" + node.name + "] is search-only, and holds just what its group does");
         refuseIf(!to.isPresent(), "node [" + to.name + "] is not alive");
         refuseIf(to.draining, "node [" + to.name + "] is being drained");
         refuseIf(primary && to.troubled, "node [" + to.name + "] is cut off from the store or from other nodes");
+        refuseIf(primary && to.slow, "node [" + to.name + "] is far slower than other nodes");
         refuseIf(!primary && to.holds(shard), "node [" + to.name + "] already has a copy of that shard");
         refuseIf(shard.shuns(to), "a copy of that shard failed on node [" + to.name + "] in the last two minutes");
         refuseIf(
@@ -50,7 +53,7 @@ final class Moves {
         // The operator is looking at where the copies are, unless an earlier move of theirs is still under way.
         List<NodeState> goal = new ArrayList<>(shard.pin == Pin.NONE ? shard.copies() : shard.goal());
         refuseIf(!primary && shard.loans.contains(from), "the copy on node [" + from.name + "] is only on loan");
-        goal.removeIf(node -> shard.loans.contains(node) && !node.equals(from));
+        goal.removeIf(node -> node.searchOnly || (shard.loans.contains(node) && !node.equals(from)));
         refuseIf(!goal.contains(from), "the copy on node [" + from.name + "] is already being moved");
         refuseIf(!primary && goal.contains(to), "a copy of that shard is already moving to node [" + to.name + "]");
         if (!goal.contains(to)) goal.set(goal.indexOf(from), to);

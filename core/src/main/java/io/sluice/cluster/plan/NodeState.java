@@ -27,7 +27,11 @@ final class NodeState {
     /** Cut off from the store or from its peers, though it answers the controller. */
     boolean troubled;
 
+    /** Far slower than its peers, by its own report. It can still hand its primaries over. */
+    boolean slow;
+
     boolean controller;
+    boolean searchOnly;
 
     /** As last reported, also while it is absent. */
     int processors = 1;
@@ -58,6 +62,7 @@ final class NodeState {
             primaries = StatusDelta.byShard(next.primaries(), PrimaryStatus::shard);
         if (!next.storedShards().equals(status.storedShards())) stored = new LinkedHashSet<>(next.storedShards());
         if (alive) processors = next.load().processors();
+        slow = next.problems().stream().anyMatch(NodeStatus.Problem::slow);
         status = next;
     }
 
@@ -66,9 +71,14 @@ final class NodeState {
         return alive && !leaving;
     }
 
+    /** Whether it can hold a primary, if no better node is left. */
+    boolean canLead() {
+        return isPresent() && !searchOnly;
+    }
+
     /** Whether it should be given primaries. */
     boolean isFit() {
-        return isPresent() && !draining && !troubled;
+        return isPresent() && !draining && !troubled && !slow && !searchOnly;
     }
 
     boolean isWarm() {
@@ -128,7 +138,7 @@ final class NodeState {
     }
 
     Layout.Member toMember() {
-        Layout.Seat seat = group == null ? Layout.Seat.NONE : new Layout.Seat(group.id, isWriter());
+        Layout.Seat seat = new Layout.Seat(group == null ? 0 : group.id, isWriter(), searchOnly);
         return new Layout.Member(name, zone, httpUrl, transportAddress, alive, draining, seat);
     }
 }

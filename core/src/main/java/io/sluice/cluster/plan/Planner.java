@@ -108,6 +108,8 @@ public final class Planner {
         coldStart.onJoin(registration.name(), nowMillis);
         NodeState node = state.nodes.computeIfAbsent(registration.name(), NodeState::new);
         if (known && !node.alive) node.coldUntilMillis = nowMillis + COLD_MILLIS;
+        if (node.searchOnly != registration.searchOnly() && node.group != null) node.group.unseat(node);
+        node.searchOnly = registration.searchOnly();
         if (node.group == null || !node.zone.equals(registration.zone())) regroupSoon();
         node.zone = registration.zone();
         node.httpUrl = registration.httpUrl();
@@ -214,7 +216,7 @@ public final class Planner {
     }
 
     private void removeLongAbsent(long nowMillis) {
-        for (NodeState node : absences.giveUp(state.nodes.size(), nowMillis)) {
+        for (NodeState node : absences.giveUp(state.nodes.values(), nowMillis)) {
             touch(node);
             state.remove(node);
             shares.forget(node);
@@ -235,6 +237,7 @@ public final class Planner {
         groups.stream().filter(group -> group.stale).forEach(group -> group.electWriter(nowMillis));
         state.shards.values().stream().filter(shard -> shard.home == null).forEach(shard -> Homes.house(shard, groups));
         state.shards.values().forEach(shard -> shard.demand.update(shard, nowMillis));
+        Searchers.seat(state.nodes.values(), groups);
         Scales scales = new Scales(groups);
         Homes.balance(groups, scales);
         balancer.round(scales, nowMillis);
@@ -243,7 +246,7 @@ public final class Planner {
     /** While all of them are being drained they keep their seats, since only a shard with a group gets a primary. */
     private List<NodeState> nodesToSeat(boolean placed) {
         Map<Boolean, List<NodeState>> byDraining = state.nodes.values().stream()
-                .filter(node -> placed || node.alive)
+                .filter(node -> !node.searchOnly && (placed || node.alive))
                 .collect(Collectors.partitioningBy(node -> node.draining));
         List<NodeState> staying = byDraining.getOrDefault(false, List.of());
         List<NodeState> draining = byDraining.getOrDefault(true, List.of());

@@ -22,7 +22,7 @@ final class PrimarySteps {
 
     static void advance(ShardState shard, long nowMillis) {
         NodeState primary = shard.primary;
-        if (primary == null || !primary.alive) {
+        if (primary == null || !primary.alive || primary.searchOnly) {
             order(shard, nowMillis < shard.retryAtMillis ? null : successor(shard), nowMillis);
         } else if (shard.isIn(PrimaryState.FAILED)) {
             if (nowMillis - shard.orderedAtMillis >= REPORT_SETTLES_MILLIS) replaceFailed(shard, primary, nowMillis);
@@ -73,7 +73,7 @@ final class PrimarySteps {
         NodeState next = shard.isMeantToLead(primary)
                 ? null
                 : shard.involved().stream()
-                        .filter(node -> node.isPresent() && node.serves(shard) && !node.equals(primary))
+                        .filter(node -> node.canLead() && node.serves(shard) && !node.equals(primary))
                         .filter(node -> shard.isMeantToLead(node) || (primary.leaving && node.isFit()))
                         .min(Comparator.comparing(node -> !node.keepsUpWith(shard)))
                         .orElse(null);
@@ -122,7 +122,7 @@ final class PrimarySteps {
 
     private static @Nullable NodeState successor(ShardState shard) {
         return shard.involved().stream()
-                .filter(NodeState::isPresent)
+                .filter(NodeState::canLead)
                 .min(Comparator.comparing((NodeState node) -> node.troubled)
                         .thenComparing(shard::shuns)
                         .thenComparing(node -> !node.serves(shard))

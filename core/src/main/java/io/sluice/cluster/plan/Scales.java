@@ -123,11 +123,6 @@ final class Scales {
     }
 
     private static double capacity(Group group, Burden burden) {
-        if (burden != Burden.SEARCHES) return 1;
-        int processors = 0;
-        for (NodeState node : group.members) {
-            if (!node.isWriter()) processors += node.processors;
-        }
-        return Math.max(1, processors);
+        return burden == Burden.SEARCHES ? group.searchProcessors() : 1;
     }
 }

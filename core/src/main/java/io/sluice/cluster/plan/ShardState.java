@@ -81,7 +81,12 @@ final class ShardState {
 
     /** What each replica would bear with so many more of them. */
     double searchCoresPerReplica(int more) {
-        return demand.searchCores / Math.max(1, wantedReplicas + loans.size() + more);
+        return demand.searchCores / Math.max(1, wantedReplicas + loans.size() + searchers() + more);
+    }
+
+    /** How many of its goal's nodes are search-only. */
+    int searchers() {
+        return Group.count(goal, node -> node.searchOnly);
     }
 
     boolean isMeantToLead(NodeState node) {

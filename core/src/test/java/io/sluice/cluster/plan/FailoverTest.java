@@ -121,6 +121,23 @@ class FailoverTest {
     }
 
     @Test
+    void aSlowWriterHandsOver() {
+        cluster.change(writer, node -> node.reportsSlowness = true);
+        for (int steps = 0; steps < 5 && writer.equals(order().primary()); steps++) cluster.step();
+        assertThat(order().handOver()).isTrue();
+        cluster.settle().assertHealthy();
+        assertThat(cluster.primariesOn(writer)).isEmpty();
+    }
+
+    @Test
+    void nothingMovesIfEveryNodeCallsItselfSlow() {
+        var before = cluster.writers();
+        List.copyOf(cluster.running.keySet()).forEach(name -> cluster.change(name, node -> node.reportsSlowness = true));
+        cluster.settle().assertHealthy();
+        assertThat(cluster.writers()).isEqualTo(before);
+    }
+
+    @Test
     void aWriterCutOffFromTheStoreIsReplaced() {
         cluster.change(writer, node -> node.storeFailingMillis = 3_100);
         cluster.settle().assertHealthy();

@@ -44,6 +44,7 @@ public final class FakeReplication {
     final String name;
     final Set<ShardId> disk;
     long storeFailingMillis;
+    boolean reportsSlowness;
     long freeDiskBytes = 1L << 50;
     boolean diskFailed;
     boolean primariesFail;
@@ -106,7 +107,7 @@ public final class FakeReplication {
                     copies,
                     primaries,
                     new NodeLoad(warmth, 2, costs),
-                    List.of());
+                    reportsSlowness ? List.of(NodeStatus.Problem.slowness("slow")) : List.of());
         }
     }
 

@@ -31,6 +31,7 @@ public final class PlannedCluster {
     final FakeReplication.Bucket bucket = new FakeReplication.Bucket();
     final Map<String, FakeReplication> running = new TreeMap<>();
     final Map<String, Set<ShardId>> disks = new TreeMap<>();
+    final Set<String> searchOnly = new TreeSet<>();
     Planner planner;
     /** For the next controller that is elected. */
     double cap;
@@ -204,21 +205,21 @@ public final class PlannedCluster {
     void assertHealthy() {
         assertThat(layout.shards().keySet()).isEqualTo(catalog.keySet());
         long usable = layout.nodes().values().stream()
-                .filter(node -> !node.draining())
+                .filter(node -> !node.draining() && !node.searchOnly())
                 .count();
         layout.shards().forEach((shard, assignment) -> {
             FakeReplication.Owner owner = bucket.owners.get(shard);
             assertThat(owner.node()).as("owner of %s", shard).isSameAs(running.get(assignment.primary()));
             assertThat(owner.released()).isFalse();
             assertThat(assignment.loading()).as("loading of %s", shard).isEmpty();
-            assertThat(assignment.copies()).as("copies of %s", shard).hasSize((int)
+            assertThat(assignment.copies()).filteredOn(node -> !searchOnly.contains(node)).as("copies of %s", shard).hasSize((int)
                     Math.min(usable, catalog.get(shard) + 1));
         });
     }
 
     private void announce(String name) {
         String zone = zones == 0 ? "" : "zone-" + Integer.parseInt(name.substring(1)) % zones;
-        planner.onAlive(new Registration(name, zone, "http://" + name + ":9200", name + ":9300", 1), nowMillis);
+        planner.onAlive(new Registration(name, zone, "http://" + name + ":9200", name + ":9300", 1, searchOnly.contains(name)), nowMillis);
         report(running.get(name));
         awake.add(name);
     }

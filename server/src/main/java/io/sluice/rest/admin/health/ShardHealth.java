@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param copies the primary first, and an unassigned one for each replica that is missing
  * @param writer what the primary's node says about its writing side
- * @param loans how many replicas it is lent for being hot
+ * @param loans how many replicas it is meant to have beyond its index's
  */
 public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus writer, int loans) {
 
@@ -46,8 +46,10 @@ public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus write
                 primaryNode == null ? null : primaryNode.primaries().get(shard);
         List<WantedCopy> copies = new ArrayList<>();
         copies.add(asPrimary(judgeCopy(index, number, orders.primary(), orders, nodes), writer, orders.handOver()));
-        int surplus = orders.replicas().size() - index.replicas();
-        for (String node : orders.replicas()) {
+        // No index asks for a search-only node's copies, so they are not missed when it goes.
+        List<String> replicas = orders.replicas().stream().filter(node -> nodes.containsKey(node) || !layout.isSearchOnly(node)).toList();
+        int surplus = replicas.size() - index.replicas();
+        for (String node : replicas) {
             WantedCopy copy = judgeCopy(index, number, node, orders, nodes);
             boolean replacesAnother = surplus > 0
                     && copy.state() == WantedCopy.State.INITIALIZING
