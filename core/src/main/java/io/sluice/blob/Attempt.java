@@ -112,7 +112,8 @@ final class Attempt<T> {
     }
 
     private Stream<CompletableFuture<T>> underWay() {
-        return Stream.concat(Stream.concat(Stream.ofNullable(earlier), tries.stream()).map(Try::answer), looks.stream());
+        return Stream.concat(
+                Stream.concat(Stream.ofNullable(earlier), tries.stream()).map(Try::answer), looks.stream());
     }
 
     /** A definite answer, a look that found the write, or the failure of the last try that was under way. */

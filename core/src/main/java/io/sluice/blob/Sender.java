@@ -64,19 +64,23 @@ record Sender(
             Function<BlobStore, CompletableFuture<T>> request) {
         // Bulk transfers may take any time; the client ends those that stall.
         long patience = priority == Priority.URGENT
-                ? Math.max(LEAST_PATIENCE_MILLIS, PATIENCE_IN_MEDIANS * health.latencyOf(errand).usualMillis()) + errand.bytes() / SLOW_BYTES_PER_MILLI
+                ? Math.max(
+                                LEAST_PATIENCE_MILLIS,
+                                PATIENCE_IN_MEDIANS * health.latencyOf(errand).usualMillis())
+                        + errand.bytes() / SLOW_BYTES_PER_MILLI
                 : Fibers.FOREVER;
         long pause = FIRST_PAUSE_MILLIS;
         long since = fibers.millis();
         int refusals = 0;
-        try (Trouble trouble = watch(errand); Overdue<T> overdue = new Overdue<>()) {
+        try (Trouble trouble = watch(errand);
+                Overdue<T> overdue = new Overdue<>()) {
             for (int attempt = 1; ; attempt++) {
                 if (trouble.keepsFailing()) whileStuck.run();
                 BlobException failure;
                 boolean hot = refusals >= REFUSALS_OF_A_HOT_KEY;
                 try {
-                    CompletableFuture<T> answer =
-                            new Attempt<>(this, errand, request, attempt == 1 ? hedge : null, hot).run(patience, since, overdue);
+                    CompletableFuture<T> answer = new Attempt<>(this, errand, request, attempt == 1 ? hedge : null, hot)
+                            .run(patience, since, overdue);
                     if (answer != null) {
                         T result = fibers.await(answer);
                         if (errand.stores()) onMoved(errand.bytes());
@@ -111,8 +115,8 @@ record Sender(
 
     /** Exactly one request, whose failure is thrown. */
     <T> T sendOnce(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
-        return fibers.await(
-                Objects.requireNonNull(new Attempt<>(this, errand, request, null, false).run(Fibers.FOREVER, null, new Overdue<>())));
+        return fibers.await(Objects.requireNonNull(
+                new Attempt<>(this, errand, request, null, false).run(Fibers.FOREVER, null, new Overdue<>())));
     }
 
     void onMoved(long bytes) {

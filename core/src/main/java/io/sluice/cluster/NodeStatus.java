@@ -32,7 +32,8 @@ public record NodeStatus(
      * @param holdsUpFiles whether it may keep index files from being stored or fetched
      * @param slow whether the node is so much slower than its peers that it should hand its primaries over
      */
-    public record Problem(String reason, boolean stopsWrites, boolean holdsUpFiles, List<ShardId> withoutPrimary, boolean slow) {
+    public record Problem(
+            String reason, boolean stopsWrites, boolean holdsUpFiles, List<ShardId> withoutPrimary, boolean slow) {
         public Problem(String reason, boolean stopsWrites, boolean holdsUpFiles, List<ShardId> withoutPrimary) {
             this(reason, stopsWrites, holdsUpFiles, withoutPrimary, false);
         }

@@ -10,7 +10,8 @@ import io.sluice.binary.Formats;
  * @param incarnation differs for each run of the node's process
  * @param searchOnly whether it takes no primaries, and only replicas beyond those that indices ask for
  */
-public record Registration(String name, String zone, String httpUrl, String transportAddress, long incarnation, boolean searchOnly) {
+public record Registration(
+        String name, String zone, String httpUrl, String transportAddress, long incarnation, boolean searchOnly) {
     /** A node that takes any copy. */
     public Registration(String name, String zone, String httpUrl, String transportAddress, long incarnation) {
         this(name, zone, httpUrl, transportAddress, incarnation, false);
@@ -45,10 +46,16 @@ public record Registration(String name, String zone, String httpUrl, String tran
     }
 
     public static Registration readFrom(Decoder in) {
-        return new Registration(in.string(), in.string(), in.string(), in.string(), in.fixedLong(), in.format() >= 4 && in.flag());
+        return new Registration(
+                in.string(), in.string(), in.string(), in.string(), in.fixedLong(), in.format() >= 4 && in.flag());
     }
 
     public void writeTo(Encoder out) {
-        out.string(name).string(zone).string(httpUrl).string(transportAddress).fixedLong(incarnation).flag(searchOnly);
+        out.string(name)
+                .string(zone)
+                .string(httpUrl)
+                .string(transportAddress)
+                .fixedLong(incarnation)
+                .flag(searchOnly);
     }
 }

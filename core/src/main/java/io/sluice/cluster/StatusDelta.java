@@ -62,7 +62,8 @@ public final class StatusDelta {
                 (problem, to) -> to.string(problem.reason())
                         .flag(problem.stopsWrites())
                         .flag(problem.holdsUpFiles())
-                        .list(problem.withoutPrimary(), ShardId::writeTo).flag(problem.slow()));
+                        .list(problem.withoutPrimary(), ShardId::writeTo)
+                        .flag(problem.slow()));
     }
 
     public static NodeStatus read(NodeStatus base, Decoder in) {
@@ -76,8 +77,8 @@ public final class StatusDelta {
                 readChanges(base.copies(), CopyStatus::shard, StatusDelta::readCopy, in),
                 readChanges(base.primaries(), PrimaryStatus::shard, StatusDelta::readPrimary, in),
                 readLoad(base.load(), in),
-                in.list(from ->
-                        new NodeStatus.Problem(from.string(), from.flag(), from.flag(), from.list(ShardId::readFrom), from.flag())));
+                in.list(from -> new NodeStatus.Problem(
+                        from.string(), from.flag(), from.flag(), from.list(ShardId::readFrom), from.flag())));
     }
 
     public static <T> Map<ShardId, T> byShard(List<T> values, Function<T, ShardId> shardOf) {

@@ -62,7 +62,8 @@ final class SpeedTrials {
             if (round == 1) continue;
             if (elsewhere > usual / FAR_SLOWER || !takesOver(Math.max(SLOW_MILLIS, FAR_SLOWER * elsewhere))) break;
             if (round <= ROUNDS_BEYOND_CHANCE) continue;
-            health.setSlowness("the blob store takes " + usual + " ms for this node, and " + elsewhere + " ms for another");
+            health.setSlowness(
+                    "the blob store takes " + usual + " ms for this node, and " + elsewhere + " ms for another");
             fibers.sleep(REST_MILLIS);
         }
         health.setSlowness(null);

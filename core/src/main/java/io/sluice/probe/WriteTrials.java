@@ -126,7 +126,8 @@ public final class WriteTrials {
         return next;
     }
 
-    @Nullable String nextPeer(Set<String> asked) {
+    @Nullable
+    String nextPeer(Set<String> asked) {
         Layout layout = cluster.layout();
         List<String> peers = layout.nodes().keySet().stream()
                 .filter(node -> layout.isAlive(node) && !node.equals(cluster.localNode()))

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
-import io.sluice.blob.StoreHealth;
 import io.sluice.cluster.FakeView;
 import io.sluice.cluster.Layout;
 import io.sluice.sim.SimBucket;
@@ -15,11 +14,8 @@ import io.sluice.sim.SimStore;
 import io.sluice.sim.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,7 +86,9 @@ final class SlowStoreTest {
                 String key = "writers/a-1/log/" + slot;
                 fibers.start(() -> {
                     long start = world.now();
-                    writer.bucket().requests(Priority.URGENT, () -> true).write(key, new byte[1], BlobStore.Condition.ABSENT);
+                    writer.bucket()
+                            .requests(Priority.URGENT, () -> true)
+                            .write(key, new byte[1], BlobStore.Condition.ABSENT);
                     tookMillis.add(world.now() - start);
                 });
                 fibers.sleep(100);

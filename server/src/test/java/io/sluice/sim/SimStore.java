@@ -157,7 +157,8 @@ public final class SimStore implements BlobStore {
 
     private <T> CompletableFuture<T> request(double medianMillis, Supplier<T> effect) {
         CompletableFuture<T> reply = new CompletableFuture<>();
-        long latency = world.latency(medianMillis, medianMillis * 5) * (world.now() < faults.slowUntil ? 40 : 1) + faults.addedMillis;
+        long latency = world.latency(medianMillis, medianMillis * 5) * (world.now() < faults.slowUntil ? 40 : 1)
+                + faults.addedMillis;
         long arrival = world.random().nextLong(latency + 1);
         if (world.now() < faults.cutOffUntil) {
             fail(reply, TIMEOUT_MILLIS, Kind.UNKNOWN);

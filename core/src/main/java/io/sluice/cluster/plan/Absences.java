@@ -41,7 +41,8 @@ final class Absences {
     /** Returns the nodes whose time is up, and forgets them. */
     List<NodeState> giveUp(Collection<NodeState> everyNode, long nowMillis) {
         int withCopies = Group.count(sinceMillis.keySet(), node -> !node.assigned.isEmpty() && !node.searchOnly);
-        boolean outage = withCopies >= OUTAGE_MIN_NODES && withCopies >= OUTAGE_SHARE * Group.count(everyNode, node -> !node.searchOnly);
+        boolean outage = withCopies >= OUTAGE_MIN_NODES
+                && withCopies >= OUTAGE_SHARE * Group.count(everyNode, node -> !node.searchOnly);
         if (outage) stragglersUntilMillis = nowMillis + replaceAfterMillis;
         else if (nowMillis < stragglersUntilMillis) return List.of();
         long deadline = nowMillis - replaceAfterMillis * (outage ? OUTAGE_PATIENCE : 1);

@@ -27,7 +27,9 @@ final class Searchers {
     }
 
     private static double busyShare(Group group) {
-        double cores = group.shards.stream().mapToDouble(shard -> Scales.ownPart(shard, Scales.Burden.SEARCHES)).sum();
+        double cores = group.shards.stream()
+                .mapToDouble(shard -> Scales.ownPart(shard, Scales.Burden.SEARCHES))
+                .sum();
         return Math.max(LEAST_BUSY, cores / group.searchProcessors());
     }
 }

@@ -132,7 +132,8 @@ class FailoverTest {
     @Test
     void nothingMovesIfEveryNodeCallsItselfSlow() {
         var before = cluster.writers();
-        List.copyOf(cluster.running.keySet()).forEach(name -> cluster.change(name, node -> node.reportsSlowness = true));
+        List.copyOf(cluster.running.keySet())
+                .forEach(name -> cluster.change(name, node -> node.reportsSlowness = true));
         cluster.settle().assertHealthy();
         assertThat(cluster.writers()).isEqualTo(before);
     }

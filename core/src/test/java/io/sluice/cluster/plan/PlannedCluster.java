@@ -212,14 +212,18 @@ public final class PlannedCluster {
             assertThat(owner.node()).as("owner of %s", shard).isSameAs(running.get(assignment.primary()));
             assertThat(owner.released()).isFalse();
             assertThat(assignment.loading()).as("loading of %s", shard).isEmpty();
-            assertThat(assignment.copies()).filteredOn(node -> !searchOnly.contains(node)).as("copies of %s", shard).hasSize((int)
-                    Math.min(usable, catalog.get(shard) + 1));
+            assertThat(assignment.copies())
+                    .filteredOn(node -> !searchOnly.contains(node))
+                    .as("copies of %s", shard)
+                    .hasSize((int) Math.min(usable, catalog.get(shard) + 1));
         });
     }
 
     private void announce(String name) {
         String zone = zones == 0 ? "" : "zone-" + Integer.parseInt(name.substring(1)) % zones;
-        planner.onAlive(new Registration(name, zone, "http://" + name + ":9200", name + ":9300", 1, searchOnly.contains(name)), nowMillis);
+        planner.onAlive(
+                new Registration(name, zone, "http://" + name + ":9200", name + ":9300", 1, searchOnly.contains(name)),
+                nowMillis);
         report(running.get(name));
         awake.add(name);
     }

@@ -16,7 +16,9 @@ final class SearchersTest {
     private PlannedCluster cluster = new PlannedCluster(12, 3).index("i", 16, 3);
 
     private List<String> addSearchers(int count) {
-        List<String> names = IntStream.range(2_000, 2_000 + count).mapToObj(PlannedCluster::name).toList();
+        List<String> names = IntStream.range(2_000, 2_000 + count)
+                .mapToObj(PlannedCluster::name)
+                .toList();
         cluster.searchOnly.addAll(names);
         names.forEach(cluster::start);
         cluster.settle().assertHealthy();
@@ -37,7 +39,8 @@ final class SearchersTest {
         searchers.forEach(cluster::kill);
         cluster.run(Duration.ofSeconds(62));
         assertThat(cluster.layout().nodes()).hasSize(300);
-        before.forEach((shard, was) -> assertThat(cluster.layout().shards().get(shard).copies()).isEqualTo(was.copies()));
+        before.forEach((shard, was) ->
+                assertThat(cluster.layout().shards().get(shard).copies()).isEqualTo(was.copies()));
     }
 
     @Test
@@ -93,7 +96,9 @@ final class SearchersTest {
             }
             cluster.run(Duration.ofSeconds(60));
             cluster.settle().assertHealthy();
-            assertThat(cluster.searchOnly).as("seed %d", seed).noneMatch(node -> cluster.copiesOn(node).isEmpty());
+            assertThat(cluster.searchOnly)
+                    .as("seed %d", seed)
+                    .noneMatch(node -> cluster.copiesOn(node).isEmpty());
         }
     }
 }

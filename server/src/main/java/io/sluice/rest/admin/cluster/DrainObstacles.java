@@ -12,7 +12,9 @@ record DrainObstacles(String node, Layout layout, Map<String, NodeStatus> status
     Optional<String> of(ShardId shard) {
         Layout.Assignment assignment = layout.shards().get(shard);
         if (assignment == null || !assignment.copies().contains(node)) return Optional.empty();
-        List<String> targets = assignment.goal().copies().stream().filter(target -> !layout.isSearchOnly(target)).toList();
+        List<String> targets = assignment.goal().copies().stream()
+                .filter(target -> !layout.isSearchOnly(target))
+                .toList();
         if (targets.contains(node)) return Optional.of("no other node can take its primary");
         boolean lacksTarget = targets.size() <= assignment.goal().replicas();
         return targets.stream()

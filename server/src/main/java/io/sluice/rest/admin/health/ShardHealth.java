@@ -47,7 +47,9 @@ public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus write
         List<WantedCopy> copies = new ArrayList<>();
         copies.add(asPrimary(judgeCopy(index, number, orders.primary(), orders, nodes), writer, orders.handOver()));
         // No index asks for a search-only node's copies, so they are not missed when it goes.
-        List<String> replicas = orders.replicas().stream().filter(node -> nodes.containsKey(node) || !layout.isSearchOnly(node)).toList();
+        List<String> replicas = orders.replicas().stream()
+                .filter(node -> nodes.containsKey(node) || !layout.isSearchOnly(node))
+                .toList();
         int surplus = replicas.size() - index.replicas();
         for (String node : replicas) {
             WantedCopy copy = judgeCopy(index, number, node, orders, nodes);
