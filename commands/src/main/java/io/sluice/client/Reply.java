@@ -7,10 +7,10 @@ import java.nio.charset.StandardCharsets;
 
 /** The outcome of a request. When no answer came, the status says why and the body is the cause in words. */
 public record Reply(int status, byte[] body) {
-    static final int UNREACHABLE = -1;
+    public static final int UNREACHABLE = -1;
     static final int NO_FREE_CONNECTION = -2;
-    static final int TIMED_OUT = -3;
-    static final int BROKEN = -4;
+    public static final int TIMED_OUT = -3;
+    public static final int BROKEN = -4;
 
     /** Without the strictness of the one for requests, which costs time. */
     private static final ObjectMapper MAPPER = new ObjectMapper();

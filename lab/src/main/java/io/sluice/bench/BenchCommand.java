@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         subcommands = {
             SearchBoxCommand.class,
+            SaleDayCommand.class,
             MergeCommand.class,
             PhasesCommand.class,
             FullLoadCommand.class,

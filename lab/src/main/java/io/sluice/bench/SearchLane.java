@@ -56,7 +56,7 @@ record SearchLane(
                 });
     }
 
-    private void answered(Search search, Reply reply, long dueNanos, Meter meter) {
+    void answered(Search search, Reply reply, long dueNanos, Meter meter) {
         long nanos = System.nanoTime() - dueNanos;
         if (!reply.ok()) {
             unanswered(search, failure(reply.status()), dueNanos, meter);
@@ -87,7 +87,7 @@ record SearchLane(
         if (search.scope() == Search.Scope.CATALOG) meter.count(Count.SEARCHES_CATALOG_UNANSWERED, dueNanos, 1);
     }
 
-    private static Count failure(int status) {
+    static Count failure(int status) {
         return switch (status) {
             case 429 -> Count.SEARCHES_REFUSED;
             case 503 -> Count.SEARCHES_UNAVAILABLE;

@@ -9,12 +9,14 @@ import io.sluice.bench.traffic.Write;
 import io.sluice.bench.verify.Ledger;
 import io.sluice.client.BulkAnswer;
 import io.sluice.client.Client;
+import io.sluice.client.Endpoint;
 import io.sluice.client.Reply;
 import io.vertx.core.Future;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Sends bulks, and enters what became of each write in the ledger. It runs on one event loop. */
 final class UpdateLane {
@@ -33,10 +35,14 @@ final class UpdateLane {
     }
 
     Future<?> send(List<Write> writes, long dueNanos, Meter meter) {
+        return send(null, writes, dueNanos, meter);
+    }
+
+    Future<?> send(@Nullable Endpoint preferred, List<Write> writes, long dueNanos, Meter meter) {
         if (writes.isEmpty()) return Future.succeededFuture();
         meter.count(Count.UPDATES_SENT, dueNanos, writes.size());
         for (Write write : writes) waitingSince.putIfAbsent(market.shardOfItem(write.item()), dueNanos);
-        return client.send(null, index.bulk(Write.bulkBody(market, writes)).atMostOnce())
+        return client.send(preferred, index.bulk(Write.bulkBody(market, writes)).atMostOnce())
                 .andThen(reply -> answered(writes, reply.result(), dueNanos, meter));
     }
 

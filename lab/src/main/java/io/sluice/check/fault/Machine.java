@@ -2,6 +2,7 @@ package io.sluice.check.fault;
 
 import io.sluice.check.history.Event;
 import io.sluice.check.history.HistoryFile;
+import io.sluice.launch.AllowedCores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,7 +17,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Records each second in which this run's cores were all but full, or its disk stood still. That is a fault which nobody
@@ -31,7 +31,8 @@ public final class Machine implements AutoCloseable {
 
     private final HistoryFile history;
     private final Path syncedFile;
-    private final Set<String> cores = allowedCores();
+    private final Set<String> cores =
+            AllowedCores.read().stream().map(core -> "cpu" + core).collect(Collectors.toSet());
     private final AtomicLong overloadedMicros = new AtomicLong();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().factory());
@@ -77,18 +78,6 @@ public final class Machine implements AutoCloseable {
         return new Ticks(
                 rows.stream().mapToLong(row -> row[3] + row[4]).sum(),
                 rows.stream().flatMapToLong(Arrays::stream).sum());
-    }
-
-    /** Linux lists them as in {@code 0-3,8}. */
-    private static Set<String> allowedCores() throws IOException {
-        return Files.readAllLines(Path.of("/proc/self/status")).stream()
-                .filter(line -> line.startsWith("Cpus_allowed_list:"))
-                .flatMap(line -> Arrays.stream(line.split("\\s+", -1)[1].split(",", -1)))
-                .map(range -> range.split("-", -1))
-                .flatMap(ends -> IntStream.rangeClosed(
-                                Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
-                        .mapToObj(core -> "cpu" + core))
-                .collect(Collectors.toSet());
     }
 
     @Override

@@ -1,0 +1,322 @@
+package io.sluice.bench.sale;
+
+import io.sluice.bench.measure.Timing;
+import io.sluice.bench.sale.Spell.Reach;
+import io.sluice.client.Client;
+import io.sluice.client.Request;
+import io.sluice.client.Topology;
+import io.sluice.launch.LocalCluster;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Finds the rate that keeps the replicas 60% busy, and then stages each hardship and judges it by its targets. */
+public final class SaleDay {
+    private static final double BUSY = 0.6;
+    private static final Duration STEP = Duration.ofSeconds(4);
+    private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(4);
+    /** For each core. They leave a thread of the node about a seventh of it. */
+    private static final int RIVALS = 6;
+
+    private interface Trouble {
+        /** Closing the result ends it. */
+        AutoCloseable begin(String node) throws IOException, InterruptedException;
+    }
+
+    private final SaleOptions options;
+    private final PinnedCluster cluster;
+    private final LocalCluster processes;
+    private final List<String> addedNodes;
+    private final Crowd crowd;
+    private final Client store;
+    private final Scorecard card;
+    private int runningNodes;
+    private Demand usual;
+
+    public SaleDay(
+            SaleOptions options,
+            PinnedCluster cluster,
+            List<String> addedNodes,
+            Crowd crowd,
+            Client store,
+            Scorecard card) {
+        this.options = options;
+        this.cluster = cluster;
+        this.processes = cluster.processes();
+        this.addedNodes = addedNodes;
+        this.crowd = crowd;
+        this.store = store;
+        this.card = card;
+        this.runningNodes = processes.nodes().size() - addedNodes.size();
+        double share = options.searchBoxShare;
+        this.usual = new Demand(1 - share, share, options.updates * cluster.groups(), 0, List.of())
+                .times(20.0 * runningNodes, 1);
+    }
+
+    public void run() throws Exception {
+        card.note(
+                "%d nodes in %d groups, each on %d cores%s. Times are p50/p99/p99.9, and the p99 of what entered at healthy nodes"
+                        .formatted(runningNodes, cluster.groups(), cluster.coresPerNode(), sharing()));
+        warmUp();
+        for (Hardship row : options.rows.stream().sorted().toList()) {
+            switch (row) {
+                case STARVED -> slowNode(row, replicas().getLast(), node -> cluster.starve(node, RIVALS));
+                case STUTTER -> slowNode(row, replicas().getLast(), this::stutter);
+                case FROZEN -> slowNode(row, replicas().getLast(), this::freeze);
+                case STARVED_WRITER -> slowNode(row, writer(), node -> cluster.starve(node, RIVALS));
+                case SLOW_STORE -> slowNode(row, writer(), this::slowStore);
+                case OVERLOAD -> overload();
+                case ZONE -> zone();
+                case HOT_GROUP -> hotGroup();
+                case SALE -> sale();
+            }
+        }
+    }
+
+    /** Compilers fill the cores at first, whatever the rate. So for the first half it rises while searches are answered quickly. */
+    private void warmUp() throws IOException, InterruptedException {
+        long steps = options.warmUp.dividedBy(STEP);
+        for (long step = 0; step < steps; step++) {
+            Spell spell = crowd.send("warm-up", usual, STEP, null);
+            double factor = Math.clamp(BUSY / busy(spell), 0.85, 1.3);
+            if (options.searches > 0) factor = Math.min(1.3, options.searches / usual.searches());
+            else if (step < steps / 2) factor = Math.max(factor, busy(spell) < 0.9 ? 1.25 : 1);
+            usual = usual.times(factor, 1);
+        }
+        if (options.searches > 0) usual = usual.times(options.searches / usual.searches(), 1);
+    }
+
+    /** Waits for the cluster to be whole, corrects the rate, and measures what a row is compared with. */
+    private Spell steady(String name, double share) throws IOException, InterruptedException {
+        Instant limit = Instant.now().plus(RECOVERY_LIMIT);
+        while (!isWhole()) {
+            if (Instant.now().isAfter(limit))
+                throw new IOException("the cluster has not recovered; only " + crowd.readyNodes() + " are ready");
+            crowd.send("recovery", usual, STEP, null);
+        }
+        for (int step = 0; step < 2; step++) {
+            double busy = busy(crowd.send("calibration", usual, STEP, null));
+            if (options.searches == 0) usual = usual.times(Math.clamp(BUSY / busy, 0.9, 1.2), 1);
+        }
+        return crowd.send(name, usual.times(share / BUSY, 1), options.duration, null);
+    }
+
+    private boolean isWhole() {
+        return crowd.readyNodes().size() == runningNodes && crowd.isGreen();
+    }
+
+    private void slowNode(Hardship row, String node, Trouble trouble) throws Exception {
+        Spell before = steady("steady", BUSY);
+        Spell during;
+        try (var _ = trouble.begin(node)) {
+            during = crowd.send(row.toString(), usual, options.duration, node);
+        }
+        crowd.send("recovery", usual, STEP, null);
+        show("before " + row, before);
+        show(row.toString(), during);
+        requireAnswers(row.toString(), during, 99.9);
+        for (Reach reach : Reach.values())
+            card.atMost(row.toString(), reach.label + " p99, ms", p99(during, reach), 2 * p99(before, reach));
+    }
+
+    private AutoCloseable freeze(String node) throws IOException, InterruptedException {
+        processes.pause(node);
+        return () -> processes.resume(node);
+    }
+
+    /** Freezes it for 200 ms of every two seconds, as a bad collector or a busy host would. */
+    private AutoCloseable stutter(String node) {
+        CountDownLatch ended = new CountDownLatch(1);
+        FutureTask<?> pauses = aside(() -> {
+            do {
+                try (var _ = freeze(node)) {
+                    Thread.sleep(200);
+                }
+            } while (!ended.await(1_800, TimeUnit.MILLISECONDS));
+            return true;
+        });
+        return () -> {
+            ended.countDown();
+            pauses.get();
+        };
+    }
+
+    private AutoCloseable slowStore(String node) throws IOException {
+        setFaults("{\"latencyMs\": 1050, \"clients\": [\"" + node + "\"]}");
+        return () -> setFaults("{}");
+    }
+
+    private void setFaults(String faults) throws IOException {
+        store.call(Request.of("PUT", "/_admin/faults", faults)).json();
+    }
+
+    /** What the cluster can carry is the highest step at which it answers 99% of each kind. */
+    private void overload() throws IOException, InterruptedException {
+        List<Spell> steps = new ArrayList<>(List.of(steady("steady", BUSY)));
+        Spell carried = steps.getFirst();
+        while (carries(steps.getLast())) {
+            carried = steps.getLast();
+            steps.add(crowd.send("rising", carried.demand().times(1.2, 1), STEP, null));
+        }
+        Spell during = crowd.send("overload", carried.demand().times(3, 1), options.duration, null);
+        show("most carried", carried);
+        show("overload", during);
+        if (!keptUp(steps.getLast()) || !keptUp(during))
+            card.note("The generator fell behind in the overload, so that row measures it too. Raise --listings");
+        for (Reach reach : Reach.values()) {
+            double peak = steps.stream()
+                    .mapToDouble(step -> reach.goodput(step.results()))
+                    .max()
+                    .orElseThrow();
+            card.atLeast(
+                    "overload", reach.label + " goodput, % of peak", 100 * reach.goodput(during.results()) / peak, 90);
+            card.atMost("overload", reach.label + " p99, ms", p99(during, reach), reach == Reach.ROUTED ? 250 : 600);
+        }
+    }
+
+    private static boolean carries(Spell spell) {
+        return keptUp(spell)
+                && Reach.ROUTED.percentAnswered(spell.results()) >= 99
+                && Reach.SEARCH_BOX.percentAnswered(spell.results()) >= 99;
+    }
+
+    private static boolean keptUp(Spell spell) {
+        return spell.millis(Timing.GENERATOR_DELAY, 99) < 100;
+    }
+
+    /** The first zone is the largest. Its return is measured until all its nodes are ready, and for one more spell. */
+    private void zone() throws Exception {
+        Spell before = steady("steady", 0.55);
+        List<String> lost = crowd.readyNodes().stream()
+                .filter(node -> PinnedCluster.zoneOf(node).equals("zone-1"))
+                .toList();
+        for (String node : lost) processes.member(node).process().ifPresent(ProcessHandle::destroyForcibly);
+        Spell without = crowd.send("zone lost", before.demand(), options.duration, null);
+        List<Spell> returning = whileStarting("zone returning", lost, before.demand());
+        show("before zone", before);
+        show("zone lost", without);
+        requireAnswers("zone lost", without, 99.9);
+        for (int i = 0; i < returning.size(); i++) {
+            String name = "zone returning " + (i + 1);
+            show(name, returning.get(i));
+            requireAnswers(name, returning.get(i), 99.9);
+            for (Reach reach : Reach.values())
+                card.atMost(name, reach.label + " p99, ms", p99(returning.get(i), reach), p99(without, reach));
+        }
+    }
+
+    private List<Spell> whileStarting(String name, List<String> nodes, Demand demand) throws Exception {
+        FutureTask<?> starts = aside(() -> {
+            for (String node : nodes) processes.launch(node);
+            return true;
+        });
+        List<Spell> spells = new ArrayList<>();
+        Instant limit = Instant.now().plus(RECOVERY_LIMIT);
+        for (boolean last = false; !last; ) {
+            last = crowd.readyNodes().containsAll(nodes) || Instant.now().isAfter(limit);
+            spells.add(crowd.send(name, demand, options.duration, null));
+        }
+        starts.get();
+        card.atLeast(
+                name,
+                "nodes that became ready",
+                nodes.stream()
+                        .filter(crowd.readyNodes()::contains)
+                        .mapToDouble(_ -> 1)
+                        .sum(),
+                nodes.size());
+        return spells;
+    }
+
+    /** Costly searches fill 85% of one group's replicas, beside a tenth of the usual searches. */
+    private void hotGroup() throws IOException, InterruptedException {
+        if (cluster.groups() < 2) {
+            card.note("A hot group needs several groups: give --nodes 8 or more");
+            return;
+        }
+        steady("steady", BUSY);
+        List<Topology.Copies> copies = crowd.copies();
+        List<Integer> shards = IntStream.range(0, copies.size())
+                .filter(shard ->
+                        copies.get(shard).primaries().equals(copies.getFirst().primaries()))
+                .boxed()
+                .toList();
+        Demand hot = usual.times(0.1, 1).aiming(usual.searchBox(), shards);
+        for (int step = 0; step < 6; step++) {
+            Spell spell = crowd.send("heating", hot, Duration.ofSeconds(2), null);
+            double busy = cluster.busyShare(copies.getFirst().replicas(), spell.usedCores());
+            hot = hot.aiming(hot.aimed() * Math.min(2, 0.85 / busy), shards);
+        }
+        Spell first = crowd.send("hot at first", hot, options.hotFor, null);
+        Spell then = crowd.send("hot-group", hot, options.duration, null);
+        show("hot at first", first);
+        show("hot-group", then);
+        DoubleSummaryStatistics used =
+                then.usedCores().values().stream().mapToDouble(cores -> cores).summaryStatistics();
+        card.atMost("hot-group", "busiest node over the mean", used.getMax() / used.getAverage(), 1.6);
+        requireAnswers("hot-group", then, 100);
+    }
+
+    /** The day's usual searches fill 30% of the replicas, so three times as many would fill 90% if no node came. */
+    private void sale() throws Exception {
+        Spell before = steady("steady", 0.3);
+        runningNodes += addedNodes.size();
+        List<Spell> spells = whileStarting("sale", addedNodes, before.demand().times(3, 10));
+        card.note("The sale adds " + addedNodes.size() + " nodes" + sharing());
+        show("before sale", before);
+        for (int i = 0; i < spells.size(); i++) {
+            String name = "sale " + (i + 1);
+            show(name, spells.get(i));
+            card.atMost(name, "freshness p99, ms", spells.get(i).millis(Timing.FRESHNESS, 99), 3_000);
+            card.atMost(name, "store requests a second", spells.get(i).storeRequestsPerSecond(), cluster.storeCap());
+        }
+    }
+
+    private String sharing() {
+        return cluster.sharesCores(runningNodes) ? " (NODES SHARE CORES)" : "";
+    }
+
+    private void requireAnswers(String row, Spell spell, double percent) {
+        for (Reach reach : Reach.values())
+            card.atLeast(row, reach.label + " answered, %", reach.percentAnswered(spell.results()), percent);
+    }
+
+    private void show(String name, Spell spell) {
+        card.figures(name, spell, busy(spell));
+    }
+
+    private static double p99(Spell spell, Reach reach) {
+        return spell.millis(reach.timing, 99);
+    }
+
+    private double busy(Spell spell) {
+        return cluster.busyShare(
+                replicas().stream().filter(spell.usedCores()::containsKey).toList(), spell.usedCores());
+    }
+
+    private List<String> replicas() {
+        return crowd.copies().stream()
+                .flatMap(shard -> shard.replicas().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private String writer() {
+        return crowd.copies().getFirst().primaries().getFirst();
+    }
+
+    private static FutureTask<?> aside(Callable<?> work) {
+        FutureTask<?> task = new FutureTask<>(work);
+        Thread.ofPlatform().daemon().start(task);
+        return task;
+    }
+}

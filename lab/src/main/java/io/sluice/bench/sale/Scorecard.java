@@ -1,0 +1,89 @@
+package io.sluice.bench.sale;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.bench.measure.Timing;
+import io.sluice.bench.sale.Spell.Reach;
+import io.sluice.json.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Prints each spell's figures as they come, and at the end each target beside its result, and all as one line of JSON. */
+public final class Scorecard {
+    private final ObjectNode json = Json.object();
+    private final List<String> verdicts = new ArrayList<>();
+    private int missed;
+
+    void note(String text) {
+        System.out.println(text);
+        json.withArray("notes").add(text);
+    }
+
+    void figures(String name, Spell spell, double busyShare) {
+        ObjectNode row = json.withObjectProperty("spells").putObject(name);
+        StringBuilder line = new StringBuilder(format(
+                "%-15s %5.0f/s %3.0f%% busy",
+                name, keep(row, "searches", spell.demand().searches()), keep(row, "busy_percent", 100 * busyShare)));
+        for (Reach reach : Reach.values()) {
+            ObjectNode own = row.putObject(reach.label);
+            line.append(format(
+                    " | %s %.0f/%.0f/%.0f ms (elsewhere %.0f) %.2f%%",
+                    reach.label,
+                    keep(own, "p50", spell.millis(reach.timing, 50)),
+                    keep(own, "p99", spell.millis(reach.timing, 99)),
+                    keep(own, "p99.9", spell.millis(reach.timing, 99.9)),
+                    keep(own, "p99_elsewhere", Spell.millis(spell.elsewhere().join(), reach.timing, 99)),
+                    keep(own, "answered_percent", reach.percentAnswered(spell.results()))));
+        }
+        System.out.println(line.append(format(
+                " | p99 of ack %.0f, freshness %.0f, generator %.0f",
+                keep(row, "ack_p99", spell.millis(Timing.ACK, 99)),
+                keep(row, "freshness_p99", spell.millis(Timing.FRESHNESS, 99)),
+                keep(row, "generator_delay_p99", spell.millis(Timing.GENERATOR_DELAY, 99)))));
+        spell.results().errorExamples().forEach(row.putArray("errors")::add);
+    }
+
+    void atMost(String row, String what, double result, double limit) {
+        judge(row, what, result, "<=", limit, result <= limit);
+    }
+
+    void atLeast(String row, String what, double result, double limit) {
+        judge(row, what, result, ">=", limit, result >= limit);
+    }
+
+    /** Returns the exit code. A missed target is a figure, and only a wrong answer is a failure. */
+    public int finish(List<String> wrongAnswers) {
+        System.out.println();
+        verdicts.forEach(System.out::println);
+        wrongAnswers.stream().limit(10).forEach(wrong -> System.out.println("WRONG: " + wrong));
+        System.out.println(json.put("targets_missed", missed).put("wrong_answers", wrongAnswers.size()));
+        return wrongAnswers.isEmpty() ? 0 : 1;
+    }
+
+    private void judge(String row, String what, double result, String relation, double limit, boolean met) {
+        if (!met) missed++;
+        ObjectNode target = json.withArray("targets")
+                .addObject()
+                .put("row", row)
+                .put("what", what)
+                .put("met", met);
+        verdicts.add(format(
+                "%-15s %-32s %9.2f  %s %8.2f  %s",
+                row,
+                what,
+                keep(target, "result", result),
+                relation,
+                keep(target, "limit", limit),
+                met ? "met" : "MISSED"));
+    }
+
+    private static double keep(ObjectNode into, String key, double value) {
+        into.put(key, Math.round(value * 100) / 100.0);
+        return value;
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private static String format(String pattern, Object... values) {
+        return String.format(Locale.ROOT, pattern, values);
+    }
+}
