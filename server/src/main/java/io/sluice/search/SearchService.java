@@ -1,11 +1,13 @@
 package io.sluice.search;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
+import io.sluice.json.Json;
 import io.sluice.load.LoadMeter;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
@@ -18,7 +20,10 @@ import io.sluice.search.gather.Peers;
 import io.sluice.search.gather.Reception;
 import io.sluice.search.gather.Relay;
 import io.sluice.search.gather.RemoteSearcher;
+import io.sluice.search.insight.CostRanking;
+import io.sluice.search.insight.SearchCounts;
 import io.sluice.search.message.SearchBodies;
+import io.sluice.search.serve.Billing;
 import io.sluice.search.serve.Lane;
 import io.sluice.search.serve.Lanes;
 import io.sluice.search.serve.LocalSearcher;
@@ -50,6 +55,7 @@ public final class SearchService implements AutoCloseable {
     /** A thread of its own, so that closing a view's files never delays a hedge. */
     private final ScheduledExecutorService callWatcher = timer("search-timer");
 
+    private final Billing billing;
     private final SearchBodies bodies;
     private final LocalSearcher local;
     private final Peers peers;
@@ -68,7 +74,8 @@ public final class SearchService implements AutoCloseable {
         MemoryBudget budget = memory.requests();
         this.lanes = Lanes.forProcessors(Runtime.getRuntime().availableProcessors(), budget);
         this.bodies = new SearchBodies(memory);
-        this.local = new LocalSearcher(copies, catalog, schemas, lanes, memory, meters);
+        this.billing = new Billing(lanes.load(), new SearchCounts(), new CostRanking());
+        this.local = new LocalSearcher(copies, catalog, schemas, lanes, billing, memory, meters);
         Reception reception = new Reception(local, lanes.load());
         this.peers =
                 new Peers(cluster, transport, reception, this::afterOneTick, System::nanoTime, Clock.SYSTEM, meters);
@@ -82,6 +89,7 @@ public final class SearchService implements AutoCloseable {
         repeat(peers::pingSilentNodes);
         repeat(fixedViews::closeExpired);
         repeat(local::closeExpiredViews);
+        repeat(() -> counts().forget(shard -> catalog.current().byUuid(shard.indexUuid()) == null));
         OrphanedLeases orphans = new OrphanedLeases(cluster, transport, fixedViews::livesHere, local::release);
         repeat(OrphanedLeases.INTERVAL, () -> orphans.review(local.heldLeases()));
         Gauge.builder("sluice.search.queued", lanes.cheap()::queued)
@@ -137,6 +145,22 @@ public final class SearchService implements AutoCloseable {
 
     public LoadMeter load() {
         return lanes.load();
+    }
+
+    public SearchCounts counts() {
+        return billing.counts();
+    }
+
+    public CostRanking ranking() {
+        return billing.ranking();
+    }
+
+    /** In the shape of one of OpenSearch's thread pools. */
+    public ObjectNode threadFigures() {
+        return Json.object()
+                .put("threads", Runtime.getRuntime().availableProcessors())
+                .put("queue", lanes.cheap().queued() + lanes.costly().queued())
+                .put("rejected", lanes.cheap().rejected() + lanes.costly().rejected());
     }
 
     public SearchBodies bodies() {

@@ -207,6 +207,7 @@ public final class LuceneSearch {
         }
 
         TallyBucket count(Aggregations aggregations, Function<Plan, Conjunction> queries) throws IOException {
+            pulse.enter(Pulse.Step.COUNT);
             Workspace workspace = new Workspace(limits.oneSearch(), pulse::hold);
             TallyBucket root = aggregations.newBucket(workspace);
             pulse.hold(Census.bindingBytes(aggregations, byRank.size()));
@@ -282,6 +283,7 @@ public final class LuceneSearch {
         }
 
         Matches find(int countLimit) throws IOException {
+            pulse.enter(Pulse.Step.FIND);
             List<Matches> found = new ArrayList<>();
             boolean hasValues = !request.sort().isEmpty() || request.collapse() != null;
             for (Plan plan : compiled.values()) {
@@ -324,6 +326,7 @@ public final class LuceneSearch {
         }
 
         List<Hit> fetch(List<Hit> hits, int from) throws IOException {
+            if (from < hits.size()) pulse.enter(Pulse.Step.FETCH);
             List<Hit> fetched = new ArrayList<>(hits);
             for (int i = from; i < Math.min(hits.size(), from + MAX_PREFETCHED); i++) {
                 Hit hit = hits.get(i);

@@ -5,6 +5,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.id.CheckpointId;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** A node's reply to a {@link NodeQuery}. The findings cover exactly the served shards. */
 public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings findings) {
@@ -15,6 +16,7 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
      *     may be negative. The gatherer adds the time since it sent the call, so no clocks of two machines are compared.
      * @param mappingVersion of the mapping that it was searched by
      * @param unmapped for a scroll or point in time, the aggregated fields that this mapping lacks, though a later one may not
+     * @param profile of the whole call, with its first shard, if the body asks for one
      */
     public record Served(
             int rank,
@@ -22,7 +24,22 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
             long maxSeqNo,
             long ageOnArrivalMillis,
             long mappingVersion,
-            List<String> unmapped) {}
+            List<String> unmapped,
+            @Nullable CallProfile profile) {
+        public Served(
+                int rank,
+                CheckpointId checkpoint,
+                long maxSeqNo,
+                long ageOnArrivalMillis,
+                long mappingVersion,
+                List<String> unmapped) {
+            this(rank, checkpoint, maxSeqNo, ageOnArrivalMillis, mappingVersion, unmapped, null);
+        }
+
+        public Served withAgeOnArrival(long millis) {
+            return new Served(rank, checkpoint, maxSeqNo, millis, mappingVersion, unmapped, profile);
+        }
+    }
 
     /** The reason follows the node's name in a sentence. */
     public record Refusal(int rank, Cause cause, String reason) {
@@ -48,7 +65,13 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
     public static NodeAnswer readFrom(Decoder in) {
         return new NodeAnswer(
                 in.list(_ -> new Served(
-                        in.count(), CheckpointId.readFrom(in), in.number(), in.number(), in.number(), in.strings())),
+                        in.count(),
+                        CheckpointId.readFrom(in),
+                        in.number(),
+                        in.number(),
+                        in.number(),
+                        in.strings(),
+                        in.optional(CallProfile::readFrom))),
                 in.list(_ -> new Refusal(in.count(), in.choice(Cause.values()), in.string())),
                 Findings.readFrom(in));
     }
@@ -59,7 +82,8 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
             out.number(shard.maxSeqNo())
                     .number(shard.ageOnArrivalMillis())
                     .number(shard.mappingVersion())
-                    .strings(shard.unmapped());
+                    .strings(shard.unmapped())
+                    .optional(shard.profile(), CallProfile::writeTo);
         });
         out.list(
                 refusals,

@@ -27,6 +27,7 @@ public final class SearchBody {
     private final List<TermsLookup> lookups;
     private final List<String> aggregatedFields;
     private final boolean usesStoredScripts;
+    private final boolean profiled;
     private int automatonBytes;
     private volatile boolean repeats;
 
@@ -42,6 +43,7 @@ public final class SearchBody {
         this.request = SearchRequest.parse(options);
         this.aggregations = RequestWork.reportingTo(
                 this::countAutomaton, () -> Automatons.sharingEffort(() -> Aggregations.parse(options)));
+        this.profiled = options.flag("profile", false);
         options.finish();
         this.lookups = TermsLookup.in(json);
         this.aggregatedFields = aggregations.isEmpty()
@@ -98,6 +100,11 @@ public final class SearchBody {
     /** If so, no shard can run it before {@link StoredScriptUses#inline}. */
     public boolean usesStoredScripts() {
         return usesStoredScripts;
+    }
+
+    /** If so, it must be run even if its answer is known. */
+    public boolean profiled() {
+        return profiled;
     }
 
     /** Whether it has come more than once lately, so that what is made from it is worth keeping. */

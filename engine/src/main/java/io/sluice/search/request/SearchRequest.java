@@ -65,7 +65,7 @@ public record SearchRequest(
 
     /** The caller reads what else the body may have, and finishes it. */
     public static SearchRequest parse(JsonOptions body) {
-        body.onlyDefault("profile", "false");
+
         body.onlyDefault("terminate_after", "0");
         body.onlyDefault("verbose_pipeline", "false");
         // No query can have a name.

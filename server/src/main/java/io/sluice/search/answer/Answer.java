@@ -99,6 +99,8 @@ public record Answer(
         writeShards(json);
         if (!style.countOnly()) writeHits(request, out);
         if (!gathered.aggregations().isEmpty()) writeAggregations(json);
+        if (search.task().body().profiled())
+            json.writeObjectField("profile", Profiles.of(search.task().body(), gathered.sources()));
         if (style.checkpoints()) writeCheckpoints(json);
         if (style.staleness()) json.writeNumberField("staleness_millis", limitMillis);
         if (style.token() != null)

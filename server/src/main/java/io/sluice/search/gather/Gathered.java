@@ -37,17 +37,7 @@ public record Gathered(
         /** With the other's proof, if that is a younger one of the same checkpoint. */
         Source renewedBy(Source other) {
             if (!other.served.checkpoint().equals(served.checkpoint()) || other.ageMillis() >= ageMillis()) return this;
-            return new Source(
-                    shard,
-                    node,
-                    new NodeAnswer.Served(
-                            served.rank(),
-                            served.checkpoint(),
-                            served.maxSeqNo(),
-                            other.served.ageOnArrivalMillis(),
-                            served.mappingVersion(),
-                            served.unmapped()),
-                    other.sent);
+            return new Source(shard, node, served.withAgeOnArrival(other.served.ageOnArrivalMillis()), other.sent);
         }
 
         public ShardRef pinned() {

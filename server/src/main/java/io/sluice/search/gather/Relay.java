@@ -88,13 +88,7 @@ public final class Relay {
         for (Part.Answered part : answered) {
             long laterMillis = part.sent().ageMillis() - spentMillis;
             List<Served> served = part.answer().served().stream()
-                    .map(it -> new Served(
-                            it.rank(),
-                            it.checkpoint(),
-                            it.maxSeqNo(),
-                            it.ageOnArrivalMillis() + laterMillis,
-                            it.mappingVersion(),
-                            it.unmapped()))
+                    .map(it -> it.withAgeOnArrival(it.ageOnArrivalMillis() + laterMillis))
                     .toList();
             Findings findings = new Findings(
                     passed.isEmpty() ? best : Matches.NONE,

@@ -1,47 +1,106 @@
 package io.sluice.search.serve;
 
-import io.sluice.id.ShardId;
 import io.sluice.load.LoadMeter;
 import io.sluice.search.count.Helpers;
+import io.sluice.search.insight.CostRanking;
+import io.sluice.search.insight.SearchCounts;
+import io.sluice.search.insight.SlowLog;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.lucene.Pulse;
+import io.sluice.search.message.CallProfile;
+import io.sluice.search.message.Task;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Charges a job's processor time to its shards. They share one collector, so it is divided by their numbers of documents. */
-final class Billing {
+/**
+ * Measures each call, and tells all who keep count. Its shards share one collector, so its time is divided by their numbers of
+ * documents.
+ */
+public record Billing(LoadMeter load, SearchCounts counts, CostRanking ranking) {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    private Billing() {}
-
-    /** @param ids of the shards, in the same order */
-    static <T> Lane.Work<T> of(Lane.Work<T> work, List<ShardId> ids, List<OpenShard> shards, LoadMeter load) {
-        // A helper may end after the job, when the views are closed.
-        long[] sizes = new long[shards.size()];
-        long sum = 0;
-        for (int i = 0; i < sizes.length; i++) {
-            sizes[i] = 1L + shards.get(i).reader().maxDoc();
-            sum += sizes[i];
-        }
-        long documents = sum;
-        LongConsumer billSince = startNanos -> {
-            double nanos = (double) (THREADS.getCurrentThreadCpuTime() - startNanos);
-            for (int i = 0; i < ids.size(); i++)
-                load.onSearched(ids.get(i), (long) (nanos * (double) sizes[i] / (double) documents));
-        };
+    <T> Lane.Work<T> of(Lane.Work<T> work, Task task, TakenViews taken) {
+        long queuedNanos = System.nanoTime();
         return pulse -> {
-            long startNanos = THREADS.getCurrentThreadCpuTime();
+            Bill bill = new Bill(this, pulse, task, taken, queuedNanos);
+            boolean finished = false;
             try {
-                return work.run(new WithBilledHelpers(pulse, billSince));
+                T result = work.run(bill);
+                finished = true;
+                return result;
             } finally {
-                billSince.accept(startNanos);
+                bill.settle(finished);
             }
         };
     }
 
-    private record WithBilledHelpers(Pulse job, LongConsumer billSince) implements Pulse {
+    private static final class Bill implements Pulse {
+        private final Billing books;
+        private final Pulse job;
+        private final Task task;
+        private final TakenViews taken;
+        private final long waitNanos;
+        private final long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+        private final double[] parts;
+        private final long[] stepNanos = new long[Pulse.Step.values().length];
+        private final AtomicLong helpersNanos = new AtomicLong();
+        private Pulse.Step step = Pulse.Step.COMPILE;
+        private long stepBeganNanos = System.nanoTime();
+
+        Bill(Billing books, Pulse job, Task task, TakenViews taken, long queuedNanos) {
+            this.books = books;
+            this.job = job;
+            this.task = task;
+            this.taken = taken;
+            this.waitNanos = stepBeganNanos - queuedNanos;
+            // A helper may end after the job, when the views are closed.
+            this.parts = new double[taken.open.size()];
+            double documents = 0;
+            for (OpenShard shard : taken.open) documents += 1.0 + shard.reader().maxDoc();
+            for (int i = 0; i < parts.length; i++) {
+                parts[i] = (1.0 + taken.open.get(i).reader().maxDoc()) / documents;
+                books.counts.onStarted(taken.ids.get(i));
+            }
+        }
+
+        void settle(boolean finished) {
+            enter(step);
+            long cpuNanos = chargeSince(startCpuNanos) + helpersNanos.get();
+            CallProfile call = new CallProfile(
+                    waitNanos,
+                    cpuNanos,
+                    nanosIn(Pulse.Step.COMPILE),
+                    nanosIn(Pulse.Step.COUNT),
+                    nanosIn(Pulse.Step.FIND),
+                    nanosIn(Pulse.Step.FETCH));
+            taken.profile = call;
+            for (int i = 0; i < parts.length; i++) books.counts.onEnded(taken.ids.get(i), call, parts[i]);
+            books.ranking.onEnded(
+                    task, cpuNanos, stepBeganNanos, ThreadLocalRandom.current().nextDouble());
+            SlowLog.consider(task, taken.ids, taken.indices, call, finished);
+        }
+
+        private long nanosIn(Pulse.Step which) {
+            return stepNanos[which.ordinal()];
+        }
+
+        private long chargeSince(long cpuNanosThen) {
+            long nanos = THREADS.getCurrentThreadCpuTime() - cpuNanosThen;
+            for (int i = 0; i < parts.length; i++)
+                books.load.onSearched(taken.ids.get(i), (long) (parts[i] * (double) nanos));
+            return nanos;
+        }
+
+        @Override
+        public void enter(Pulse.Step next) {
+            long now = System.nanoTime();
+            stepNanos[step.ordinal()] += now - stepBeganNanos;
+            stepBeganNanos = now;
+            step = next;
+        }
+
         @Override
         public void beat() {
             job.beat();
@@ -59,10 +118,10 @@ final class Billing {
 
         @Override
         public Helpers helpers() {
-            return step -> job.helpers().lend(() -> {
-                long startNanos = THREADS.getCurrentThreadCpuTime();
-                boolean more = step.getAsBoolean();
-                billSince.accept(startNanos);
+            return chore -> job.helpers().lend(() -> {
+                long cpuNanosThen = THREADS.getCurrentThreadCpuTime();
+                boolean more = chore.getAsBoolean();
+                helpersNanos.addAndGet(chargeSince(cpuNanosThen));
                 return more;
             });
         }

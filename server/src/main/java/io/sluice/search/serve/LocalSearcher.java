@@ -66,6 +66,7 @@ public final class LocalSearcher implements ShardSearcher {
     private final CatalogService catalog;
     private final Schemas schemas;
     private final Lanes lanes;
+    private final Billing billing;
     private final LuceneSearch lucene;
     private final Results results;
     private final HeldViews held;
@@ -76,12 +77,14 @@ public final class LocalSearcher implements ShardSearcher {
             CatalogService catalog,
             Schemas schemas,
             Lanes lanes,
+            Billing billing,
             MemoryLedger memory,
             MeterRegistry meters) {
         this.copies = copies;
         this.catalog = catalog;
         this.schemas = schemas;
         this.lanes = lanes;
+        this.billing = billing;
         this.held = new HeldViews(
                 memory.account("scrolls.views", memory.heapBytes() / 64), MemoryMappings.ofThisProcess()::areScarce);
         this.lucene = new LuceneSearch(memory);
@@ -167,6 +170,7 @@ public final class LocalSearcher implements ShardSearcher {
         }
         if (taken.ids.isEmpty())
             return CompletableFuture.completedFuture(new NodeAnswer(List.of(), refusals, Findings.NONE));
+        billing.counts().onAsked(taken.ids);
         Share share = query.share() == Share.WHOLE && !refusals.isEmpty() ? Share.FETCH_ALL : query.share();
         CompletableFuture<Findings> found = find(task, taken, share, query.countLimit());
         if (task.lease() == null && (share == Share.FETCH_BEST || share == Share.FETCH_LATER))
@@ -257,9 +261,11 @@ public final class LocalSearcher implements ShardSearcher {
     private CompletableFuture<Findings> find(Task task, TakenViews taken, Share share, int countLimit) {
         Lane lane = task.wide() || task.body().request().window() > COSTLY_WINDOW ? lanes.costly() : lanes.cheap();
         Supplier<CompletableFuture<LuceneSearch.Result>> search =
-                () -> submit(lane, taken, pulse -> lucene.search(task, taken.open, share, countLimit, pulse));
-        if (task.after() != null || task.mixedSort() || !task.body().repeats())
-            return Cancellable.map(search.get(), LuceneSearch.Result::findings);
+                () -> submit(lane, task, taken, pulse -> lucene.search(task, taken.open, share, countLimit, pulse));
+        if (task.after() != null
+                || task.mixedSort()
+                || !task.body().repeats()
+                || task.body().profiled()) return Cancellable.map(search.get(), LuceneSearch.Result::findings);
         CompletableFuture<Findings> found = results.get(
                 new Results.Question(task.body(), share, countLimit, taken.named), taken.checkpoints, search);
         // It may yet have to search by itself.
@@ -281,6 +287,7 @@ public final class LocalSearcher implements ShardSearcher {
             Lane lane = fetch.hits().size() > COSTLY_WINDOW ? lanes.costly() : lanes.cheap();
             return submit(
                     lane,
+                    fetch.task(),
                     taken,
                     pulse -> lucene.fetch(fetch.task(), taken.open, fetch.hits(), pulse).stream()
                             .map(Hit::json)
@@ -291,8 +298,8 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     /** The work holds the views itself, since it can outlast the caller that started it. */
-    private <T> CompletableFuture<T> submit(Lane lane, TakenViews taken, Lane.Work<T> unbilled) {
-        Lane.Work<T> work = Billing.of(unbilled, taken.ids, taken.open, lanes.load());
+    private <T> CompletableFuture<T> submit(Lane lane, Task task, TakenViews taken, Lane.Work<T> unbilled) {
+        Lane.Work<T> work = billing.of(unbilled, task, taken);
         if (!taken.retain()) return CompletableFuture.failedFuture(new CancellationException());
         return lane.submit(
                 pulse -> {

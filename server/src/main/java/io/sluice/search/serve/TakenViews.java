@@ -7,6 +7,7 @@ import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
 import io.sluice.search.lucene.OpenShard;
+import io.sluice.search.message.CallProfile;
 import io.sluice.search.message.NodeAnswer.Served;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
@@ -15,15 +16,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** The views that one call has taken, in the order of their ranks. One thread adds them, before any other sees it. */
 final class TakenViews {
     private record Taken(ShardRef ref, SharedView view, IndexMetadata index, Freshness freshness) {}
 
     final List<ShardId> ids = new ArrayList<>();
+    final List<IndexMetadata> indices = new ArrayList<>();
     final List<OpenShard> open = new ArrayList<>();
     final List<CheckpointId> checkpoints = new ArrayList<>();
     final List<Results.Shard> named = new ArrayList<>();
+    /** Null until they have been searched. */
+    volatile @Nullable CallProfile profile;
+
     private final List<Taken> all = new ArrayList<>();
 
     private final AtomicInteger users = new AtomicInteger(1);
@@ -36,6 +42,7 @@ final class TakenViews {
 
     void add(ShardRef ref, SharedView view, IndexMetadata index, Freshness freshness, OpenShard shard) {
         ids.add(ref.id());
+        indices.add(index);
         open.add(shard);
         checkpoints.add(view.view().checkpoint());
         named.add(new Results.Shard(shard.index(), ref.number(), ref.rank()));
@@ -53,7 +60,8 @@ final class TakenViews {
                     view.maxSeqNo(),
                     ageMillis(shard, task, copies) - spentMillis,
                     shard.index.mappingVersion(),
-                    unmapped(task, open.get(served.size()))));
+                    unmapped(task, open.get(served.size())),
+                    served.isEmpty() && task.body().profiled() ? profile : null));
         }
         return served;
     }

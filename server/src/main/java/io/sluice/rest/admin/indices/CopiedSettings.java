@@ -47,7 +47,6 @@ final class CopiedSettings {
             "fielddata.cache",
             "search.idle.after",
             "search.concurrent.max_slice_count",
-            "search.slowlog.*",
             "indexing.slowlog.*",
             "knn.derived_source.enabled",
             "routing.allocation.*",

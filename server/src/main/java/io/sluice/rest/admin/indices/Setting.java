@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.json.TimeValues;
+import io.sluice.search.insight.SlowLog;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -56,8 +57,22 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
             new Setting("analysis.*", null, false, (_, _) -> {}));
 
     /** The first that matches a name counts. */
-    static final List<Setting> ALL =
-            Stream.concat(HONOURED.stream(), CopiedSettings.all()).toList();
+    static final List<Setting> ALL = Stream.of(HONOURED.stream(), ofTheSlowLog(), CopiedSettings.all())
+            .flatMap(settings -> settings)
+            .toList();
+
+    private static Stream<Setting> ofTheSlowLog() {
+        return Stream.concat(
+                Stream.of("query", "fetch")
+                        .flatMap(phase -> SlowLog.LEVELS.stream()
+                                .map(level -> new Setting(
+                                        "search.slowlog.threshold." + phase + "." + level,
+                                        "-1",
+                                        true,
+                                        (name, value) -> TimeValues.parse(name, Bodies.scalar(value, name))))),
+                Stream.of(new Setting(
+                        "search.slowlog.level", "TRACE", true, only(SlowLog.LEVELS.toArray(String[]::new)))));
+    }
 
     static Setting named(String name) {
         return ALL.stream()
