@@ -52,6 +52,11 @@ function cluster(name, shards) {
     controller: name,
     causes: [name],
     traffic: {},
+    costliest: {
+      clients: [{ user: name, address: name, cores: 1 }],
+      opaque_ids: [{ opaque_id: name, cores: 1 }],
+      shapes: [{ shape: name, cores: 1 }],
+    },
     nodes: [{ name, zone: name, answers: false, draining: false }],
     indices: [{ name, status: "green", aliases: [name], shards: Array.from({ length: shards }, shard) }],
   };

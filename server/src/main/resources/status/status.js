@@ -1,5 +1,5 @@
 // Draws /_cluster/status. Text from the cluster enters the page only as text nodes.
-import { noteTraffic, recentTraffic } from "./traffic.js";
+import { noteTraffic, recentCpu, recentTraffic } from "./traffic.js";
 
 const POLL_MILLIS = 2000;
 const WORST_ROWS = 12;
@@ -201,6 +201,7 @@ function drawNodes() {
     share >= UNCAPPED_SHARE ? whole(used) : gauge(used, share, `${whole(used)} of ${whole(share)}`);
   const disk = (node) =>
     gauge(node.disk_bytes - node.free_disk_bytes, node.disk_bytes, `${size(node.free_disk_bytes)} free`);
+  const cpu = (used) => (used >= 0 ? gauge(used, 1, `${whole(100 * used)}%`) : "–");
   const rows = cluster.nodes
     .filter((node) => wanted(node.name, ...cluster.indices.map((index) => index.name)))
     .sort((a, b) => a.answers - b.answers || a.name.localeCompare(b.name, "en", { numeric: true }))
@@ -210,14 +211,29 @@ function drawNodes() {
       node.zone,
       whole(node.primaries),
       whole(node.copies),
+      cpu(recentCpu(node.name)),
+      whole(cluster.traffic[node.name]?.search_threads?.queue),
       node.answers ? requests(node) : "–",
       node.answers ? disk(node) : "–",
     ]);
   byId("nodes").replaceChildren(
-    table(["Node", "State", "Zone", "Primaries", "Copies", "Store requests a second", "Disk"], rows),
+    table(["Node", "State", "Zone", "Primaries", "Copies", "CPU", "Queue", "Store requests a second", "Disk"], rows),
     ...cluster.nodes.flatMap((node) =>
       (node.problems ?? []).map((problem) => element("p", { className: "note" }, `${node.name}: ${problem}`)),
     ),
+  );
+}
+
+function drawCostliest() {
+  const ranking = (list, heading, name) =>
+    table(
+      ["Cores", heading],
+      (cluster.costliest?.[list] ?? []).map((row) => [row.cores.toFixed(2), name(row) || "(none)"]),
+    );
+  byId("costliest").replaceChildren(
+    ranking("clients", "Client", (row) => [row.user, row.address].filter(Boolean).join(" at ")),
+    ranking("opaque_ids", "X-Opaque-Id", (row) => row.opaque_id),
+    ranking("shapes", "Query", (row) => row.shape),
   );
 }
 
@@ -239,6 +255,7 @@ function draw() {
   drawShard(shards.find((shard) => shard.name === (chosen ?? worst[0]?.shard)));
   drawWorst(worst);
   drawNodes();
+  drawCostliest();
 }
 
 function showError(message) {

@@ -35,3 +35,10 @@ export function recentTraffic(kind) {
         );
   return { ...Object.fromEntries(OUTCOMES.map((outcome) => [outcome, rate((totals) => totals[outcome])])), within };
 }
+
+/** The part of its processors that the node has been using. Undefined until there are two readings. */
+export function recentCpu(name) {
+  const [first, ...later] = readings.get(name) ?? [];
+  const last = later.at(-1);
+  return last && (last.cpu_millis - first.cpu_millis) / (last.uptime_millis - first.uptime_millis) / last.processors;
+}

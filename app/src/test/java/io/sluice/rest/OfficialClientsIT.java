@@ -3,6 +3,7 @@ package io.sluice.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
 import io.sluice.launch.TestCluster;
 import io.sluice.security.Role;
@@ -201,6 +202,29 @@ class OfficialClientsIT {
     }
 
     @Test
+    void javaReadsTasksProfilesAndSearchStatistics() throws IOException {
+        var profiled = client.search(
+                search -> search.index(INDEX)
+                        .profile(true)
+                        .aggregations("top", top -> top.max(max -> max.field("price"))),
+                JsonNode.class);
+        assertThat(profiled.profile()
+                        .shards()
+                        .getFirst()
+                        .aggregations()
+                        .getFirst()
+                        .timeInNanos())
+                .isPositive();
+        assertThat(client.indices().stats().all().total().search().queryTotal()).isPositive();
+        assertThat(client.tasks()
+                        .list(list -> list.detailed(true).actions("*search"))
+                        .nodes())
+                .isEmpty();
+        assertThat(client.tasks().cancel(cancel -> cancel.actions("*search")).nodes())
+                .isEmpty();
+    }
+
+    @Test
     void javaReadsTheClustersState() throws IOException {
         assertThat(client.info().version().distribution()).isEqualTo("opensearch");
         assertThat(client.cluster()
@@ -261,7 +285,7 @@ class OfficialClientsIT {
             READ; GET; / /_metrics /i /i/_mapping /i/_settings /i/_analyze /_alias /_stats /_cluster/health
             READ; GET; /_nodes /_nodes/stats /_nodes/n/_drain /_cat/shards /_cat/segment_replication /_cat/indices
             READ; GET; /_cat/count /_cat/aliases /_cat/nodes /_cat/health /i/_doc/1 /i/_source/1
-            READ; GET; /_cluster/status /_status /_status/status.js /_status/status.css
+            READ; GET; /_cluster/status /_status /_status/status.js /_status/status.css /_tasks /_tasks/n:1 /_cat/tasks
             READ; HEAD; /i /i/_doc/1 /_alias/a
             READ; POST; /_mget /i/_search /i/_count /_msearch /_search/scroll /i/_search/point_in_time
             READ; DELETE; /_search/scroll /_search/point_in_time

@@ -41,6 +41,7 @@ import io.sluice.rest.RestServer;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.AdminEndpoints;
 import io.sluice.rest.admin.indices.WildcardDeletes;
+import io.sluice.rest.admin.task.SearchTasks;
 import io.sluice.rest.document.DocumentEndpoints;
 import io.sluice.rest.search.SearchEndpoints;
 import io.sluice.runtime.Fibers;
@@ -221,6 +222,8 @@ final class Node {
                 ledger,
                 snapshots,
                 new SlotWaivers(fibers, bucket, context.logBytes()),
+                searches,
+                List.of(new SearchTasks(cluster, transport, searches.answers().running())),
                 options.wildcardDeletes ? WildcardDeletes.ALLOWED : WildcardDeletes.REFUSED);
         List<Route> routes = routes(schemas, writes, searches);
 

@@ -29,6 +29,10 @@ import io.sluice.rest.admin.indices.ScriptEndpoints;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
 import io.sluice.rest.admin.indices.TemplateEndpoints;
 import io.sluice.rest.admin.indices.WildcardDeletes;
+import io.sluice.rest.admin.task.TaskDirectory;
+import io.sluice.rest.admin.task.TaskEndpoints;
+import io.sluice.rest.admin.task.TaskSource;
+import io.sluice.search.SearchService;
 import io.sluice.shard.LogLoss;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.transport.Transport;
@@ -54,12 +58,15 @@ public final class AdminEndpoints {
             MemoryLedger memory,
             Snapshots snapshots,
             LogLoss logLoss,
+            SearchService searches,
+            List<TaskSource> taskSources,
             WildcardDeletes wildcards) {
         IndexResolver resolver = new IndexResolver(catalogs);
         CatalogEditor editor = new CatalogEditor(catalogs, writes);
         health = new HealthWatch(catalogs, admin);
-        NodeReports reports = new NodeReports(cluster, transport, copies, traffic, memory);
+        NodeReports reports = new NodeReports(cluster, transport, copies, traffic, memory, searches);
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
+        TaskDirectory tasks = new TaskDirectory(cluster, taskSources);
         routes = Stream.of(
                         new IndexEndpoints(resolver, editor, lifecycle, schemas, wildcards).routes(),
                         new AnalyzeEndpoint(resolver, schemas).routes(),
@@ -74,7 +81,8 @@ public final class AdminEndpoints {
                         new StatusEndpoints(cluster, health, reports).routes(),
                         new PlacementEndpoints(resolver, cluster, admin, health, logLoss).routes(),
                         new NodeEndpoints(catalogs, cluster, reports).routes(),
-                        new CatEndpoints(catalogs, health, reports).routes())
+                        new TaskEndpoints(tasks).routes(),
+                        new CatEndpoints(catalogs, health, reports, tasks).routes())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -46,7 +46,7 @@ public final class CostRanking {
     private final AtomicLong spentThisSecond = new AtomicLong();
     private volatile long second;
 
-    /** @param lot from 0 to 1, at random */
+    /** The lot is a random number from 0 to 1. */
     public void onEnded(Task task, long cpuNanos, long now, double lot) {
         if (second != now / SECOND_NANOS) {
             second = now / SECOND_NANOS;

@@ -51,7 +51,7 @@ public final class SearchCounts {
         of(shard).running.increment();
     }
 
-    /** @param part the shard's share of the call */
+    /** The part is the shard's share of the call. */
     public void onEnded(ShardId shard, CallProfile call, double part) {
         OfCopy copy = copies.get(shard);
         if (copy == null) return;

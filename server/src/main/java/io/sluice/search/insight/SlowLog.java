@@ -27,6 +27,8 @@ public final class SlowLog {
     private SlowLog() {}
 
     /**
+     * Call it as a call ends.
+     *
      * @param indices that of each shard
      * @param finished false if it failed, timed out or was cancelled
      */

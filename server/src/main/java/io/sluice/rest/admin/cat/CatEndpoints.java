@@ -15,6 +15,8 @@ import io.sluice.rest.admin.health.Status;
 import io.sluice.rest.admin.indices.AliasChanges;
 import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
+import io.sluice.rest.admin.task.TaskDirectory;
+import io.sluice.rest.admin.task.TaskState;
 import io.sluice.security.Role;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,11 +27,13 @@ public final class CatEndpoints {
     private final CatalogService catalogs;
     private final HealthWatch watch;
     private final NodeReports reports;
+    private final TaskDirectory tasks;
 
-    public CatEndpoints(CatalogService catalogs, HealthWatch watch, NodeReports reports) {
+    public CatEndpoints(CatalogService catalogs, HealthWatch watch, NodeReports reports, TaskDirectory tasks) {
         this.catalogs = catalogs;
         this.watch = watch;
         this.reports = reports;
+        this.tasks = tasks;
     }
 
     public List<Route> routes() {
@@ -45,6 +49,7 @@ public final class CatEndpoints {
                 cat("count", "{index}").to(this::count),
                 cat("aliases", "{name}").params("expand_wildcards").to(this::aliases),
                 cat("snapshots", "{repository}").params("ignore_unavailable").to(this::snapshots),
+                cat("tasks").params(TaskDirectory.PARAMS).params("detailed").to(this::tasks),
                 cat("nodes").params("full_id").to(this::nodes),
                 cat("health")
                         .params("ts")
@@ -145,6 +150,11 @@ public final class CatEndpoints {
                                 alias, index.name(), index.aliases().path(alias))))
                 .toList();
         return CompletableFuture.completedFuture(SummaryTables.ALIASES.render(request, rows));
+    }
+
+    private CompletableFuture<RestResponse> tasks(RestRequest request) {
+        Table<TaskState> table = TaskTable.of(request.flag("detailed", false));
+        return tasks.find(request).thenApply(found -> table.render(request, found.tasks()));
     }
 
     private CompletableFuture<RestResponse> nodes(RestRequest request) {

@@ -1,6 +1,9 @@
 package io.sluice.rest.admin.cat;
 
 import io.sluice.rest.RestRequest;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,11 @@ record Cells(String byteUnit, String timeUnit) {
 
     static Amount millis(long millis) {
         return new Amount(millis, false);
+    }
+
+    static String timeOfDay(long millis) {
+        return DateTimeFormatter.ISO_LOCAL_TIME.format(
+                Instant.ofEpochSecond(millis / 1000).atOffset(ZoneOffset.UTC));
     }
 
     static Cells of(RestRequest request) {

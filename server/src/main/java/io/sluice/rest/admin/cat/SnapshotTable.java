@@ -1,9 +1,6 @@
 package io.sluice.rest.admin.cat;
 
 import io.sluice.catalog.SnapshotEntry;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 
 /** {@code _cat/snapshots}. */
 final class SnapshotTable {
@@ -14,9 +11,9 @@ final class SnapshotTable {
                     "IN_PROGRESS, SUCCESS or FAILED",
                     entry -> entry.state().name())
             .show("start_epoch ste", "when it began, in seconds since 1970", entry -> entry.startMillis() / 1000)
-            .show("start_time sti", "the same, in UTC", entry -> time(entry.startMillis()))
+            .show("start_time sti", "the same, in UTC", entry -> Cells.timeOfDay(entry.startMillis()))
             .show("end_epoch ete", "when it ended, or 0", entry -> entry.endMillis() / 1000)
-            .show("end_time eti", "the same, in UTC", entry -> time(entry.endMillis()))
+            .show("end_time eti", "the same, in UTC", entry -> Cells.timeOfDay(entry.endMillis()))
             .show(
                     "duration dur",
                     "how long it took",
@@ -28,9 +25,4 @@ final class SnapshotTable {
             .offer("reason r", "why it failed", SnapshotEntry::failure);
 
     private SnapshotTable() {}
-
-    private static String time(long millis) {
-        return DateTimeFormatter.ISO_LOCAL_TIME.format(
-                Instant.ofEpochSecond(millis / 1000).atOffset(ZoneOffset.UTC));
-    }
 }

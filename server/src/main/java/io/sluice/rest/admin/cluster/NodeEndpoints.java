@@ -70,7 +70,9 @@ public final class NodeEndpoints {
                                 "/_nodes/stats",
                                 "/_nodes/stats/{metric}",
                                 "/_nodes/{node}/stats",
-                                "/_nodes/{node}/stats/{metric}")
+                                "/_nodes/{node}/stats/{metric}",
+                                "/_nodes/stats/{metric}/{index_metric}",
+                                "/_nodes/{node}/stats/{metric}/{index_metric}")
                         .params("timeout")
                         .to(this::stats));
     }
@@ -133,6 +135,7 @@ public final class NodeEndpoints {
                 .map(metric -> metric.equals("breaker") ? "breakers" : metric)
                 .toList();
         List<String> sections = sections(asked, ProcessStats.SECTIONS);
+        sections(request.list("index_metric"), List.of("search"));
         List<Layout.Member> members = select(request.list("node"));
         return reports.processes(members.stream().map(Layout.Member::name).toList())
                 .thenApply(answers -> {
@@ -159,18 +162,8 @@ public final class NodeEndpoints {
 
     private List<Layout.Member> select(List<String> selectors) {
         Layout layout = cluster.layout();
-        List<String> patterns = selectors.stream()
-                .map(selector -> switch (selector) {
-                    case "_all", "data:true", "cluster_manager:true" -> "*";
-                    case "_local" -> cluster.localNode();
-                    case "_cluster_manager", "_master" -> layout.controller();
-                    default -> {
-                        if (selector.contains(":"))
-                            throw SluiceException.illegalArgument("node filter [" + selector + "] is not supported");
-                        yield selector;
-                    }
-                })
-                .toList();
+        List<String> patterns =
+                selectors.stream().map(selector -> patternOf(selector, cluster)).toList();
         // A client that sniffs would replace its nodes with none, and could never ask again.
         if (layout.nodes().values().stream().noneMatch(Layout.Member::alive)) {
             throw new SluiceException(
@@ -184,7 +177,22 @@ public final class NodeEndpoints {
                 .toList();
     }
 
-    private static ObjectNode identify(ObjectNode nodes, Layout.Member member) {
+    /** The names that one of OpenSearch's node filters stands for. */
+    public static String patternOf(String selector, ClusterView cluster) {
+        return switch (selector) {
+            case "_all", "data:true", "cluster_manager:true" -> "*";
+            case "_local" -> cluster.localNode();
+            case "_cluster_manager", "_master" -> cluster.layout().controller();
+            default -> {
+                if (selector.contains(":"))
+                    throw SluiceException.illegalArgument("node filter [" + selector + "] is not supported");
+                yield selector;
+            }
+        };
+    }
+
+    /** Adds the member under its name. */
+    public static ObjectNode identify(ObjectNode nodes, Layout.Member member) {
         ObjectNode node = nodes.putObject(member.name())
                 .put("name", member.name())
                 .put("transport_address", member.transportAddress())

@@ -1,6 +1,8 @@
 package io.sluice.rest.admin.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.rest.IndexExpression;
@@ -12,12 +14,14 @@ import io.sluice.rest.admin.health.ClusterHealth;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.NodeReports;
 import io.sluice.rest.admin.health.WantedCopy;
+import io.sluice.search.insight.SearchCounts;
 import io.sluice.security.Role;
 import io.sluice.write.ShardStats;
 import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
@@ -25,7 +29,7 @@ import java.util.function.ToLongFunction;
 /** {@code _stats}. Only primaries index and merge, so those figures are the same under {@code primaries} and {@code total}. */
 public final class StatsEndpoint {
     private static final List<String> SECTIONS =
-            List.of("docs", "store", "segments", "indexing", "get", "merge", "merges");
+            List.of("docs", "store", "segments", "indexing", "get", "search", "merge", "merges");
 
     /** The Java client refuses a section that lacks any of these. docs/api.md says that they are always 0. */
     private static final Map<String, String> NOT_COUNTED = new TreeMap<>(Map.of(
@@ -46,7 +50,11 @@ public final class StatsEndpoint {
     private final NodeReports reports;
     private final WriteRouter writes;
 
-    private record Figures(NodeReports.DocCounts docs, Map<ShardId, ShardStats> primaries, List<String> sections) {}
+    private record Figures(
+            NodeReports.DocCounts docs,
+            Map<ShardId, ShardStats> primaries,
+            Map<String, JsonNode> searched,
+            List<String> sections) {}
 
     public StatsEndpoint(IndexResolver resolver, HealthWatch watch, NodeReports reports, WriteRouter writes) {
         this.resolver = resolver;
@@ -71,11 +79,16 @@ public final class StatsEndpoint {
         IndexExpression expression = IndexExpression.of(request);
         return resolver.lookUp(expression::indices)
                 .thenCompose(indices -> watch.now(expression)
-                        .thenCompose(health -> reports.docs(health.nodes().keySet())
-                                .thenCombine(
-                                        writes.stats(indices),
-                                        (docs, primaries) ->
-                                                describe(health, new Figures(docs, primaries, sections), level))));
+                        .thenCompose(health -> gather(indices, health.nodes().keySet(), sections)
+                                .thenApply(figures -> describe(health, figures, level))));
+    }
+
+    private CompletableFuture<Figures> gather(List<IndexMetadata> indices, Set<String> nodes, List<String> sections) {
+        var docs = reports.docs(nodes);
+        var primaries = writes.stats(indices);
+        var searched = reports.searched(sections.contains("search") ? nodes : Set.of());
+        return CompletableFuture.allOf(docs, primaries, searched)
+                .thenApply(_ -> new Figures(docs.join(), primaries.join(), searched.join(), sections));
     }
 
     private static RestResponse describe(ClusterHealth health, Figures figures, String level) {
@@ -140,6 +153,14 @@ public final class StatsEndpoint {
                 .put("delete_total", total(primaries, ShardStats::deleteTotal))
                 .put("noop_update_total", total(primaries, ShardStats::noopTotal));
         json.putObject("get").put("total", total(primaries, ShardStats::getTotal));
+        json.set(
+                "search",
+                SearchCounts.sum(copies.stream()
+                        .filter(copy -> copy.node() != null)
+                        .map(copy -> figures.searched()
+                                .getOrDefault(copy.node(), Json.object())
+                                .path(copy.index().shard(copy.shard()).toString()))
+                        .toList()));
         json.putObject("merges").put("current", total(primaries, ShardStats::mergesRunning));
         NOT_COUNTED.forEach((section, names) -> {
             for (String name : names.split("\\s+", -1))

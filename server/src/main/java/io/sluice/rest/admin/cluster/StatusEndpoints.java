@@ -16,6 +16,7 @@ import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.NodeReports;
 import io.sluice.rest.admin.health.ShardHealth;
 import io.sluice.rest.admin.health.WantedCopy;
+import io.sluice.search.insight.CostRanking;
 import io.sluice.security.Role;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,9 +33,10 @@ public record StatusEndpoints(ClusterView cluster, HealthWatch watch, NodeReport
         return List.of(
                 Route.named("cluster.status", Role.READ)
                         .on("GET", "/_cluster/status")
-                        .to(_ -> watch.now(IndexExpression.EVERYTHING)
+                        .to(request -> watch.now(IndexExpression.EVERYTHING)
                                 .thenCombine(
-                                        reports.traffic(liveNodes()),
+                                        reports.traffic(
+                                                liveNodes(), request.user().nameUnlessAdmin()),
                                         (health, traffic) -> RestResponse.ok(describe(health, traffic)))),
                 file("/_status", "index.html", "text/html"),
                 file("/_status/status.css", "status.css", "text/css"),
@@ -67,6 +69,11 @@ public record StatusEndpoints(ClusterView cluster, HealthWatch watch, NodeReport
                 .put("node", cluster.localNode())
                 .put("controller", health.layout().controller());
         Causes.of(health).forEach(answer.putArray("causes")::add);
+        answer.set(
+                "costliest",
+                CostRanking.merge(traffic.values().stream()
+                        .map(node -> ((ObjectNode) node).remove("costliest"))
+                        .toList()));
         answer.putObject("traffic").setAll(traffic);
         ArrayNode nodes = answer.putArray("nodes");
         health.layout()

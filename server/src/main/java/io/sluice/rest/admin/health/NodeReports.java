@@ -2,6 +2,8 @@ package io.sluice.rest.admin.health;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
@@ -10,6 +12,9 @@ import io.sluice.index.reader.LiveSegment;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.TrafficTotals;
+import io.sluice.search.SearchService;
+import io.sluice.search.insight.CostRanking;
+import io.sluice.search.insight.SearchCounts;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.util.Collection;
@@ -26,6 +31,8 @@ public final class NodeReports {
     private static final Transport.Action PROCESS = new Transport.Action("admin.process", Transport.Lane.CONTROL);
 
     private static final Transport.Action TRAFFIC = new Transport.Action("admin.traffic", Transport.Lane.CONTROL);
+
+    private static final Transport.Action SEARCHED = new Transport.Action("admin.searched", Transport.Lane.CONTROL);
 
     private final ClusterView cluster;
     private final Transport transport;
@@ -75,14 +82,27 @@ public final class NodeReports {
     }
 
     public NodeReports(
-            ClusterView cluster, Transport transport, LocalCopies copies, TrafficTotals traffic, MemoryLedger memory) {
+            ClusterView cluster,
+            Transport transport,
+            LocalCopies copies,
+            TrafficTotals traffic,
+            MemoryLedger memory,
+            SearchService searches) {
         this.cluster = cluster;
         this.transport = transport;
         this.copies = copies;
-        transport.register(TRAFFIC, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(traffic.read())));
+        transport.register(
+                TRAFFIC,
+                (_, request) -> CompletableFuture.supplyAsync(
+                        () -> Json.toBytes(localTraffic(traffic, searches, new Decoder(request).optionalString()))));
+        transport.register(
+                SEARCHED,
+                (_, _) -> CompletableFuture.supplyAsync(
+                        () -> Json.toBytes(searches.counts().byShard())));
         transport.register(DOCS, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(localDocs())));
         transport.register(
-                PROCESS, (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(ProcessStats.read(memory))));
+                PROCESS,
+                (_, _) -> CompletableFuture.supplyAsync(() -> Json.toBytes(ProcessStats.read(memory, searches))));
     }
 
     public CompletableFuture<DocCounts> docs(Collection<String> nodes) {
@@ -94,18 +114,36 @@ public final class NodeReports {
         return ask(PROCESS, nodes);
     }
 
-    /** See {@link TrafficTotals}. */
-    public CompletableFuture<Map<String, JsonNode>> traffic(Collection<String> nodes) {
-        return ask(TRAFFIC, nodes);
+    /** See {@link TrafficTotals}. Each adds its {@link CostRanking} of that user's searches, or for null of all. */
+    public CompletableFuture<Map<String, JsonNode>> traffic(Collection<String> nodes, @Nullable String user) {
+        return ask(TRAFFIC, nodes, new Encoder().optionalString(user).toBytes());
+    }
+
+    /** See {@link SearchCounts#byShard}. */
+    public CompletableFuture<Map<String, JsonNode>> searched(Collection<String> nodes) {
+        return ask(SEARCHED, nodes);
+    }
+
+    private CompletableFuture<Map<String, JsonNode>> ask(Transport.Action action, Collection<String> nodes) {
+        return ask(action, nodes, new byte[0]);
     }
 
     /** A node that does not answer in time is left out. */
-    private CompletableFuture<Map<String, JsonNode>> ask(Transport.Action action, Collection<String> nodes) {
-        return Broadcast.call(transport, nodes, action, new byte[0]).thenApplyAsync(replies -> {
+    private CompletableFuture<Map<String, JsonNode>> ask(
+            Transport.Action action, Collection<String> nodes, byte[] request) {
+        return Broadcast.call(transport, nodes, action, request).thenApplyAsync(replies -> {
             Map<String, JsonNode> answers = new TreeMap<>();
             replies.forEach((node, reply) -> answers.put(node, Json.parse(reply)));
             return answers;
         });
+    }
+
+    private static ObjectNode localTraffic(TrafficTotals totals, SearchService searches, @Nullable String user) {
+        ObjectNode json = totals.read()
+                .put("cpu_millis", ProcessStats.cpuMillis())
+                .put("processors", Runtime.getRuntime().availableProcessors());
+        json.set("search_threads", searches.threadFigures());
+        return json.set("costliest", searches.ranking().costliest(user, System.nanoTime()));
     }
 
     private ObjectNode localDocs() {

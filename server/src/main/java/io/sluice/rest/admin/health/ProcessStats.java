@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.search.SearchService;
+import io.sluice.search.insight.SearchCounts;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -14,12 +16,20 @@ import java.util.concurrent.TimeUnit;
 
 /** This process's figures, in the shape of {@code _nodes/stats}. */
 public final class ProcessStats {
-    public static final List<String> SECTIONS = List.of("os", "process", "jvm", "breakers");
+    public static final List<String> SECTIONS = List.of("os", "process", "jvm", "breakers", "indices", "thread_pool");
 
     private ProcessStats() {}
 
-    static ObjectNode read(MemoryLedger ledger) {
-        UnixOperatingSystemMXBean system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    private static UnixOperatingSystemMXBean system() {
+        return (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    }
+
+    static long cpuMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(system().getProcessCpuTime());
+    }
+
+    static ObjectNode read(MemoryLedger ledger, SearchService searches) {
+        UnixOperatingSystemMXBean system = system();
         ObjectNode stats = Json.object().put("timestamp", System.currentTimeMillis());
         ObjectNode os = stats.putObject("os");
         os.putObject("cpu")
@@ -38,7 +48,7 @@ public final class ProcessStats {
                 .put("max_file_descriptors", system.getMaxFileDescriptorCount())
                 .putObject("cpu")
                 .put("percent", percent(system.getProcessCpuLoad()))
-                .put("total_in_millis", TimeUnit.NANOSECONDS.toMillis(system.getProcessCpuTime()));
+                .put("total_in_millis", cpuMillis());
         ObjectNode jvm = stats.putObject("jvm")
                 .put("uptime_in_millis", ManagementFactory.getRuntimeMXBean().getUptime());
         jvm.putObject("threads")
@@ -48,6 +58,12 @@ public final class ProcessStats {
         ObjectNode breakers = stats.putObject("breakers");
         putBalance(breakers.putObject("parent"), ledger.total());
         for (MemoryLedger.Balance balance : ledger.balances()) putBalance(breakers.putObject(balance.name()), balance);
+        stats.putObject("indices")
+                .set(
+                        "search",
+                        SearchCounts.sum(
+                                searches.counts().byShard().valueStream().toList()));
+        stats.putObject("thread_pool").set("search", searches.threadFigures());
         return stats;
     }
 
