@@ -26,8 +26,10 @@ import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.search.message.Task;
 import io.sluice.search.request.SearchRequest;
+import io.sluice.search.term.Glossary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -191,8 +193,11 @@ public final class LuceneSearch {
             this.request = task.body().request();
             this.pulse = pulse;
             this.open = new OpenClauses(pulse::beatAndHold, limits.openClauses());
+            Map<String, Glossary> glossaries = new HashMap<>(2);
             for (OpenShard shard : shards) {
-                ShardScanner scanner = new ShardScanner(shard.rank(), shard.reader(), keptHits, columns, open, pulse);
+                Glossary glossary = glossaries.computeIfAbsent(shard.index().uuid(), keptHits.terms()::glossary);
+                ShardScanner scanner =
+                        new ShardScanner(shard.rank(), shard.reader(), glossary, keptHits, columns, open, pulse);
                 scanner.setQueryCache(filters.claimingIn(open));
                 scanner.setQueryCachingPolicy(frequentFilters);
                 for (LeafReaderContext segment : scanner.getLeafContexts())

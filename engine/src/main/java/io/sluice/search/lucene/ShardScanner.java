@@ -13,6 +13,7 @@ import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.match.Listing;
 import io.sluice.search.match.Scan;
+import io.sluice.search.term.Glossary;
 import io.sluice.search.term.Lexicon;
 import io.sluice.search.total.Total;
 import java.io.IOException;
@@ -54,12 +55,19 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     private @Nullable Conjunction listedFor;
     private @Nullable Listing shortlist;
 
-    ShardScanner(int rank, DirectoryReader reader, Kept kept, SegmentColumns columns, OpenClauses open, Pulse pulse) {
+    ShardScanner(
+            int rank,
+            DirectoryReader reader,
+            Glossary terms,
+            Kept kept,
+            SegmentColumns columns,
+            OpenClauses open,
+            Pulse pulse) {
         super(reader, open);
         this.rank = rank;
         this.kept = kept;
         this.columns = columns;
-        this.lexicon = kept.terms().lexicon(reader, System.identityHashCode(reader.directory()));
+        this.lexicon = terms.lexicon(reader, System.identityHashCode(reader.directory()));
         this.pulse = pulse;
     }
 

@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.IndexReader;
@@ -20,41 +19,36 @@ import org.jspecify.annotations.Nullable;
 /** Where recently searched terms are in each segment, and the postings of those that are much read. It holds no segment open. Any thread may call it. */
 public final class KeptTerms {
     private static final int BYTES_AN_ENTRY = 200;
-    private static final int BYTES_A_SEGMENT = 144;
-    private static final int MAX_SHARDS = 64;
-    private static final int SPARE_BYTES = 320;
+
+    private static final int MAX_SHARDS = 1_024;
+    private static final int SPARE_BYTES = 512;
+    private static final int MOST_SPARE_BYTES = 8_192;
     /** So many of the largest term would fill the cache, so none pushes out most others. */
     private static final int LEAST_TERMS = 8;
 
     /** Smaller postings are read before the ledger hears of them. */
     private static final int LARGE_BYTES = 1 << 18;
 
-    private record Key(int shard, Term term) {}
+    private record Key(Seating index, Term term) {}
 
-    private record Places(CacheKey[] segments, @Nullable SegmentTerm[] found) {}
-
-    /** It is changed in place at each checkpoint, which costs far less than a write to the cache. */
-    final class Entry {
+    /** A term in all of an index's shards. It is changed in place, which costs far less than a write to the cache. */
+    final class Entry extends Places {
         private final Key key;
-        private volatile Places places;
         /** What the cache takes it to weigh, which leaves it room to grow. */
         private volatile long weight;
 
-        private Entry(Key key, Places places) {
+        // Changes that race may be lost until it is next weighed.
+        private long spareBytes;
+        private int largeDepartures;
+
+        private Entry(Key key) {
             this.key = key;
-            this.places = places;
         }
 
-        /** A place for each segment, which is null until some search has looked there and filled it. */
-        @Nullable
-        SegmentTerm[] in(CacheKey[] segments) {
-            Places known = places;
-            if (Arrays.equals(known.segments, segments)) return known.found;
-            @Nullable SegmentTerm[] found = new SegmentTerm[segments.length];
-            carryOver(known, segments, found);
-            places = new Places(segments, found);
-            weigh();
-            return found;
+        @Override
+        void onGrown(int bytes) {
+            spareBytes -= bytes;
+            if (spareBytes < 0) weigh();
         }
 
         /** Null if there is no room for so many bytes. Call {@link #weigh} once they are held. */
@@ -67,11 +61,13 @@ public final class KeptTerms {
         }
 
         void weigh() {
-            long bytes = (long) BYTES_AN_ENTRY + key.term.bytes().length;
-            for (SegmentTerm term : places.found) bytes += BYTES_A_SEGMENT + (term == null ? 0 : term.heldBytes());
-            if (bytes <= weight && bytes > weight / 2) return;
-            weight = bytes + bytes / 16 + SPARE_BYTES;
-            terms.put(key, this);
+            largeDepartures = key.index.largeDepartures();
+            long bytes = tidy() + BYTES_AN_ENTRY + key.term.bytes().length;
+            if (bytes > weight || bytes <= (weight - MOST_SPARE_BYTES) / 2) {
+                weight = bytes + bytes / 16 + Math.min(MOST_SPARE_BYTES, SPARE_BYTES + bytes / 2);
+                terms.put(key, this);
+            }
+            spareBytes = weight - bytes;
         }
     }
 
@@ -79,6 +75,10 @@ public final class KeptTerms {
     private final Vocabularies vocabularies;
     private final Cache<CacheKey, Map<String, Integer>> leastNorms =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
+
+    /** By index. Each lasts while it has a segment or a term. */
+    private final Cache<String, Seating> seatings =
+            Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
     /** Each holds its checkpoint's segments, which nothing counts once they are closed. */
     private final Cache<Integer, ShardFields> latest = Caffeine.newBuilder()
@@ -92,35 +92,27 @@ public final class KeptTerms {
         this.terms = memory.cache("terms", memory.heapBytes() / 3, (_, entry) -> entry.weight);
     }
 
-    /** The identity is the same at each checkpoint of a shard. Two shards that share one only push out each other's terms. */
-    public Lexicon lexicon(IndexReader shard, int identity) {
-        ShardFields fields = latest.getIfPresent(identity);
+    /** For one search of the index that has this id. */
+    public Glossary glossary(String index) {
+        return new Glossary(this, seatings.get(index, _ -> new Seating()));
+    }
+
+    ShardFields fieldsOf(IndexReader shard, int identity, Seating seating) {
+        ShardFields fields = latest.policy().getIfPresentQuietly(identity);
         if (fields == null || !fields.shard.equals(shard)) {
-            fields = new ShardFields(shard, vocabularies);
+            fields = new ShardFields(shard, vocabularies, seating);
             latest.put(identity, fields);
         }
-        return new Lexicon(fields, identity, this);
+        return fields;
     }
 
-    Entry of(int shard, Term term, CacheKey[] segments) {
-        Key key = new Key(shard, term);
+    Entry of(Seating index, Term term) {
+        Key key = new Key(index, term);
         Entry entry = terms.getIfPresent(key);
-        if (entry != null) return entry;
-        entry = new Entry(key, new Places(segments, new SegmentTerm[segments.length]));
+        if (entry != null && entry.largeDepartures == index.largeDepartures()) return entry;
+        if (entry == null) entry = new Entry(key);
         entry.weigh();
         return entry;
-    }
-
-    /** Segments keep their order from one checkpoint to the next. */
-    private static void carryOver(Places known, CacheKey[] segments, @Nullable SegmentTerm[] found) {
-        for (int i = 0, from = 0; i < segments.length; i++) {
-            for (int was = from; was < known.segments.length; was++) {
-                if (!known.segments[was].equals(segments[i])) continue;
-                found[i] = known.found[was];
-                from = was + 1;
-                break;
-            }
-        }
     }
 
     /** The norm of the shortest text that a segment has in the field. */

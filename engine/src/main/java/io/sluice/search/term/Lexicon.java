@@ -3,8 +3,6 @@ package io.sluice.search.term;
 import io.sluice.query.clause.KnownTerms;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -20,27 +18,21 @@ public final class Lexicon {
     private final AtomicLong unclaimed = new AtomicLong();
     private final ShardFields fields;
     private final int identity;
-    private final @Nullable KeptTerms kept;
-    private final Map<Term, ShardTerm> terms = new ConcurrentHashMap<>();
+    private final Glossary glossary;
 
     /** For a reader that nothing is kept of. */
     public Lexicon(IndexReader shard) {
-        this(new ShardFields(shard, null), 0, null);
+        this(new ShardFields(shard, null, null), 0, new Glossary(null, null));
     }
 
-    Lexicon(ShardFields fields, int identity, @Nullable KeptTerms kept) {
+    Lexicon(ShardFields fields, int identity, Glossary glossary) {
         this.fields = fields;
         this.identity = identity;
-        this.kept = kept;
+        this.glossary = glossary;
     }
 
     public ShardTerm find(Term term) {
-        return terms.computeIfAbsent(term, this::open);
-    }
-
-    private ShardTerm open(Term term) {
-        ShardField field = fields.get(term.field());
-        return new ShardTerm(term, field, kept, kept == null ? null : kept.of(identity, term, fields.keys));
+        return new ShardTerm(glossary.find(term), fields.get(term.field()), glossary.kept);
     }
 
     /** Stands for the shard, where a wrong guess only costs time. */

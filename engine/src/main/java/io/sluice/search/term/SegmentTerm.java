@@ -5,8 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one segment's dictionary says of a term, and its postings once they are held. Threads that race to fill in a field write the same value. */
 final class SegmentTerm {
-    static final SegmentTerm ABSENT = new SegmentTerm(null, 0, 0);
-
+    final Seat seat;
     final @Nullable TermState state;
     final int docFreq;
     final long totalTermFreq;
@@ -25,7 +24,8 @@ final class SegmentTerm {
 
     private volatile long heldBytes;
 
-    SegmentTerm(@Nullable TermState state, int docFreq, long totalTermFreq) {
+    SegmentTerm(Seat seat, @Nullable TermState state, int docFreq, long totalTermFreq) {
+        this.seat = seat;
         this.state = state;
         this.docFreq = docFreq;
         this.totalTermFreq = totalTermFreq;

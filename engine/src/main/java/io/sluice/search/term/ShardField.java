@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One field's dictionaries in a checkpoint of a shard. Opening one costs about as much as finding a term, so they are lent out. */
 final class ShardField {
     final ShardFields all;
-    private final String name;
+    final String name;
     private final @Nullable AtomicReferenceArray<@Nullable TermsEnum> idle;
     private final Map<BytesRef, @Nullable SegmentTerm[]> booleans = new ConcurrentHashMap<>(2);
     private final Vocabularies.@Nullable Slot[] slots;

@@ -1,9 +1,8 @@
 package io.sluice.search.term;
 
 import io.sluice.index.reader.LiveSegment;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
@@ -16,31 +15,51 @@ final class ShardFields {
     final @Nullable Vocabularies vocabularies;
     final List<LeafReaderContext> segments;
     final IndexReader.CacheKey[] keys;
+    final Seat[] seats;
 
     /** The place of the largest segment. */
     final int largest;
 
-    private final Map<String, ShardField> fields = new ConcurrentHashMap<>();
+    private volatile ShardField[] fields = {};
 
-    ShardFields(IndexReader shard, @Nullable Vocabularies vocabularies) {
+    ShardFields(IndexReader shard, @Nullable Vocabularies vocabularies, @Nullable Seating seating) {
         this.vocabularies = vocabularies;
         this.shard = shard;
         this.segments = shard.leaves();
         this.keys = new IndexReader.CacheKey[segments.size()];
+        this.seats = new Seat[keys.length];
         int best = 0;
         for (LeafReaderContext segment : segments) {
-            keys[segment.ord] = LiveSegment.of(segment.reader()).coreKey().getKey();
+            LiveSegment view = LiveSegment.of(segment.reader());
+            keys[segment.ord] = view.coreKey().getKey();
+            seats[segment.ord] = seating == null ? new Seat(segment.ord) : seating.of(view);
             if (segment.reader().maxDoc() > segments.get(best).reader().maxDoc()) best = segment.ord;
         }
         this.largest = best;
     }
 
     ShardField get(String name) {
-        ShardField known = fields.get(name);
+        ShardField known = known(name);
+        return known != null ? known : add(name);
+    }
+
+    private @Nullable ShardField known(String name) {
+        for (ShardField field : fields) {
+            if (field.name.equals(name)) return field;
+        }
+        return null;
+    }
+
+    private synchronized ShardField add(String name) {
+        ShardField known = known(name);
         if (known != null) return known;
         // A mapping may have a thousand fields, and a search of them all must not hold a dictionary for each in every
         // segment.
-        if (fields.size() >= MAX_FIELDS) return new ShardField(name, this, false);
-        return fields.computeIfAbsent(name, _ -> new ShardField(name, this, true));
+        if (fields.length >= MAX_FIELDS) return new ShardField(name, this, false);
+        ShardField added = new ShardField(name, this, true);
+        ShardField[] more = Arrays.copyOf(fields, fields.length + 1);
+        more[more.length - 1] = added;
+        fields = more;
+        return added;
     }
 }

@@ -35,20 +35,25 @@ public final class ShardTerm {
     private final Term term;
     private final ShardField field;
     /** As the segments were written, which holds at every checkpoint. */
-    private final @Nullable SegmentTerm[] written;
-    /** As this checkpoint has it. They are the same unless it may be a boolean's. */
-    private final @Nullable SegmentTerm[] found;
+    private final Places written;
+    /** As this checkpoint has it, by each segment's place in it. Null unless it may be a boolean's. */
+    private final @Nullable SegmentTerm @Nullable [] current;
+
+    private final Seat[] seats;
+    private final long hash;
 
     private final @Nullable KeptTerms kept;
     private final KeptTerms.@Nullable Entry entry;
 
-    ShardTerm(Term term, ShardField field, @Nullable KeptTerms kept, KeptTerms.@Nullable Entry entry) {
-        this.term = term;
+    ShardTerm(Glossary.Headword word, ShardField field, @Nullable KeptTerms kept) {
+        this.term = word.term();
         this.field = field;
-        this.written = entry == null ? new SegmentTerm[field.all.keys.length] : entry.in(field.all.keys);
-        this.found = isNeverAmended(term) ? written : field.placesOfBoolean(term.bytes());
+        this.written = word.places();
+        this.current = word.neverAmended() ? null : field.placesOfBoolean(term.bytes());
+        this.seats = field.all.seats;
+        this.hash = word.hash();
         this.kept = kept;
-        this.entry = entry;
+        this.entry = written instanceof KeptTerms.Entry own ? own : null;
     }
 
     public Term term() {
@@ -57,7 +62,7 @@ public final class ShardTerm {
 
     /** A boolean's documents can differ from one checkpoint of a segment to the next. No other term's can. */
     public boolean isNeverAmended() {
-        return isNeverAmended(term);
+        return current == null;
     }
 
     public static boolean isNeverAmended(Term term) {
@@ -65,18 +70,18 @@ public final class ShardTerm {
     }
 
     private SegmentTerm in(LeafReaderContext segment) throws IOException {
-        SegmentTerm known = found[segment.ord];
+        SegmentTerm known = current != null ? current[segment.ord] : written.at(seats[segment.ord]);
         return known != null ? known : lookUp(segment);
     }
 
     private SegmentTerm lookUp(LeafReaderContext segment) throws IOException {
         boolean amended = isAmended(segment);
-        SegmentTerm known = amended ? null : written[segment.ord];
+        SegmentTerm known = amended ? null : written.at(seats[segment.ord]);
         if (known == null) {
             known = segment.reader().maxDoc() <= MAX_DOCS_OF_A_SMALL_SEGMENT ? findInSmall(segment) : find(segment);
-            if (!amended) written[segment.ord] = known;
+            if (!amended) written.note(known);
         }
-        found[segment.ord] = known;
+        if (current != null) current[segment.ord] = known;
         return known;
     }
 
@@ -84,8 +89,7 @@ public final class ShardTerm {
     private SegmentTerm findInSmall(LeafReaderContext segment) throws IOException {
         Vocabularies.Slot slot = field.vocabulary(segment);
         Vocabulary vocabulary = slot == null ? null : slot.held;
-        if (vocabulary != null)
-            return vocabulary.mayHave(Vocabulary.hash(term.bytes())) ? find(segment) : SegmentTerm.ABSENT;
+        if (vocabulary != null) return vocabulary.mayHave(hash) ? find(segment) : seats[segment.ord].absent;
         SegmentTerm known = find(segment);
         if (slot != null && known.docFreq == 0)
             slot.after(TERMS_A_LOOK_UP, Terms.getTerms(segment.reader(), term.field()));
@@ -94,9 +98,10 @@ public final class ShardTerm {
 
     private SegmentTerm find(LeafReaderContext segment) throws IOException {
         TermsEnum dictionary = field.borrow(segment);
-        SegmentTerm known = SegmentTerm.ABSENT;
+        Seat seat = seats[segment.ord];
+        SegmentTerm known = seat.absent;
         if (dictionary.seekExact(term.bytes())) {
-            known = new SegmentTerm(dictionary.termState(), dictionary.docFreq(), dictionary.totalTermFreq());
+            known = new SegmentTerm(seat, dictionary.termState(), dictionary.docFreq(), dictionary.totalTermFreq());
             if (dictionary instanceof TermBits own) known.hold(HeldDocs.of(own.bits()), 0);
         }
         field.giveBack(segment, dictionary);
@@ -105,8 +110,10 @@ public final class ShardTerm {
 
     /** Spares it looking in the others. */
     void isOnlyIn(BitSet segments) {
-        for (int i = segments.nextClearBit(0); i < found.length; i = segments.nextClearBit(i + 1))
-            found[i] = SegmentTerm.ABSENT;
+        for (int i = segments.nextClearBit(0); i < seats.length; i = segments.nextClearBit(i + 1)) {
+            if (current != null) current[i] = seats[i].absent;
+            else if (written.at(seats[i]) == null) written.note(seats[i].absent);
+        }
     }
 
     private boolean isAmended(LeafReaderContext segment) {

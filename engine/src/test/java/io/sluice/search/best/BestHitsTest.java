@@ -228,7 +228,7 @@ class BestHitsTest {
 
     private static List<Shard> shard(IndexSearcher searcher, List<Query> filters, List<Query> exclusions)
             throws IOException {
-        Lexicon lexicon = TERMS.lexicon(searcher.getIndexReader(), 0);
+        Lexicon lexicon = TERMS.glossary("index").lexicon(searcher.getIndexReader(), 0);
         Sieve sieve = Sieve.of(
                 new Conditions(new StoppableSearcher(searcher.getIndexReader(), _ -> {}), lexicon, COLUMNS),
                 filters,

@@ -25,11 +25,37 @@ class KeptTermsTest {
         assertThat(checkpoint.refersTo(null)).isTrue();
     }
 
+    @Test
+    void aSegmentThatGetsAClosedOnesSeatIsAskedForItself() throws IOException {
+        try (DirectoryReader lasting = shardWithRed(5)) {
+            for (int red : new int[] {3, 0, 2, 7}) {
+                try (DirectoryReader passing = shardWithRed(red)) {
+                    Glossary search = kept.glossary("index");
+                    assertThat(redIn(passing, search.lexicon(passing, 0))).isEqualTo(red);
+                    assertThat(redIn(lasting, search.lexicon(lasting, 1))).isEqualTo(5);
+                }
+            }
+        }
+    }
+
+    private static int redIn(DirectoryReader shard, Lexicon terms) throws IOException {
+        return terms.find(new Term("colour", "red")).docFreq(shard.leaves().getFirst());
+    }
+
+    private static DirectoryReader shardWithRed(int count) throws IOException {
+        ByteBuffersDirectory files = new ByteBuffersDirectory();
+        try (IndexWriter writer = new IndexWriter(files, new IndexWriterConfig())) {
+            for (int i = 0; i < 10; i++)
+                writer.addDocument(List.of(new StringField("colour", i < count ? "red" : "blue", Field.Store.NO)));
+        }
+        return DirectoryReader.open(files);
+    }
+
     private WeakReference<DirectoryReader> searchedAndClosed() throws IOException {
         try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig())) {
             writer.addDocument(List.of(new StringField("colour", "red", Field.Store.NO)));
             try (DirectoryReader shard = DirectoryReader.open(writer)) {
-                kept.lexicon(shard, 0).find(new Term("colour", "red"));
+                kept.glossary("index").lexicon(shard, 0).find(new Term("colour", "red"));
                 return new WeakReference<>(shard);
             }
         }

@@ -43,7 +43,8 @@ class NeighboursTest {
             }
             try (DirectoryReader reader = DirectoryReader.open(writer)) {
                 KeptTerms kept = new KeptTerms(new MemoryLedger(1L << 30));
-                for (int i = 0; i < 1_000; i++) check(reader, kept.lexicon(reader, 0));
+                for (int i = 0; i < 1_000; i++)
+                    check(reader, kept.glossary("index").lexicon(reader, 0));
             }
         }
     }

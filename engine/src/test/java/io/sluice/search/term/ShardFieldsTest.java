@@ -25,7 +25,7 @@ class ShardFieldsTest {
                     .mapToObj(n -> new StringField("f" + n, "red", Field.Store.NO))
                     .toList());
             try (DirectoryReader shard = DirectoryReader.open(writer)) {
-                ShardFields fields = new ShardFields(shard, null);
+                ShardFields fields = new ShardFields(shard, null, null);
                 LeafReaderContext segment = shard.leaves().getFirst();
                 int kept = 0;
                 for (int n = 0; n < FIELDS; n++) {
