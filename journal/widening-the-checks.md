@@ -157,3 +157,19 @@ other work, at about 80%. Of the whole reads 52% were answered, for the reasons 
 | `20801971` | `check-large` 203; 8,000, 400 and 160 schedules from seeds 300000 and 310000 | Passed |
 | `63ec8ebd` | `check` 211 and 212 | Passed |
 | `08d9aded` | `check` 213 and 214, `check-large` 202 and 215 | Passed |
+
+## Nested offers
+
+No check changed an offer in place under faults, and the counters were read only by gets, which show no doc values. Offers could have joined the main listings, but
+writes in doubt left the state unknown for 211 of 612 shoppers' searches in a short run. So they have a story whose changes are conditional and sent until applied, and every answer is judged.
+
+Two bugs were planted in the product: the log names the first offer for every edit, which shows only after a replay; and negative values of nested objects are left out of their rows.
+
+| Run of 75 s on three cores | Offers changed | Searches of them | Caught |
+|---|---|---|---|
+| 3 nodes; kills, empty disks and zombies. The second bug was only below -2^46 | 24 | 32 | Neither. Sales were wasted on dead nodes, so no counter got that low, and the seller waited 15 s for each paused node |
+| The same. The seller keeps to a node that answers, a refused connection costs no sale, and the bug takes any negative value | 24 | 5 | The second. No write at all was acknowledged for 80 s, with nodes killed every few seconds |
+| 4 nodes; isolation, zombies, stalled publishing and a hostile store | 716 | 175 | Both: 35 searches, and 250 cases of counters |
+| The same with no bug | | 99 | It passes |
+
+So a pass on few cores can mean little. Read the counts in `judged`.

@@ -41,6 +41,7 @@ final class RecordIT {
         assertThat(verdict.examples()).as("violations").isEmpty();
         assertThat(verdict.toJson().findPath("writes_acknowledged").asInt()).isPositive();
         assertThat(verdict.toJson().findPath("searches_answered").asInt()).isPositive();
+        assertThat(verdict.toJson().at("/judged/exact_offers").asInt()).isPositive();
         assertThat(verdict.result()).as("without the store's record").isEqualTo(Verdict.Result.INCOMPLETE);
     }
 }

@@ -206,6 +206,25 @@ public sealed interface Event {
      */
     record Counter(Call call, String id, List<Call> sales, long taken, long version) implements Event {}
 
+    /** The offers that a seller meant a listing to have, and the sequence number at which that was applied. */
+    record OfferChange(Call call, String index, String id, long seqNo, List<Offers.Offer> offers) implements Event {}
+
+    /**
+     * A search of nested offers and its answer, from the checkpoint with {@code maxSeqNo}.
+     *
+     * @param refreshedSeqNo the last change before a refresh that had returned, or -1
+     */
+    record OfferSearch(
+            Call call,
+            String index,
+            Offers.Wish wish,
+            long refreshedSeqNo,
+            long maxSeqNo,
+            long total,
+            List<Offers.Shown> hits,
+            Map<String, Offers.ColourCount> colours)
+            implements Event {}
+
     /** A second process ran under the name of a node that had been paused. */
     record Replaced(String node, long start, long end) implements Event {}
 

@@ -126,6 +126,10 @@ public final class Judge {
                 .forEach((alias, reads) ->
                         reads.forEach(new AliasJudge(steps.getOrDefault(alias, List.of()), verdict, limits)::judge));
         all(Event.Counter.class).forEach(new CounterJudge(verdict)::judge);
+        var offerChanges = grouped(Event.OfferChange.class, Event.OfferChange::index);
+        grouped(Event.OfferSearch.class, Event.OfferSearch::index)
+                .forEach((index, searches) ->
+                        searches.forEach(new OfferJudge(offerChanges.getOrDefault(index, List.of()), verdict)::judge));
         all(Event.Purge.class).forEach(new PurgeJudge(verdict)::judge);
         for (Event.Forbidden write : all(Event.Forbidden.class)) {
             Rule rule = switch (write.ban()) {

@@ -78,7 +78,7 @@ public final class Load {
         List<Semaphore> room = nodes.stream()
                 .map(_ -> new Semaphore(REQUESTS_IN_FLIGHT_PER_NODE))
                 .toList();
-        if (changesCatalog) startStories(new SplittableRandom(~seed));
+        if (changesCatalog) startStories(seed);
         // One that a late fault kept from being closed would put off the timing of cleanup.
         long lastViewDue = duration.toNanos() - Math.min(duration.toNanos() / 4, TimeUnit.MINUTES.toNanos(1));
         long start = System.nanoTime();
@@ -100,7 +100,9 @@ public final class Load {
         }
     }
 
-    private void startStories(SplittableRandom random) {
+    private void startStories(long seed) {
+        SplittableRandom random = new SplittableRandom(~seed);
+        OfferStory offers = new OfferStory(errands, new SplittableRandom(Long.reverse(seed)));
         SplittableRandom ofRules = random.split();
         Runnable ruleStories = () -> {
             while (!errands.ending()) new RuleStory(errands, ofRules).run();
@@ -113,7 +115,9 @@ public final class Load {
                 new SnapshotStory(errands, random.split())::run,
                 new BarrierStory(errands, random.split())::run,
                 new PurgeStory(errands, random.split())::run,
-                new CounterStory(errands, random.split())::run)) {
+                new CounterStory(errands, random.split())::run,
+                offers::sell,
+                offers::shop)) {
             requests.execute(() -> {
                 try {
                     story.run();
