@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** A node's data folder, with a subfolder for each shard. */
 final class ShardDisk {
@@ -86,6 +87,24 @@ final class ShardDisk {
 
     byte[] loadLogLengths() throws IOException {
         return Files.exists(logLengths()) ? new Decoder(Files.readAllBytes(logLengths())).bytes() : new byte[0];
+    }
+
+    byte[] loadStaleness() throws IOException {
+        return Files.exists(staleness()) ? Files.readAllBytes(staleness()) : new byte[0];
+    }
+
+    /** The other nodes keep it too, so a full disk need not stop it from taking effect. */
+    void saveStaleness(byte[] setting) {
+        try {
+            Files.write(staleness(), setting);
+        } catch (IOException e) {
+            LoggerFactory.getLogger(ShardDisk.class)
+                    .warn("cannot save the default for max_staleness: {}", e.toString());
+        }
+    }
+
+    private Path staleness() {
+        return shards.resolveSibling("max-staleness");
     }
 
     private Path logLengths() {

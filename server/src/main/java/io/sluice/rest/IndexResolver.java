@@ -47,9 +47,7 @@ public final class IndexResolver {
 
     /** For a search that has asked for an older view, and so accepts a catalog as old as that. */
     public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression, Duration maxStaleness) {
-        return lookUp(
-                expression::openTargets,
-                maxStaleness.toMillis() > Freshness.LIMIT_MILLIS ? maxStaleness.toMillis() : 0);
+        return lookUp(expression::openTargets, maxStaleness);
     }
 
     /** The one index that a name or alias stands for, to get a document from. */
@@ -64,17 +62,16 @@ public final class IndexResolver {
 
     /** Asks the cached catalog, and the latest one if the answer is a 404. */
     public <T> CompletableFuture<T> lookUp(Function<Catalog, T> question) {
-        return lookUp(question, 0);
+        return lookUp(question, Duration.ZERO);
     }
 
-    private <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, long acceptedAgeMillis) {
+    /** The same, for a search that may have asked for an older view. */
+    public <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, Duration maxStaleness) {
+        long acceptedAgeMillis = maxStaleness.toMillis() > Freshness.LIMIT_MILLIS ? maxStaleness.toMillis() : 0;
         long maxAgeMillis = Math.max(CatalogService.MAX_AGE_MILLIS, acceptedAgeMillis);
         if (catalogs.freshness().ageMillis() > maxAgeMillis && catalogs.unansweredMillis() >= REFRESH_TIMEOUT_MILLIS)
             return CompletableFuture.failedFuture(unreadable("it does not answer"));
-        boolean told = catalogs.hearsOfChanges();
-        long leaseMillis = Math.max(catalogs.leaseMillis(), acceptedAgeMillis);
-        long ageMillis = catalogs.freshness().ageMillis();
-        if (told ? ageMillis <= maxAgeMillis : ageMillis < leaseMillis) {
+        if (isRecent(acceptedAgeMillis)) {
             try {
                 return CompletableFuture.completedFuture(question.apply(catalogs.current()));
             } catch (SluiceException e) {
@@ -82,6 +79,18 @@ public final class IndexResolver {
             }
         }
         return latest().thenApply(question);
+    }
+
+    /** Whether the cached catalog is good for any request. */
+    public boolean needsNoRead() {
+        return isRecent(0);
+    }
+
+    private boolean isRecent(long acceptedAgeMillis) {
+        boolean told = catalogs.hearsOfChanges();
+        long leaseMillis = Math.max(catalogs.leaseMillis(), acceptedAgeMillis);
+        long ageMillis = catalogs.freshness().ageMillis();
+        return told ? ageMillis <= Math.max(CatalogService.MAX_AGE_MILLIS, acceptedAgeMillis) : ageMillis < leaseMillis;
     }
 
     /** The catalog that this node has, however old. */

@@ -19,6 +19,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One search of a client's. It starts again from its index names when events overtake it: an index that they stood for is
@@ -32,6 +33,7 @@ final class RetriedSearch {
     private final SearchBody body;
     private final Function<Search, CompletableFuture<Answer>> runner;
     private final AtomicInteger retries = new AtomicInteger();
+    private @Nullable Supplier<RetriedSearch> stale;
 
     RetriedSearch(
             Searches searches,
@@ -42,6 +44,12 @@ final class RetriedSearch {
         this.parameters = parameters;
         this.body = body;
         this.runner = runner;
+    }
+
+    /** For a search that opens and uses no fixed view. An export should not be stale unless it asks to be. */
+    RetriedSearch orStale(Supplier<RetriedSearch> sameButStale) {
+        stale = sameButStale;
+        return this;
     }
 
     CompletableFuture<RestResponse> respond() {
@@ -81,6 +89,15 @@ final class RetriedSearch {
     }
 
     private CompletableFuture<Answer> attempt(Moment started) {
+        Supplier<RetriedSearch> instead = stale;
+        if (instead == null) return attemptAsAsked(started);
+        // A partial answer would leave the stale shards out, and never be refused.
+        if (parameters.allowPartial()) return instead.get().attempt(started);
+        return searches.fallback()
+                .either(() -> attemptAsAsked(started), () -> instead.get().attempt(started));
+    }
+
+    private CompletableFuture<Answer> attemptAsAsked(Moment started) {
         return Cancellable.then(
                 inTime(searches.resolve(parameters, body, started), started, () -> withoutTerms(started)),
                 search -> Cancellable.recover(

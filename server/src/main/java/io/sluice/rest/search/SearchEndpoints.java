@@ -8,9 +8,12 @@ import io.sluice.rest.Sources;
 import io.sluice.search.SearchService;
 import io.sluice.search.message.SearchBody;
 import io.sluice.security.Role;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Every route that searches. */
 public final class SearchEndpoints {
@@ -18,7 +21,16 @@ public final class SearchEndpoints {
     private final FixedViewEndpoints fixedViews;
 
     public SearchEndpoints(SearchService service, IndexResolver resolver, Sources sources) {
-        this.searches = new Searches(service, resolver, sources);
+        this(service, resolver, sources, () -> null);
+    }
+
+    /** @param defaultStaleness gives the operator's default for {@code max_staleness}, or null */
+    public SearchEndpoints(
+            SearchService service,
+            IndexResolver resolver,
+            Sources sources,
+            Supplier<@Nullable Duration> defaultStaleness) {
+        this.searches = new Searches(service, resolver, sources, new StaleFallback(resolver, defaultStaleness));
         this.fixedViews = new FixedViewEndpoints(searches);
     }
 

@@ -13,8 +13,12 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The URL parameters that say where and how to search, as opposed to what for. */
-record SearchParameters(RestRequest request) {
+/**
+ * The URL parameters that say where and how to search, as opposed to what for.
+ *
+ * @param fallback the operator's default for {@code max_staleness}, once the search has come to need it
+ */
+record SearchParameters(RestRequest request, @Nullable Duration fallback) {
     /** Those that an {@code _msearch} also takes for each of its searches. */
     static final List<String> PER_SEARCH = Stream.concat(
                     IndexExpression.PARAMS.stream(),
@@ -56,6 +60,10 @@ record SearchParameters(RestRequest request) {
             throw SluiceException.illegalArgument("[search_type] does not support [" + searchType + "]");
     }
 
+    SearchParameters(RestRequest request) {
+        this(request, null);
+    }
+
     boolean totalAsInt() {
         return request.flag("rest_total_hits_as_int", false);
     }
@@ -64,7 +72,12 @@ record SearchParameters(RestRequest request) {
         return request.flag("allow_partial_search_results", false);
     }
 
+    boolean namesStaleness() {
+        return fallback != null || request.has("max_staleness");
+    }
+
     Duration maxStaleness() {
+        if (fallback != null) return fallback;
         Duration limit = request.duration("max_staleness", Duration.ofMillis(Freshness.LIMIT_MILLIS));
         if (!limit.isPositive()) throw SluiceException.illegalArgument("[max_staleness] must be more than zero");
         return limit;
@@ -88,7 +101,7 @@ record SearchParameters(RestRequest request) {
                 request.flag("typed_keys", false),
                 totalAsInt(),
                 request.flag("checkpoints", false),
-                request.has("max_staleness"),
+                namesStaleness(),
                 request.token());
     }
 

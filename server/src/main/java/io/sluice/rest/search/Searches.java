@@ -42,7 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request's index names, routing and preference into the shards to search. */
-record Searches(SearchService service, IndexResolver resolver, Sources sources) {
+record Searches(SearchService service, IndexResolver resolver, Sources sources, StaleFallback fallback) {
     private static final int DEFAULT_MAX_WINDOW = 10_000;
 
     /** A collector reserves room for its whole window at once, so no index setting may go past this. */
@@ -61,6 +61,13 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
     }
 
     RetriedSearch of(SearchParameters parameters, SearchBody body, boolean countOnly) {
+        RetriedSearch asked = asAsked(parameters, body, countOnly);
+        Duration limit = fallback.limit();
+        if (limit == null || parameters.namesStaleness() || body.request().pointInTime() != null) return asked;
+        return asked.orStale(() -> asAsked(new SearchParameters(parameters.request(), limit), body, countOnly));
+    }
+
+    private RetriedSearch asAsked(SearchParameters parameters, SearchBody body, boolean countOnly) {
         AnswerStyle style = parameters.style(body.request(), countOnly);
         SearchRequest.PointInTime pointInTime = body.request().pointInTime();
         return new RetriedSearch(this, parameters, body, search -> {
@@ -73,7 +80,9 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources) 
 
     CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body, Moment started) {
         if (body.usesStoredScripts()) {
-            return resolver.lookUp(catalog -> StoredScriptUses.inline(body, catalog.scripts()::require))
+            return resolver.lookUp(
+                            catalog -> StoredScriptUses.inline(body, catalog.scripts()::require),
+                            parameters.maxStaleness())
                     .thenCompose(filled -> {
                         parameters.request().memory().add(filled.memoryBytes());
                         return resolve(parameters, filled, started);
