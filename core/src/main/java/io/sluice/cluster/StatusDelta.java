@@ -131,7 +131,9 @@ public final class StatusDelta {
     }
 
     private static void write(NodeLoad base, NodeLoad load, Encoder out) {
-        out.number(load.warmth()).number(load.processors());
+        out.flag(load.warm());
+        writeChanges(base.coldCopies(), load.coldCopies(), id -> id, ShardId::writeTo, out);
+        out.number(load.processors());
         out.optional(
                 load.costs().equals(base.costs()) ? null : load.costs(),
                 (costs, _) -> out.list(costs.entrySet(), (cost, _) -> {
@@ -142,7 +144,11 @@ public final class StatusDelta {
     }
 
     private static NodeLoad readLoad(NodeLoad base, Decoder in) {
-        return new NodeLoad(in.count(), in.count(), in.flag() ? readCosts(in) : base.costs());
+        return new NodeLoad(
+                in.flag(),
+                readChanges(base.coldCopies(), id -> id, ShardId::readFrom, in),
+                in.count(),
+                in.flag() ? readCosts(in) : base.costs());
     }
 
     private static Map<ShardId, ShardCost> readCosts(Decoder in) {

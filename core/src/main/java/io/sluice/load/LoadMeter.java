@@ -1,6 +1,7 @@
 package io.sluice.load;
 
 import io.sluice.id.ShardId;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
@@ -88,8 +89,8 @@ public final class LoadMeter {
      *
      * @param seqNos the newest operation of each copy that has caught up
      */
-    public synchronized NodeLoad report(int warmth, Map<ShardId, Long> seqNos) {
-        return new NodeLoad(warmth, processors, shards.costs(seqNos, nanos.getAsLong()));
+    public synchronized NodeLoad report(boolean warm, List<ShardId> coldCopies, Map<ShardId, Long> seqNos) {
+        return new NodeLoad(warm, coldCopies, processors, shards.costs(seqNos, nanos.getAsLong()));
     }
 
     private void settle(long now) {

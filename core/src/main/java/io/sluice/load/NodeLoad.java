@@ -1,19 +1,17 @@
 package io.sluice.load;
 
 import io.sluice.id.ShardId;
+import java.util.List;
 import java.util.Map;
 
 /**
  * A node's load, as the planner gets it.
  *
- * @param warmth the percentage of its copies for which it wants searches. It rises from 0 to {@link #WARM} after a start
+ * @param warm whether its process has warmed up since its start
+ * @param coldCopies those for which it wants no searches yet
  * @param costs of the copies that cost anything
  */
-public record NodeLoad(int warmth, int processors, Map<ShardId, ShardCost> costs) {
-    public static final int WARM = 100;
-    public static final NodeLoad UNKNOWN = idle(0);
-
-    public static NodeLoad idle(int warmth) {
-        return new NodeLoad(warmth, 1, Map.of());
-    }
+public record NodeLoad(boolean warm, List<ShardId> coldCopies, int processors, Map<ShardId, ShardCost> costs) {
+    public static final NodeLoad UNKNOWN = new NodeLoad(false, List.of(), 1, Map.of());
+    public static final NodeLoad IDLE = new NodeLoad(true, List.of(), 1, Map.of());
 }

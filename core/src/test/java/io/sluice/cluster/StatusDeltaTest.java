@@ -70,7 +70,8 @@ class StatusDeltaTest {
                         .map(id ->
                                 new PrimaryStatus(id, PrimaryState.ACTIVE, 3, at, 2, true, false, List.of(5L, 1_000L)))
                         .toList(),
-                new NodeLoad(40, 4, Map.of(new ShardId("a", 0), new ShardCost(shards, 60))),
+                new NodeLoad(
+                        false, List.of(new ShardId("a", 0)), 4, Map.of(new ShardId("a", 0), new ShardCost(shards, 60))),
                 List.of());
     }
 }

@@ -3,6 +3,7 @@ package io.sluice.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.ShardId;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -69,13 +70,14 @@ class LoadMeterTest {
     void aShardsCostIsThatOfTheLastWholeWindow() {
         ShardId shard = new ShardId("a", 0);
         now += 5_000 * MILLI;
-        assertThat(meter.report(0, Map.of(shard, 7_000L)).costs())
+        assertThat(meter.report(true, List.of(), Map.of(shard, 7_000L)).costs())
                 .as("loading is not writing")
                 .isEmpty();
         meter.onSearched(shard, 1_000 * MILLI);
-        assertThat(meter.report(0, Map.of(shard, 7_010L)).costs()).isEmpty();
+        assertThat(meter.report(true, List.of(), Map.of(shard, 7_010L)).costs()).isEmpty();
         now += 5_000 * MILLI;
-        assertThat(meter.report(0, Map.of(shard, 7_050L)).costs()).isEqualTo(Map.of(shard, new ShardCost(200, 600)));
+        assertThat(meter.report(true, List.of(), Map.of(shard, 7_050L)).costs())
+                .isEqualTo(Map.of(shard, new ShardCost(200, 600)));
     }
 
     private void work(int jobs, long millis, QueueMeter... queues) {

@@ -53,7 +53,8 @@ final class LoadWatch {
             Copy copy = replication.copy(status.shard());
             if (copy != null && status.serving()) seqNos.put(status.shard(), copy.appliedSeqNo());
         }
-        return meter.report(warmth.given(copies), seqNos);
+        List<ShardId> cold = warmth.coldAmong(copies);
+        return meter.report(warmth.isWarm(), cold, seqNos);
     }
 
     private boolean isShorthanded(PrimaryStatus primary) {

@@ -90,6 +90,7 @@ final class Node {
     private final Replication replication;
     private final AdminEndpoints admin;
     private final RestServer server;
+    private final WarmUp warmUp;
     private final Duration stopNotice;
     private volatile boolean stopping;
 
@@ -109,15 +110,16 @@ final class Node {
         ShardDisk disk = new ShardDisk(options.directory);
         IndexResources resources = new IndexResources(ledger);
         S3Settings store = options.store.toSettings(options.name, security);
-        SlowStart slowStart =
-                new SlowStart(options.slowStart, Runtime.getRuntime().availableProcessors());
-        WarmUp warmUp = new WarmUp(
+        SlowStart slowStart = new SlowStart(options.slowStart);
+        warmUp = new WarmUp(
                 new WarmUp.Plan(
                         disk.scratch(),
+                        disk.directory().resolve("searches"),
                         options.warmUpRounds,
                         security != null || store.usesTls(),
                         !disk.stored().isEmpty()),
                 slowStart,
+                ledger,
                 security);
 
         BlobStore urgent = new S3BlobStore(store);
@@ -227,6 +229,7 @@ final class Node {
                 options.wildcardDeletes ? WildcardDeletes.ALLOWED : WildcardDeletes.REFUSED);
         List<Route> routes = routes(schemas, writes, searches);
 
+        warmUp.attach(searches, routes, catalog, transport, cluster);
         warmUp.awaitOpeningRounds();
         Housekeeping chores = new Housekeeping(context, cluster, catalog, replication);
         fibers.run(replication::start).join();
@@ -256,7 +259,11 @@ final class Node {
                 new RestServer.Options(options.bind, options.port, security, memory),
                 routes,
                 meters,
-                () -> !stopping && standing.isMember() && !predecessors.mayServe() && readiness.isReady());
+                () -> !stopping
+                        && !warmUp.holdsClientsOff()
+                        && standing.isMember()
+                        && !predecessors.mayServe()
+                        && readiness.isReady());
         RollKeeper keeper = new RollKeeper(roll, cluster.self());
         fibers.start(() -> keeper.keep(cluster::attendance));
         fibers.start(() -> roll.consult(standing));
@@ -274,6 +281,7 @@ final class Node {
     /** Hands the primaries over, and then lets the requests under way finish. */
     void stop() {
         stopping = true;
+        warmUp.stop();
         // The kernel resets a connection that is being opened as its port closes, so a load balancer must stop sending
         // first.
         CompletableFuture<Void> notice = fibers.run(() -> fibers.sleep(stopNotice.toMillis()));

@@ -1,22 +1,17 @@
 package io.sluice.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus.CopyStatus;
-import io.sluice.load.NodeLoad;
+import io.sluice.id.ShardId;
 import io.sluice.runtime.Clock;
 import io.sluice.warmup.SlowStart;
-import java.lang.management.ManagementFactory;
+import io.sluice.warmup.SlowStart.OwnCopy;
+import io.sluice.warmup.SlowStart.Service;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Tells the {@link SlowStart} how this node is doing, each time that its status is made. */
+/** Tells the {@link SlowStart} how this node's copies stand, each time that its status is made. */
 final class Warmth {
-    private static final Logger LOG = LoggerFactory.getLogger(Warmth.class);
-
-    private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     private final Clock clock;
     private final ClusterView cluster;
     private final SlowStart slowStart;
@@ -27,25 +22,23 @@ final class Warmth {
         this.slowStart = slowStart;
     }
 
-    int given(List<CopyStatus> copies) {
-        int before = slowStart.warmth();
-        if (before == NodeLoad.WARM) return before;
-        long keepingUp = copies.stream().filter(CopyStatus::keepsUp).count();
-        slowStart.observe(
-                keepingUp == 0
-                        ? SlowStart.Copies.BEHIND
-                        : keepingUp < copies.size() ? SlowStart.Copies.SOME_KEEP_UP : SlowStart.Copies.ALL_KEEP_UP,
-                copies.stream().anyMatch(this::isStarted),
-                system.getProcessCpuTime() / 1_000_000,
-                clock.millis());
-        if (slowStart.warmth() > before) LOG.info("asks for {}% of its searches", slowStart.warmth());
-        return slowStart.warmth();
+    boolean isWarm() {
+        return slowStart.isWarm();
     }
 
-    private boolean isStarted(CopyStatus copy) {
+    List<ShardId> coldAmong(List<CopyStatus> copies) {
+        return List.copyOf(slowStart.observe(
+                copies.stream()
+                        .map(copy -> new OwnCopy(copy.shard(), copy.keepsUp(), serviceOf(copy), copy.sizeBytes()))
+                        .toList(),
+                clock.millis()));
+    }
+
+    private Service serviceOf(CopyStatus copy) {
+        String self = cluster.localNode();
         Layout.Assignment placed = cluster.layout().shards().get(copy.shard());
-        return placed != null
-                && placed.copies().contains(cluster.localNode())
-                && !placed.loading().contains(cluster.localNode());
+        if (placed == null) return Service.WAITING;
+        if (self.equals(placed.primary())) return Service.PRIMARY;
+        return placed.copies().contains(self) && !placed.loading().contains(self) ? Service.REPLICA : Service.WAITING;
     }
 }

@@ -22,6 +22,7 @@ import io.sluice.search.gather.Relay;
 import io.sluice.search.gather.RemoteSearcher;
 import io.sluice.search.insight.CostRanking;
 import io.sluice.search.insight.SearchCounts;
+import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.SearchBodies;
 import io.sluice.search.serve.Billing;
 import io.sluice.search.serve.Lane;
@@ -36,6 +37,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +60,7 @@ public final class SearchService implements AutoCloseable {
     private final Billing billing;
     private final SearchBodies bodies;
     private final LocalSearcher local;
+    private final Reception reception;
     private final Peers peers;
     private final Schemas schemas;
     private final Answers answers;
@@ -76,7 +79,7 @@ public final class SearchService implements AutoCloseable {
         this.bodies = new SearchBodies(memory);
         this.billing = new Billing(lanes.load(), new SearchCounts(), new CostRanking());
         this.local = new LocalSearcher(copies, catalog, schemas, lanes, billing, memory, meters);
-        Reception reception = new Reception(local, lanes.load());
+        this.reception = new Reception(local, lanes.load());
         this.peers =
                 new Peers(cluster, transport, reception, this::afterOneTick, System::nanoTime, Clock.SYSTEM, meters);
         CopyChooser chooser = new CopyChooser(
@@ -161,6 +164,11 @@ public final class SearchService implements AutoCloseable {
                 .put("threads", Runtime.getRuntime().availableProcessors())
                 .put("queue", lanes.cheap().queued() + lanes.costly().queued())
                 .put("rejected", lanes.cheap().rejected() + lanes.costly().rejected());
+    }
+
+    /** See {@link Reception#onAnswered}. */
+    public void onAnswered(ObjLongConsumer<NodeQuery> listener) {
+        reception.onAnswered(listener);
     }
 
     public SearchBodies bodies() {

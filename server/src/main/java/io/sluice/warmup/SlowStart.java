@@ -1,93 +1,103 @@
 package io.sluice.warmup;
 
-import io.sluice.load.NodeLoad;
+import io.sluice.id.ShardId;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
- * Decides how much of its share of searches a node that has just started asks for. It asks for none while it rehearses, and
- * then for more each time that it has had processors to spare. It has no clock. Any thread may call it.
+ * Knows whether this node and each of its copies is warm, and which copies are due to be warmed. {@link WarmUp} does that, and says
+ * when it is done. The limit holds whatever becomes of that thread. It has no clock. Any thread may call it.
  */
 public final class SlowStart {
-    private static final int STEP = NodeLoad.WARM / 5;
+    /** A warm node builds all that searches keep of a smaller copy within moments. */
+    static final long LEAST_BYTES_TO_WARM = 64 << 20;
 
-    /** The next step may double the load, and the compiler needs its part. */
-    private static final double CALM_SHARE_OF_PROCESSORS = 0.5;
-
-    /** How the node's copies stand. */
-    public enum Copies {
-        /** It has none that keeps up. */
-        BEHIND,
-        SOME_KEEP_UP,
-        ALL_KEEP_UP
+    /** What the layout has a copy do. */
+    public enum Service {
+        /** Other copies get its searches. */
+        WAITING,
+        REPLICA,
+        PRIMARY
     }
 
-    private final long rehearsalMillis;
-    private final long shortestStepMillis;
-    private final long longestStepMillis;
-    private final int processors;
-    private volatile int warmth;
-    private volatile boolean mayRehearse;
-    private volatile boolean rehearsed;
-    private boolean begun;
-    private long stepMillis;
-    private long sampleMillis;
-    private long sampleCpuMillis;
+    /** One of this node's copies. */
+    public record OwnCopy(ShardId shard, boolean keepsUp, Service service, long sizeBytes) {}
 
-    /** @param limit the longest time from the first copy that keeps up until the node counts as warm */
-    public SlowStart(Duration limit, int processors) {
-        this.rehearsalMillis = limit.toMillis() / 3;
-        this.longestStepMillis = limit.toMillis() / 6;
-        this.shortestStepMillis = limit.toMillis() / 30;
-        this.processors = processors;
-        this.warmth = limit.isZero() ? NodeLoad.WARM : 0;
+    private final Duration limit;
+    private final Set<ShardId> warmed = new HashSet<>();
+    private final Map<ShardId, Long> caughtUpAtMillis = new HashMap<>();
+    private volatile List<OwnCopy> copies = List.of();
+    private volatile boolean warm;
+    private Set<ShardId> due = Set.of();
+
+    /** @param limit the longest time from when a copy keeps up until it counts as warm */
+    public SlowStart(Duration limit) {
+        this.limit = limit;
+        this.warm = limit.isZero();
     }
 
-    /** See {@link NodeLoad#warmth}. It never falls. */
-    public int warmth() {
-        return warmth;
+    /** Whether the process is. It stays so. */
+    public boolean isWarm() {
+        return warm;
     }
 
-    /** Whether the node has nothing better to do. */
-    boolean mayRehearse() {
-        return mayRehearse;
+    /** Returns the copies that are not warm. */
+    public synchronized Set<ShardId> observe(List<OwnCopy> now, long nowMillis) {
+        copies = now;
+        Set<ShardId> held = shards(_ -> true);
+        warmed.retainAll(held);
+        caughtUpAtMillis.keySet().retainAll(held);
+        long longestMillis = 0;
+        for (OwnCopy copy : now) {
+            if (warmed.contains(copy.shard())) continue;
+            if (copy.keepsUp()) caughtUpAtMillis.putIfAbsent(copy.shard(), nowMillis);
+            Long since = caughtUpAtMillis.get(copy.shard());
+            if (since == null) continue;
+            boolean needless = warm && (copy.service() != Service.WAITING || copy.sizeBytes() < LEAST_BYTES_TO_WARM);
+            if (needless || nowMillis - since >= limit.toMillis()) onWarmed(Set.of(copy.shard()));
+            else longestMillis = Math.max(longestMillis, nowMillis - since);
+        }
+        // Catching up comes first, but one large copy must not use up the others' time.
+        boolean begins = now.stream().allMatch(OwnCopy::keepsUp) || longestMillis >= limit.toMillis() / 6;
+        due = shards(copy -> begins && copy.keepsUp() && !warmed.contains(copy.shard()));
+        if (!due.isEmpty()) notifyAll();
+        return shards(copy -> !warmed.contains(copy.shard()));
     }
 
-    void onRehearsed() {
-        rehearsed = true;
+    private Set<ShardId> shards(Predicate<OwnCopy> which) {
+        return copies.stream().filter(which).map(OwnCopy::shard).collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /**
-     * Takes the next step if it is due.
-     *
-     * @param inService whether the layout already sends work to one of its copies, as it does if they cannot be spared
-     * @param cpuMillis the process's running total
-     */
-    public synchronized void observe(Copies copies, boolean inService, long cpuMillis, long nowMillis) {
-        if (warmth == NodeLoad.WARM || (!begun && copies == Copies.BEHIND)) return;
-        if (!begun) stepMillis = nowMillis;
-        begun = true;
-        long waitedMillis = nowMillis - stepMillis;
-        boolean due = warmth == 0
-                ? inService || rehearsed || waitedMillis >= rehearsalMillis
-                : waitedMillis >= longestStepMillis || (wasCalm(cpuMillis, nowMillis) && copies != Copies.BEHIND);
-        // Catching up comes first, but one large copy must not use up the rehearsal's time.
-        mayRehearse = warmth == 0 && !due && (copies == Copies.ALL_KEEP_UP || waitedMillis >= rehearsalMillis / 2);
-        if (!due) return;
-        warmth += STEP;
-        stepMillis = nowMillis;
-        sample(cpuMillis, nowMillis);
+    /** The copies to warm now. It waits at most so long for there to be any. */
+    @SuppressWarnings("WaitNotInLoop")
+    synchronized Set<ShardId> awaitDue(long millis) throws InterruptedException {
+        if (due.isEmpty() && millis > 0) wait(millis);
+        return due;
     }
 
-    private boolean wasCalm(long cpuMillis, long nowMillis) {
-        long elapsedMillis = nowMillis - sampleMillis;
-        if (elapsedMillis < shortestStepMillis) return false;
-        boolean calm = cpuMillis - sampleCpuMillis <= CALM_SHARE_OF_PROCESSORS * processors * elapsedMillis;
-        sample(cpuMillis, nowMillis);
-        return calm;
+    synchronized void onWarmed(Set<ShardId> shards) {
+        warmed.addAll(shards);
+        due = Set.of();
+        warm = true;
     }
 
-    private void sample(long cpuMillis, long nowMillis) {
-        sampleMillis = nowMillis;
-        sampleCpuMillis = cpuMillis;
+    /** Whether any of them is still here and not yet warm. */
+    synchronized boolean isCold(Set<ShardId> shards) {
+        return copies.stream().anyMatch(copy -> shards.contains(copy.shard()) && !warmed.contains(copy.shard()));
+    }
+
+    boolean has(Service service) {
+        return copies.stream().anyMatch(copy -> copy.service() == service);
+    }
+
+    Duration limit() {
+        return limit;
     }
 }

@@ -1,23 +1,36 @@
 package io.sluice.warmup;
 
+import io.sluice.capacity.Builders;
+import io.sluice.catalog.CatalogService;
+import io.sluice.cluster.ClusterView;
 import io.sluice.error.Failures;
+import io.sluice.id.ShardId;
+import io.sluice.memory.MemoryLedger;
+import io.sluice.rest.Route;
+import io.sluice.search.SearchService;
 import io.sluice.security.Security;
+import io.sluice.transport.Transport;
+import io.sluice.warmup.SlowStart.Service;
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Paces a node's rehearsal, on a thread of its own. A failure is only logged: a node with a full disk must still serve. */
+/** Warms a node and each copy that comes to it, on a thread of its own. A failure is only logged, since a cold node is still right. */
 public final class WarmUp {
     /** After these, every class is loaded. A new node waits for no more before it listens. */
     static final int OPENING_ROUNDS = 2;
 
-    private static final int OPENING_SEARCHES = 60;
+    /** In an opening round, and beside a replay, which does not reach the transport. */
+    private static final int FEW_SEARCHES = 60;
 
     /** Over all the rounds, enough calls for the compiler to take up code that runs once in a search. */
     private static final int SEARCHES = 250;
@@ -25,72 +38,189 @@ public final class WarmUp {
     /** A node that may have other work rests this many times as long as a round took. */
     private static final int REST_FACTOR = 10;
 
-    private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(30);
+    /** More than a few probes. Once clients have sent so many, they do a replay's work. */
+    private static final int SEARCHES_THAT_TAKE_OVER = 16;
+
+    /** It is 9 s of the usual minute, since a restarted node must serve within 10. */
+    private static final double SHARE_OF_LIMIT_UNREADY = 0.15;
+
+    private static final int WINDOWS_IN_LIMIT = 60;
+    private static final int MOST_STREAMS = 4;
+    private static final long SAVE_EVERY_MILLIS = 30_000;
     private static final Duration NAP = Duration.ofMillis(50);
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-
-    private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
-    private final SlowStart slowStart;
-    private final @Nullable Security security;
 
     /**
      * What to rehearse, and when.
      *
      * @param folder for the rehearsal alone
+     * @param searches the file that keeps a sample of them
      * @param catchUpFirst whether the node has copies that could be serving within seconds. Then nothing waits for a rehearsal
      */
-    public record Plan(Path folder, int rounds, boolean usesTls, boolean catchUpFirst) {}
+    public record Plan(Path folder, Path searches, int rounds, boolean usesTls, boolean catchUpFirst) {}
 
-    public WarmUp(Plan plan, SlowStart slowStart, @Nullable Security security) {
+    private record Attached(List<Route> routes, CatalogService catalog, RepertoireCalls calls) {}
+
+    private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
+    private final CompletableFuture<Attached> attached = new CompletableFuture<>();
+    private final SlowStart slowStart;
+    private final MemoryLedger memory;
+    private final @Nullable Security security;
+    private final RehearsalRounds rounds;
+    private final Repertoire repertoire;
+    private final RepertoireFile file;
+    private volatile boolean replayAwaited;
+    private volatile boolean stopped;
+
+    public WarmUp(Plan plan, SlowStart slowStart, MemoryLedger memory, @Nullable Security security) {
         this.slowStart = slowStart;
+        this.memory = memory;
         this.security = security;
+        this.rounds = new RehearsalRounds(plan.folder(), plan.rounds(), security);
+        this.repertoire = new Repertoire(memory);
+        this.file = new RepertoireFile(plan.searches());
         Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
-                if (plan.usesTls()) Ciphers.exercise();
-                if (plan.catchUpFirst()) {
-                    opened.complete(true);
-                    rest(CATCH_UP_PATIENCE.toNanos(), () -> slowStart.mayRehearse() || slowStart.warmth() > 0);
-                }
-                rehearse(plan.folder(), plan.rounds());
-            } catch (IOException | GeneralSecurityException | InterruptedException | RuntimeException e) {
+                open(plan);
+                tend(attached.join());
+            } catch (GeneralSecurityException | InterruptedException | RuntimeException e) {
                 LOG.warn("could not warm up: {}", Failures.unwrap(e).toString());
-            } finally {
-                opened.complete(true);
-                slowStart.onRehearsed();
             }
         });
+    }
+
+    private void open(Plan plan) throws GeneralSecurityException {
+        try {
+            List<PastSearch> remembered = file.take();
+            remembered.forEach(repertoire::add);
+            replayAwaited = plan.catchUpFirst() && !remembered.isEmpty();
+            if (plan.usesTls()) Ciphers.exercise();
+            for (int i = 0; i < OPENING_ROUNDS && !plan.catchUpFirst(); i++)
+                rounds.play(rehearsal -> {
+                    rehearsal.write();
+                    rehearsal.search(FEW_SEARCHES);
+                });
+        } finally {
+            opened.complete(true);
+        }
     }
 
     public void awaitOpeningRounds() {
         opened.join();
     }
 
-    /** Real searches take over from rehearsed ones, but a replica sees no real write. */
-    private void rehearse(Path folder, int rounds) throws IOException, InterruptedException {
-        int roundsOverWire = 0;
-        try (Rehearsal rehearsal = new Rehearsal(folder, security)) {
-            for (int round = 1; round <= rounds; round++) {
-                if (round <= OPENING_ROUNDS) {
-                    rehearsal.write();
-                    rehearsal.search(OPENING_SEARCHES);
-                    if (round == OPENING_ROUNDS) opened.complete(true);
-                } else if (slowStart.mayRehearse()) {
-                    rehearsal.useWire();
-                    rehearsal.write();
-                    rehearsal.search(SEARCHES);
-                    roundsOverWire++;
-                } else {
-                    long startNanos = System.nanoTime();
-                    rehearsal.write();
-                    rest(REST_FACTOR * (System.nanoTime() - startNanos), slowStart::mayRehearse);
-                }
-            }
-        }
-        LOG.info("rehearsed {} rounds, {} of them before taking searches", rounds, roundsOverWire);
+    /** From here on it samples the node's searches, and can replay them through its routes. */
+    public void attach(
+            SearchService searches,
+            List<Route> routes,
+            CatalogService catalog,
+            Transport transport,
+            ClusterView cluster) {
+        searches.onAnswered(repertoire::onAnswered);
+        attached.complete(new Attached(
+                routes.stream().filter(route -> route.name().equals("search")).toList(),
+                catalog,
+                new RepertoireCalls(repertoire, transport, cluster)));
     }
 
-    private static void rest(long nanos, BooleanSupplier over) throws InterruptedException {
-        long endNanos = System.nanoTime() + nanos;
-        while (endNanos - System.nanoTime() > 0 && !over.getAsBoolean()) Thread.sleep(NAP);
+    /** Whether clients had better wait a little longer, even if no other node can serve them. It does not block. */
+    public boolean holdsClientsOff() {
+        return replayAwaited
+                && uptimeMillis() < SHARE_OF_LIMIT_UNREADY * slowStart.limit().toMillis();
+    }
+
+    /** Ends any replay, and saves the sample for the next run. */
+    public void stop() {
+        stopped = true;
+        save(attached.join());
+    }
+
+    private void save(Attached node) {
+        repertoire.keepIndices(uuid -> node.catalog().current().byUuid(uuid) != null);
+        file.save(repertoire.all());
+    }
+
+    private void tend(Attached node) throws InterruptedException {
+        long savedAtMillis = uptimeMillis();
+        long restMillis = rounds.played() > 0 ? 0 : SAVE_EVERY_MILLIS;
+        while (!stopped) {
+            Set<ShardId> due = slowStart.awaitDue(restMillis);
+            if (!due.isEmpty()) warm(due, node);
+            restMillis = rehearseWrites();
+            if (uptimeMillis() - savedAtMillis < SAVE_EVERY_MILLIS) continue;
+            savedAtMillis = uptimeMillis();
+            save(node);
+        }
+    }
+
+    /** A replica sees no real write. Returns how long to rest. */
+    private long rehearseWrites() {
+        boolean needless = rounds.played() >= OPENING_ROUNDS && slowStart.has(Service.PRIMARY);
+        if (needless || !rounds.areLeft()) return SAVE_EVERY_MILLIS;
+        long startMillis = uptimeMillis();
+        rounds.play(Rehearsal::write);
+        return REST_FACTOR * (uptimeMillis() - startMillis);
+    }
+
+    private void warm(Set<ShardId> shards, Attached node) throws InterruptedException {
+        long startMillis = uptimeMillis();
+        try {
+            if (slowStart.has(Service.WAITING) || !replayAwaited) node.calls().learn(shards);
+            SearchReplay replay =
+                    new SearchReplay(repertoire.of(shards), node.catalog().current());
+            try (Wire wire = replay.isEmpty() ? null : new Wire(node.routes(), memory.requests(), security)) {
+                long before = repertoire.answered();
+                if (wire != null)
+                    replay.start(
+                            streams(), wire::send, () -> !stopped && slowStart.isCold(shards) && !hasClients(before));
+                settle(shards, replay);
+                slowStart.onWarmed(shards);
+            }
+            LOG.info(
+                    "warmed {} copies in {} ms, with {} past searches",
+                    shards.size(),
+                    uptimeMillis() - startMillis,
+                    replay.answered());
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("could not warm up: {}", Failures.unwrap(e).toString());
+            slowStart.onWarmed(shards);
+        }
+        replayAwaited = false;
+    }
+
+    /** A cold process leaves half its cores to the compilers, and a warm one has clients. */
+    private int streams() {
+        return slowStart.isWarm() ? 1 : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_STREAMS);
+    }
+
+    private boolean hasClients(long answeredBefore) {
+        return repertoire.answered() - answeredBefore >= SEARCHES_THAT_TAKE_OVER && !slowStart.has(Service.WAITING);
+    }
+
+    /** It also waits while clients do the warming, so that no other node leaves its searches to this one meanwhile. */
+    private void settle(Set<ShardId> shards, SearchReplay replay) throws InterruptedException {
+        Settling settling =
+                new Settling(slowStart.limit().toMillis() / WINDOWS_IN_LIMIT, compiledMillis(), uptimeMillis());
+        while (!stopped && slowStart.isCold(shards)) {
+            boolean building = replay.isInFirstPass() || !Builders.SHARED.areIdle();
+            if (settling.isOver(building, compiledMillis(), uptimeMillis())) return;
+            if (!building && !replay.isRunning()) replayAwaited = false;
+            if (slowStart.isWarm() || !slowStart.has(Service.WAITING) || !rounds.areLeft()) Thread.sleep(NAP);
+            else
+                rounds.play(rehearsal -> {
+                    rehearsal.useWire();
+                    rehearsal.write();
+                    rehearsal.search(replay.isRunning() ? FEW_SEARCHES : SEARCHES);
+                });
+        }
+    }
+
+    private static long compiledMillis() {
+        CompilationMXBean compilers = ManagementFactory.getCompilationMXBean();
+        return compilers == null ? 0 : compilers.getTotalCompilationTime();
+    }
+
+    private static long uptimeMillis() {
+        return ManagementFactory.getRuntimeMXBean().getUptime();
     }
 }

@@ -6,6 +6,7 @@ import io.sluice.http.Vertxes;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.RestServer;
+import io.sluice.rest.Route;
 import io.sluice.security.Role;
 import io.sluice.security.Security;
 import io.sluice.security.Users;
@@ -26,18 +27,22 @@ import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.net.TrustOptions;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts HTTP, TLS and the transport between a rehearsal and its stage. It listens on loopback, on ports of its own. On a secure
+ * Puts HTTP, TLS and the transport between a rehearsal and its stage, or the first two before a replay's routes. It listens on loopback, on ports of its own. On a secure
  * node those need the cluster's certificate, or a password that never leaves this process.
  */
 final class Wire implements Closeable {
@@ -52,19 +57,27 @@ final class Wire implements Closeable {
     private final String authorization = Security.basicAuthorization(USER, password);
     private final Context loop;
     private final HttpClient client;
-    private int requests;
+    private final AtomicInteger requests = new AtomicInteger();
 
     Wire(Stage stage, @Nullable Security security) throws IOException {
+        this(stage.routes(), stage.cluster(), MemoryBudget.UNLIMITED, security);
+    }
+
+    Wire(List<Route> routes, MemoryBudget memory, @Nullable Security security) throws IOException {
+        this(routes, null, memory, security);
+    }
+
+    private Wire(List<Route> routes, @Nullable Alone cluster, MemoryBudget memory, @Nullable Security security)
+            throws IOException {
         Vertx vertx = Vertxes.start(new VertxOptions().setEventLoopPoolSize(2));
         parts.push(() -> vertx.close().await());
         try {
-            connectNodes(vertx, stage.cluster(), security);
+            if (cluster != null) connectNodes(vertx, cluster, security);
             RestServer server = RestServer.start(
                     vertx,
-                    new RestServer.Options(LOOPBACK, 0, security, MemoryBudget.UNLIMITED)
-                            .lingering(Duration.ofMillis(1)),
+                    new RestServer.Options(LOOPBACK, 0, security, memory).lingering(Duration.ofMillis(1)),
                     security == null ? null : Users.only(USER, Role.WRITE, password),
-                    stage.routes(),
+                    routes,
                     new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
                     () -> true);
             parts.push(server::close);
@@ -96,12 +109,12 @@ final class Wire implements Closeable {
         parts.push(cluster::disconnect);
     }
 
-    /** Waits for the answer's body, and throws unless it is a success. */
+    /** Waits for the answer's body, and throws unless it is a success. Any thread may call it. */
     byte[] send(Script.Request request) {
         String uri = request.params().entrySet().stream()
-                .map(param -> param.getKey() + "=" + param.getValue())
-                .collect(Collectors.joining("&", "/" + request.index() + "/_" + request.route() + "?", ""));
-        boolean last = ++requests % REQUESTS_PER_CONNECTION == 0;
+                .map(param -> param.getKey() + "=" + encoded(param.getValue()))
+                .collect(Collectors.joining("&", "/" + encoded(request.index()) + "/_" + request.route() + "?", ""));
+        boolean last = requests.incrementAndGet() % REQUESTS_PER_CONNECTION == 0;
         CompletableFuture<Buffer> answer = new CompletableFuture<>();
         loop.runOnContext(_ -> client.request(HttpMethod.POST, uri)
                 .compose(opened -> exchange(opened, request.body(), last))
@@ -109,6 +122,11 @@ final class Wire implements Closeable {
         return answer.orTimeout(Stage.PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                 .join()
                 .getBytes();
+    }
+
+    /** No name or preference that it is given has a space, which a path would need written otherwise. */
+    private static String encoded(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8);
     }
 
     private Future<Buffer> exchange(HttpClientRequest opened, String body, boolean last) {

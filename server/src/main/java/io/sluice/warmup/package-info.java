@@ -3,8 +3,8 @@
  * cannot carry its share of the searches.
  *
  * <p>A <em>rehearsal</em> sends the requests of a <em>script</em> to a <em>stage</em>: a private cluster of one node and one
- * scratch shard. It shares only classes with the real node. Nothing here can reach the bucket, another node or a real shard.
- * During a <em>slow start</em> other replicas carry the node's searches, and it takes them back in steps.
+ * scratch shard. It shares only classes with the real node. A <em>replay</em> sends a <em>repertoire</em>, which is a sample of
+ * real searches, to the node's real copies. During a <em>slow start</em> other copies carry the searches, until the node has <em>settled</em>.
  *
  * <p>Read {@code WarmUp} first.
  */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.security.SecureCommand;
 import io.sluice.security.Security;
 import java.io.IOException;
@@ -73,25 +74,23 @@ final class RehearsalTest {
     void aFolderThatCannotBeMadeHoldsNoNodeUp() throws IOException {
         Path file = Files.writeString(root.resolve("file"), "not a folder");
         new WarmUp(
-                        new WarmUp.Plan(file.resolve("scratch"), WarmUp.OPENING_ROUNDS, false, false),
-                        new SlowStart(Duration.ZERO, 1),
+                        new WarmUp.Plan(
+                                file.resolve("scratch"), file.resolve("searches"), WarmUp.OPENING_ROUNDS, false, false),
+                        new SlowStart(Duration.ZERO),
+                        new MemoryLedger(1 << 30),
                         null)
                 .awaitOpeningRounds();
         assertThat(file).hasContent("not a folder");
     }
 
     @Test
-    @Timeout(120)
-    void aReturningNodeRehearsesOnceItHasCaughtUpAndThenAsksForSearches() throws InterruptedException {
-        Path folder = root.resolve("scratch");
-        SlowStart slowStart = new SlowStart(Duration.ofMinutes(1), 2);
-        new WarmUp(new WarmUp.Plan(folder, 3, false, true), slowStart, null).awaitOpeningRounds();
-        assertThat(folder).doesNotExist();
-        // The slow start's clock stands still, so only the rehearsal's end can move it on.
-        while (slowStart.warmth() == 0) {
-            slowStart.observe(SlowStart.Copies.ALL_KEEP_UP, false, 0, 0);
-            Thread.sleep(20);
-        }
+    void aReturningNodeRehearsesNothingBeforeItListens() {
+        new WarmUp(
+                        new WarmUp.Plan(root.resolve("scratch"), root.resolve("searches"), 3, false, true),
+                        new SlowStart(Duration.ofMinutes(1)),
+                        new MemoryLedger(1 << 30),
+                        null)
+                .awaitOpeningRounds();
         assertThat(root).isEmptyDirectory();
     }
 

@@ -2,71 +2,88 @@ package io.sluice.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.load.NodeLoad;
-import io.sluice.warmup.SlowStart.Copies;
+import io.sluice.id.ShardId;
+import io.sluice.warmup.SlowStart.OwnCopy;
+import io.sluice.warmup.SlowStart.Service;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class SlowStartTest {
-    private final SlowStart start = new SlowStart(Duration.ofSeconds(60), 2);
-    private boolean inService;
-    private long cpuMillis;
-    private long nowMillis;
+    private static final ShardId FIRST = new ShardId("a", 0);
+    private static final ShardId SECOND = new ShardId("a", 1);
+
+    private final SlowStart start = new SlowStart(Duration.ofMinutes(1));
 
     @Test
-    void catchesUpBeforeItRehearses() {
-        assertThat(run(600, Copies.BEHIND, 0)).isZero();
-        assertThat(start.mayRehearse()).isFalse();
-        run(1, Copies.SOME_KEEP_UP, 0);
-        assertThat(start.mayRehearse()).isFalse();
-        assertThat(run(1, Copies.ALL_KEEP_UP, 0)).isZero();
-        assertThat(start.mayRehearse()).isTrue();
+    void aNodeIsColdUntilItsCopiesAreWarmed() throws InterruptedException {
+        assertThat(observe(0, loading(FIRST))).containsExactly(FIRST);
+        assertThat(observe(600, loading(FIRST))).containsExactly(FIRST);
+        assertThat(start.awaitDue(0)).isEmpty();
+        assertThat(observe(601, waiting(FIRST))).containsExactly(FIRST);
+        assertThat(start.awaitDue(0)).containsExactly(FIRST);
+        assertThat(start.isWarm()).isFalse();
+        start.onWarmed(Set.of(FIRST));
+        assertThat(observe(602, waiting(FIRST))).isEmpty();
+        assertThat(start.awaitDue(0)).isEmpty();
+        assertThat(observe(603, loading(FIRST))).isEmpty();
+        assertThat(start.isWarm()).isTrue();
     }
 
     @Test
-    void doesNotWaitForItsLargestCopy() {
-        run(11, Copies.SOME_KEEP_UP, 0);
-        assertThat(start.mayRehearse()).isTrue();
+    void theLimitHoldsIfNobodyWarmsIt() {
+        observe(0, waiting(FIRST));
+        assertThat(observe(59, loading(FIRST))).containsExactly(FIRST);
+        assertThat(observe(60, loading(FIRST))).isEmpty();
+        assertThat(start.isWarm()).isTrue();
+        assertThat(start.isCold(Set.of(FIRST))).isFalse();
     }
 
     @Test
-    void stepsUpOnlyWithProcessorsToSpare() {
-        start.onRehearsed();
-        assertThat(run(1, Copies.ALL_KEEP_UP, 1.6)).isEqualTo(20);
-        assertThat(start.mayRehearse()).isFalse();
-        assertThat(run(6, Copies.ALL_KEEP_UP, 1.6)).isEqualTo(20);
-        assertThat(run(4, Copies.ALL_KEEP_UP, 0.2)).isEqualTo(60);
-        assertThat(run(4, Copies.BEHIND, 0.2)).isEqualTo(60);
-        assertThat(run(4, Copies.ALL_KEEP_UP, 0.2)).isEqualTo(NodeLoad.WARM);
+    void catchingUpComesFirstForAWhile() throws InterruptedException {
+        observe(0, waiting(FIRST), loading(SECOND));
+        assertThat(start.awaitDue(0)).isEmpty();
+        observe(10, waiting(FIRST), loading(SECOND));
+        assertThat(start.awaitDue(0)).containsExactly(FIRST);
     }
 
     @Test
-    void endsAtItsLimitHoweverBusyTheNodeIs() {
-        assertThat(run(59, Copies.ALL_KEEP_UP, 2)).isEqualTo(80);
-        assertThat(run(2, Copies.BEHIND, 2)).isEqualTo(NodeLoad.WARM);
-        assertThat(run(60, Copies.ALL_KEEP_UP, 2)).isEqualTo(NodeLoad.WARM);
+    void aWarmNodeWarmsEachLargeCopyThatComesAndNoSmallOne() throws InterruptedException {
+        start.onWarmed(Set.of(FIRST));
+        observe(0);
+        assertThat(observe(1, waiting(FIRST), new OwnCopy(SECOND, true, Service.WAITING, 1_000)))
+                .containsExactly(FIRST);
+        assertThat(start.awaitDue(0)).containsExactly(FIRST);
     }
 
     @Test
-    void stopsRehearsingOnceItIsNeeded() {
-        run(3, Copies.ALL_KEEP_UP, 2);
-        inService = true;
-        assertThat(run(1, Copies.ALL_KEEP_UP, 2)).isEqualTo(20);
-        assertThat(start.mayRehearse()).isFalse();
+    void withNoLimitNothingWaits() {
+        SlowStart none = new SlowStart(Duration.ZERO);
+        assertThat(none.isWarm()).isTrue();
+        assertThat(none.observe(List.of(waiting(FIRST)), 0)).isEmpty();
     }
 
     @Test
-    void canBeTurnedOff() {
-        assertThat(new SlowStart(Duration.ZERO, 2).warmth()).isEqualTo(NodeLoad.WARM);
+    void aNodeHasSettledOnceItsCompilersAndBuildersRest() {
+        Settling settling = new Settling(1_000, 0, 0);
+        assertThat(settling.isOver(false, 900, 1_000)).isFalse();
+        assertThat(settling.isOver(false, 900, 2_000)).isFalse();
+        assertThat(settling.isOver(false, 2_500, 3_000)).isFalse();
+        assertThat(settling.isOver(false, 2_600, 4_000)).isFalse();
+        assertThat(settling.isOver(true, 2_700, 5_000)).isFalse();
+        assertThat(settling.isOver(false, 2_700, 5_050)).isTrue();
     }
 
-    /** Returns the warmth at the end. */
-    private int run(int seconds, Copies copies, double cores) {
-        for (int i = 0; i < seconds * 5; i++) {
-            nowMillis += 200;
-            cpuMillis += Math.round(200 * cores);
-            start.observe(copies, inService, cpuMillis, nowMillis);
-        }
-        return start.warmth();
+    private Set<ShardId> observe(int seconds, OwnCopy... copies) {
+        return start.observe(List.of(copies), seconds * 1_000L);
+    }
+
+    private static OwnCopy loading(ShardId shard) {
+        return new OwnCopy(shard, false, Service.WAITING, 0);
+    }
+
+    private static OwnCopy waiting(ShardId shard) {
+        return new OwnCopy(shard, true, Service.WAITING, SlowStart.LEAST_BYTES_TO_WARM);
     }
 }

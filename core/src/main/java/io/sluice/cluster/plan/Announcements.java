@@ -1,29 +1,34 @@
 package io.sluice.cluster.plan;
 
-import io.sluice.load.NodeLoad;
+import io.sluice.load.ShardCost;
 
 /**
- * Decides when a copy stops counting as loading, which sends it its share of the searches. A node that has just started cannot
- * carry all its shares at once, so its copies wait their turn while the shard can do without them.
+ * Decides when a copy stops counting as loading, which sends it its share of the searches. A cold copy cannot carry that, so it waits
+ * while the shard can do without it.
  */
 final class Announcements {
     private Announcements() {}
 
     static void advance(ShardState shard) {
         for (NodeState node : shard.replicas) {
-            if (shard.loading.contains(node) && node.keepsUpWith(shard) && (node.isWarm() || isDue(shard, node)))
+            if (shard.loading.contains(node) && node.keepsUpWith(shard) && (isWarm(shard, node) || !isCarried(shard)))
                 shard.loading.remove(node);
         }
     }
 
-    /** A replica that is cold itself should carry nobody else's share. */
-    private static boolean isDue(ShardState shard, NodeState cold) {
-        boolean carried = shard.replicas.stream()
+    private static boolean isWarm(ShardState shard, NodeState node) {
+        return node.isWarm() && !node.status.load().coldCopies().contains(shard.id);
+    }
+
+    /** A node that is cold itself should carry nobody else's share. The primary of a new index carries nothing, and holds no replica up. */
+    private static boolean isCarried(ShardState shard) {
+        return shard.copies().stream()
+                .filter(node -> !node.equals(shard.primary) || isSearched(shard, node))
                 .anyMatch(node ->
                         node.isPresent() && node.isWarm() && node.serves(shard) && !shard.loading.contains(node));
-        if (!carried) return true;
-        int started = Group.count(cold.assigned, other -> !other.loading.contains(cold));
-        return started * NodeLoad.WARM
-                < cold.assigned.size() * cold.status.load().warmth();
+    }
+
+    private static boolean isSearched(ShardState shard, NodeState node) {
+        return node.status.load().costs().getOrDefault(shard.id, ShardCost.NONE).searchMillicores() > 0;
     }
 }

@@ -17,6 +17,8 @@ final class Demand {
         long millicores = 0;
         long writesPerMinute = 0;
         for (NodeState node : shard.copies()) {
+            // Its searches are those that it replays.
+            if (shard.loading.contains(node)) continue;
             ShardCost cost = node.status.load().costs().getOrDefault(shard.id, ShardCost.NONE);
             millicores += cost.searchMillicores();
             writesPerMinute = Math.max(writesPerMinute, cost.writesPerMinute());

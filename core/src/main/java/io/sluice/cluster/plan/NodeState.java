@@ -6,7 +6,6 @@ import io.sluice.cluster.NodeStatus.CopyStatus;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
 import io.sluice.cluster.StatusDelta;
 import io.sluice.id.ShardId;
-import io.sluice.load.NodeLoad;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -82,7 +81,7 @@ final class NodeState {
     }
 
     boolean isWarm() {
-        return status.load().warmth() == NodeLoad.WARM;
+        return status.load().warm();
     }
 
     /** Whether it would be slow to take over as a writer. */

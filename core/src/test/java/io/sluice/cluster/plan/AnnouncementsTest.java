@@ -3,9 +3,9 @@ package io.sluice.cluster.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.ShardId;
-import io.sluice.load.NodeLoad;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -17,12 +17,12 @@ final class AnnouncementsTest {
     private final String restarted = replicas.getFirst();
 
     @Test
-    void copiesStartAsTheirNodeWarmsUp() {
+    void eachCopyStartsOnceItIsWarm() {
         restartCold();
         cluster.run(Duration.ofMinutes(5));
         assertThat(started()).isZero();
         for (int copies = 1; copies <= 5; copies++) {
-            warmTo(restarted, copies * NodeLoad.WARM / 5);
+            warm(copies);
             assertThat(started()).isEqualTo(copies);
         }
         cluster.assertHealthy();
@@ -69,13 +69,13 @@ final class AnnouncementsTest {
 
     @Test
     void coldNodesDoNotWaitForEachOther() {
-        replicas.forEach(node -> warmTo(node, 20));
+        replicas.forEach(node -> cluster.change(node, it -> it.warm = false));
         restartCold();
         assertThat(started()).isEqualTo(5);
     }
 
     @Test
-    void theOnlyReplicaDoesNotWait() {
+    void theOnlyReplicaOfAnIdleShardDoesNotWait() {
         cluster.index("a", 5, 1);
         restartCold();
         assertThat(cluster.copiesOn(restarted)).isNotEmpty();
@@ -83,9 +83,22 @@ final class AnnouncementsTest {
     }
 
     @Test
+    void theOnlyReplicaWaitsWhileItsPrimaryTakesTheSearches() {
+        cluster.index("a", 5, 1);
+        cluster.layout()
+                .shards()
+                .keySet()
+                .forEach(shard -> cluster.setTraits(shard, new FakeReplication.Traits(1 << 20, 0.1, 0)));
+        restartCold();
+        assertThat(started()).isLessThan(5);
+        warm(5);
+        cluster.assertHealthy();
+    }
+
+    @Test
     void theNextControllerGoesOnFromTheSameStep() {
         restartCold();
-        warmTo(restarted, 40);
+        warm(2);
         cluster.elect(writer, cluster.layout());
         assertThat(started()).isEqualTo(2);
     }
@@ -100,12 +113,17 @@ final class AnnouncementsTest {
 
     private void restartCold() {
         cluster.kill(restarted);
-        cluster.settle().start(restarted, 0);
+        cluster.settle().start(restarted, false);
         cluster.settle();
     }
 
-    private void warmTo(String name, int warmth) {
-        cluster.change(name, node -> node.warmth = warmth);
+    private void warm(int copies) {
+        cluster.change(restarted, node -> {
+            node.warm = true;
+            node.coldCopies = IntStream.range(copies, 5)
+                    .mapToObj(number -> new ShardId("a", number))
+                    .toList();
+        });
         cluster.settle();
     }
 

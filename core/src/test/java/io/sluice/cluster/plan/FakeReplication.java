@@ -59,7 +59,8 @@ public final class FakeReplication {
 
     double speed = 1;
     long lagMillis;
-    int warmth = NodeLoad.WARM;
+    boolean warm = true;
+    List<ShardId> coldCopies = List.of();
     Predicate<ShardId> merging = _ -> false;
 
     private final Bucket bucket;
@@ -106,17 +107,19 @@ public final class FakeReplication {
                     List.copyOf(disk),
                     copies,
                     primaries,
-                    new NodeLoad(warmth, 2, costs),
+                    new NodeLoad(warm, coldCopies, 2, costs),
                     reportsSlowness ? List.of(NodeStatus.Problem.slowness("slow")) : List.of());
         }
     }
 
     private ShardCost cost(ShardId shard, Assignment order) {
         Traits traits = bucket.traitsOf(shard);
-        boolean searched = order.replicas().contains(name) && !order.loading().contains(name);
         int sharers = order.replicas().size() - order.loading().size();
+        boolean searched = sharers == 0
+                ? name.equals(order.primary())
+                : order.replicas().contains(name) && !order.loading().contains(name);
         return new ShardCost(
-                searched ? Math.round(1_000 * traits.searchCores() / sharers / speed) : 0,
+                searched ? Math.round(1_000 * traits.searchCores() / Math.max(1, sharers) / speed) : 0,
                 Math.round(60 * traits.writesPerSecond()));
     }
 

@@ -8,7 +8,6 @@ import io.sluice.cluster.LayoutDelta;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
 import io.sluice.id.ShardId;
-import io.sluice.load.NodeLoad;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -86,12 +85,12 @@ public final class PlannedCluster {
     }
 
     void start(String name) {
-        start(name, NodeLoad.WARM);
+        start(name, true);
     }
 
-    void start(String name, int warmth) {
+    void start(String name, boolean warm) {
         running.put(name, new FakeReplication(name, bucket, disks.computeIfAbsent(name, _ -> new TreeSet<>())));
-        running.get(name).warmth = warmth;
+        running.get(name).warm = warm;
         announce(name);
     }
 

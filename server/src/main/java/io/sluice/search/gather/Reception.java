@@ -9,6 +9,7 @@ import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.ShardSearcher;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 
 /** Takes the calls for this node's copies, from any gatherer, and tells each how long searches wait here. */
 public final class Reception implements SearchHost {
@@ -17,10 +18,16 @@ public final class Reception implements SearchHost {
 
     private final ShardSearcher copies;
     private final LoadMeter load;
+    private volatile ObjLongConsumer<NodeQuery> listener = (_, _) -> {};
 
     public Reception(ShardSearcher copies, LoadMeter load) {
         this.copies = copies;
         this.load = load;
+    }
+
+    /** The one listener hears of each query that was answered, and the nanoseconds that it took. It must not block. */
+    public void onAnswered(ObjLongConsumer<NodeQuery> listener) {
+        this.listener = listener;
     }
 
     @Override
@@ -29,7 +36,11 @@ public final class Reception implements SearchHost {
         if (quote.nowNanos() > longestWaitNanos) return CompletableFuture.completedFuture(new Reply(quote, null));
         for (ShardRef shard : query.shards())
             load.onSearched(shard.id(), CALL_NANOS / query.shards().size());
-        return Cancellable.map(copies.query(query), answer -> new Reply(quote, answer));
+        long startNanos = System.nanoTime();
+        return Cancellable.map(copies.query(query), answer -> {
+            listener.accept(query, System.nanoTime() - startNanos);
+            return new Reply(quote, answer);
+        });
     }
 
     @Override

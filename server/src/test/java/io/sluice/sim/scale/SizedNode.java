@@ -107,7 +107,7 @@ final class SizedNode implements ShardHost {
                 List.copyOf(disk.keySet()),
                 replication.copies(),
                 replication.primaries(),
-                NodeLoad.idle(NodeLoad.WARM),
+                NodeLoad.IDLE,
                 List.of());
     }
 

@@ -109,16 +109,7 @@ class ClusterHealthTest {
 
     private static NodeStatus primary(PrimaryStatus status, boolean serving) {
         return new NodeStatus(
-                0,
-                0,
-                0,
-                0,
-                0,
-                List.of(),
-                replica(serving).copies(),
-                List.of(status),
-                NodeLoad.idle(NodeLoad.WARM),
-                List.of());
+                0, 0, 0, 0, 0, List.of(), replica(serving).copies(), List.of(status), NodeLoad.IDLE, List.of());
     }
 
     private static NodeStatus replica(boolean serving) {
@@ -131,7 +122,7 @@ class ClusterHealthTest {
                 List.of(),
                 List.of(new CopyStatus(SHARD, APPLIED, APPLIED, serving, 0, 0, 0, 0, 0, 0, null)),
                 List.of(),
-                NodeLoad.idle(NodeLoad.WARM),
+                NodeLoad.IDLE,
                 List.of());
     }
 }
