@@ -41,7 +41,7 @@
 
   <dependencyManagement>
     <dependencies>
-      <!-- Netty comes first, so that Vert.x and ZooKeeper share one version of it. -->
+      <!-- Netty comes first, so that all who use it share one version. -->
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>

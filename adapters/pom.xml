@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>sluice-adapters</artifactId>
-  <description>The ways to the outside: S3, TCP, ZooKeeper, TLS and Vert.x</description>
+  <description>The ways to the outside: S3, TCP, TLS and Vert.x</description>
 
   <dependencies>
     <dependency>
@@ -80,36 +80,8 @@
       <scope>runtime</scope>
     </dependency>
     <dependency>
-      <groupId>org.apache.zookeeper</groupId>
-      <artifactId>zookeeper</artifactId>
-      <version>3.9.6</version>
-      <exclusions>
-        <exclusion>
-          <groupId>ch.qos.logback</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.curator</groupId>
-      <artifactId>curator-recipes</artifactId>
-      <version>5.9.0</version>
-    </dependency>
-    <!-- ZooKeeper's server needs these two, and leaves it to whoever embeds it to supply them. -->
-    <dependency>
-      <groupId>io.dropwizard.metrics</groupId>
-      <artifactId>metrics-core</artifactId>
-      <version>4.2.40</version>
-    </dependency>
-    <dependency>
-      <groupId>org.xerial.snappy</groupId>
-      <artifactId>snappy-java</artifactId>
-      <version>1.1.10.12</version>
-    </dependency>
-    <dependency>
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-compress</artifactId>
-      <!-- The newest that runs on ZooKeeper's version of Commons IO. -->
       <version>1.27.1</version>
     </dependency>
     <dependency>

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Times one failover, restart or move on nodes of two cores each, under one node's share of the standard traffic.
 
-It needs Linux and six cores. Three nodes hold five shards, with TLS, and each is pinned to two of the cores. The store,
-the coordinator and the generator take their time from all six. To lose a zone it needs eight, for a whole group of four
+It needs Linux and six cores. Three nodes hold five shards, with TLS, and each is pinned to two of the cores. The store
+and the generator take their time from all six. To lose a zone it needs eight, for a whole group of four
 nodes in three zones.
 """
 

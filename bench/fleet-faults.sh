@@ -65,10 +65,6 @@ play_node() {
   if [[ $zone == zone-3 ]] && at zone-lost; then kill_for 45; fi
 }
 
-play_coordinator() {
-  if at coordinator; then kill_for 20; fi
-}
-
 # Moves the first shard's primary to one of its replicas.
 move_primary() {
   local copies
@@ -93,7 +89,8 @@ watch_copies() {
 play_director() {
   watch_copies &
   at kill && fault hold "$held"
-  at coordinator && fault none
+  at no-elections && fault no-elections
+  at no-elections 20 && fault none
   at planned && note "move $(move_primary)"
   at half-cap && fault half-cap
   at hostile -10 && fault none
@@ -102,7 +99,7 @@ play_director() {
 }
 
 play() {
-  [[ $# -eq 3 && $1 =~ ^(node|coordinator|director)$ ]] || usage
+  [[ $# -eq 3 && $1 =~ ^(node|director)$ ]] || usage
   role=$1 window=$2 held=$3
   # A fault that fails must not cancel the later ones.
   "play_$role" >>"$logs/faults.log" 2>&1 || true

@@ -11,7 +11,7 @@ def targets: {
   "power-loss": (strained + {gap: 2000}),
   "empty-disk": (strained + {gap: 5000}),
   controller: (strained + {gap: 2000}),
-  coordinator: calm,
+  "no-elections": calm,
   planned: (strained + {gap: 1000, answered: 1, failed: 0}),
   "zone-lost": {answered: 0.999, gap: 5000},
   "half-cap": calm,

@@ -41,8 +41,6 @@ final class ArchitectureTest {
             entry("membership", "blob catalog cluster format roll runtime transport"),
             entry("roll", "blob format runtime"),
             entry("probe", "blob cluster format runtime transport"),
-            entry("control", "catalog cluster coordinator security transport"),
-            entry("coordinator", "cluster security transport"),
             entry("snapshot", "blob catalog cluster format runtime shard transport"),
             entry("replication", "blob cluster format runtime shard snapshot transport"),
             entry("index", "shard"),

@@ -23,7 +23,7 @@ public final class SecureCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "HOST",
             description =
-                    "Every name and address by which a node, coordinator or store is reached, such as 10.0.0.7 or *.search.example.com. Loopback is always included.")
+                    "Every name and address by which a node or store is reached, such as 10.0.0.7 or *.search.example.com. Loopback is always included.")
     private List<String> hosts = new ArrayList<>();
 
     @Override

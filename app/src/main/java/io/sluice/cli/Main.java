@@ -3,7 +3,6 @@ package io.sluice.cli;
 import io.sluice.bench.BenchCommand;
 import io.sluice.bench.DemoCommand;
 import io.sluice.check.CheckCommand;
-import io.sluice.coordinator.CoordinatorCommand;
 import io.sluice.error.Failures;
 import io.sluice.launch.DownCommand;
 import io.sluice.launch.StartCommand;
@@ -46,7 +45,6 @@ import picocli.CommandLine.ScopeType;
             VerifyCommand.class,
             CopySnapshotCommand.class,
             NodeCommand.class,
-            CoordinatorCommand.class,
             SecureCommand.class,
             UserCommand.class,
             StoreCommand.class,

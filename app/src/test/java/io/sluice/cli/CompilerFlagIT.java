@@ -19,7 +19,6 @@ class CompilerFlagIT {
                         "node",
                         "--name=a",
                         "--dir=" + folder,
-                        "--coordinator=127.0.0.1:1",
                         "--store-url=http://127.0.0.1:1",
                         "--bucket=none",
                         // So that it never connects to anything, whatever it makes of the flag.

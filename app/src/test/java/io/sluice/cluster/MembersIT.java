@@ -76,7 +76,8 @@ final class MembersIT {
         List<String> unfit = List.of("", writer, cluster.primaryOf("scratch", 0));
         eventually(() -> assertThat(controller(writer)).isNotIn(unfit));
         String controller = controller(writer);
-        cluster.kill("coordinator-1");
+        cluster.storeFaults("""
+            {"methods": ["PUT"], "keyPattern": "^(members|roster|attendance)$", "errorRate": 1}""");
         cluster.kill(controller);
 
         eventually(() -> {
@@ -110,7 +111,7 @@ final class MembersIT {
                 .isEqualTo(503);
         assertThat(acknowledges(controller, "PUT", "/items/_alias/shop?timeout=1s", ""))
                 .isFalse();
-        cluster.start("coordinator-1");
+        cluster.storeFaults("{}");
         joined.join();
     }
 

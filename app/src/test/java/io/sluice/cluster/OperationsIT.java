@@ -4,10 +4,8 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.format.Keys;
 import io.sluice.launch.TestCluster;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -16,16 +14,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Planned changes and failures on real processes, while clients write and search. No request may fail. */
 class OperationsIT {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("--nodes=4", "--coordinators=3", "--store-latency=standard");
+    static final TestCluster CLUSTER = new TestCluster("--nodes=4", "--store-latency=standard");
 
     private static final String INDEX = "items";
     private static final int SHARDS = 4;
-    private static final String[] COORDINATORS = {"coordinator-1", "coordinator-2", "coordinator-3"};
 
     @BeforeEach
     void createIndex() {
@@ -121,22 +117,22 @@ class OperationsIT {
     }
 
     @Test
-    void theClusterWorksWithoutItsCoordinatorAndHealsWhateverDisksItReturnsWith(@TempDir Path old) throws Exception {
-        Path disk = Path.of(CLUSTER.launcher().member(COORDINATORS[0]).dataDir(), "version-2");
-        copyFiles(disk, old);
+    void theClusterWorksWhileNobodyCanBeElectedAndHealsWhenItsRollIsLost() throws Exception {
         String writer = writerThatIsNotController();
         String controller = controller();
         try (var clients = new SteadyClients(CLUSTER, INDEX, otherThan(writer, controller))) {
-            Stream.of(COORDINATORS).forEach(CLUSTER::kill);
+            CLUSTER.storeFaults("""
+            {"methods": ["PUT"], "keyPattern": "^(members|roster|attendance)$", "errorRate": 1}""");
             CLUSTER.kill(writer);
-            clients.reportWait("writer killed with no coordinator");
+            clients.reportWait("writer killed with a roll that takes no writes");
+            CLUSTER.storeFaults("{}");
             CLUSTER.start(writer);
             CLUSTER.awaitGreen();
 
-            Stream.of(COORDINATORS).forEach(CLUSTER::wipe);
-            copyFiles(old, Files.createDirectories(disk));
-            CLUSTER.start(COORDINATORS);
-            // Only a working coordinator can elect another controller.
+            for (String key : Keys.ROLL)
+                assertThat(CLUSTER.callOn("store", "DELETE", "/sluice/" + key, "")
+                                .status())
+                        .isEqualTo(204);
             CLUSTER.kill(controller);
             eventually(() -> assertThat(controller()).isNotEqualTo(controller));
             CLUSTER.start(controller);
@@ -153,8 +149,7 @@ class OperationsIT {
         int count = CLUSTER.get("/" + INDEX + "/_count").ok().path("count").asInt();
         CLUSTER.call("PUT", "/" + INDEX + "/_doc/only-in-the-log", "{}").ok();
 
-        List<String> members = Stream.concat(Stream.of(COORDINATORS), CLUSTER.nodeNames().stream())
-                .toList();
+        List<String> members = CLUSTER.nodeNames();
         members.forEach(CLUSTER::kill);
         members.forEach(CLUSTER::wipe);
         CLUSTER.start(members.toArray(String[]::new));
@@ -220,11 +215,5 @@ class OperationsIT {
                 .filter(node -> !List.of(nodes).contains(node))
                 .findFirst()
                 .orElseThrow();
-    }
-
-    private static void copyFiles(Path from, Path to) throws IOException {
-        try (Stream<Path> files = Files.list(from)) {
-            for (Path file : files.toList()) Files.copy(file, to.resolve(file.getFileName()));
-        }
     }
 }

@@ -2,14 +2,8 @@ package io.sluice.cluster;
 
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.sluice.launch.TestCluster;
-import io.sluice.transport.HostAndPort;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,36 +30,6 @@ final class OrdersIT {
                         .path("done")
                         .asBoolean())
                 .isTrue());
-    }
-
-    /** If the bucket is a copy, a node of the original cluster listens there. */
-    @Test
-    void aNewClusterDoesNotCallANodeThatItKnowsOnlyFromAnOrder() throws IOException {
-        HostAndPort address = HostAndPort.parse(cluster.get("/_nodes/node-3")
-                .ok()
-                .findValue("transport_address")
-                .asText());
-        cluster.call("POST", "/_nodes/node-3/_drain", "").ok();
-        cluster.nodeNames().forEach(cluster::kill);
-        try (ServerSocket original = new ServerSocket(address.port(), 50, InetAddress.getByName(address.host()))) {
-            cluster.start("node-1", "node-2");
-            cluster.createIndex("items", "{}");
-            cluster.awaitGreen();
-            String controller = cluster.get("/_nodes/_cluster_manager")
-                    .ok()
-                    .path("nodes")
-                    .fieldNames()
-                    .next();
-            cluster.terminate(controller);
-            cluster.start(controller);
-            cluster.awaitGreen();
-            for (String path : List.of("/_cat/nodes", "/_cat/shards", "/_cluster/status"))
-                assertThat(cluster.get(path).status()).as(path).isEqualTo(200);
-            original.setSoTimeout(1_000);
-            assertThatExceptionOfType(SocketTimeoutException.class).isThrownBy(original::accept);
-        }
-        cluster.start("node-3");
-        assertDrained("node-3");
     }
 
     @Test

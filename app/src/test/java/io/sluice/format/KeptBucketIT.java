@@ -4,7 +4,6 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.binary.Encoder;
 import io.sluice.binary.Formats;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.TestSettings;
@@ -17,15 +16,10 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.curator.framework.CuratorFramework;
-import org.apache.curator.framework.CuratorFrameworkFactory;
-import org.apache.curator.retry.RetryOneTime;
-import org.apache.zookeeper.CreateMode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -162,28 +156,6 @@ class KeptBucketIT {
         assertThat(cluster.get("/items/_search?q=title:shoes").ok().findValue("_source"))
                 .hasToString(source);
         assertThat(cluster.call("PUT", "/items/_doc/2", source).status()).isEqualTo(400);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0.1.0, 1", "0.2.0, 2", "0.3.0, 3"})
-    void isLeftAloneWhileANodeOfTheReleaseIsRunning(String release, int format) throws Exception {
-        KeptBucket kept = KeptBucket.load(release);
-        replaceBucket(kept);
-        byte[] entry = new Encoder().number(format).toBytes();
-        String coordinator = cluster.url("coordinator-1").replaceFirst(".*//", "");
-        try (CuratorFramework old = CuratorFrameworkFactory.newClient(coordinator, new RetryOneTime(100))) {
-            old.start();
-            old.create()
-                    .creatingParentsIfNeeded()
-                    .withMode(CreateMode.EPHEMERAL)
-                    .forPath("/sluice/nodes/old", entry);
-            var node = cluster.launcher().launch("node-1");
-            eventually(() -> assertThat(node.logTail(3)).contains("the nodes [old] run an older release"));
-            eventually(() -> assertThat(node.process()).isEmpty());
-        }
-        try (S3BlobStore store = store()) {
-            assertThat(KeptBucket.download(store)).usingRecursiveComparison().isEqualTo(kept);
-        }
     }
 
     @Test

@@ -41,14 +41,13 @@ class LauncherIT {
         up().succeeded();
         JsonNode listed = Json.parse(Files.readAllBytes(Path.of(directory, "cluster.json")))
                 .path("processes");
-        assertThat(listed.findValuesAsText("role")).containsExactly("store", "coordinator", "node");
+        assertThat(listed.findValuesAsText("role")).containsExactly("store", "node");
         assertThat(listed.findValuesAsText("dataDir")).allMatch(path -> path.startsWith(directory + "/"));
         assertThat(cluster.member("node-1").port()).isEqualTo(ports.first());
         assertThat(cluster.members()).allMatch(Processes::isReady);
         assertThat(up().failure()).contains("a cluster is running");
         assertThat(Script.run("start", "--dir", directory, "node-1").failure()).contains("already running");
-        assertThat(Script.run("start", "--dir", directory, "node-9").failure())
-                .contains("there are [store, coordinator-1, node-1]");
+        assertThat(Script.run("start", "--dir", directory, "node-9").failure()).contains("there are [store, node-1]");
 
         cluster.member("node-1").process().orElseThrow().destroyForcibly();
         Script.run("start", "--dir", directory, "node-1").succeeded();

@@ -34,8 +34,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  *
  * <pre>{@code @RegisterExtension static final TestCluster CLUSTER = new TestCluster("--nodes=4");}</pre>
  *
- * A failed test prints the end of every log. Nodes are named node-1, node-2 and so on; the rest are store and
- * coordinator-1.
+ * A failed test prints the end of every log. Nodes are named node-1, node-2 and so on, and the store is store.
  */
 public final class TestCluster implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
     /** Only the quick compiler: tests are short, and may share two cores. */

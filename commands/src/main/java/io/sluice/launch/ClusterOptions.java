@@ -43,9 +43,6 @@ public final class ClusterOptions {
     @Nullable
     Path storeCredentials;
 
-    @Option(names = "--coordinators", description = "Number of coordinators. Three survive the loss of one.")
-    int coordinators = 1;
-
     @Option(names = "--zones", description = "Deal the nodes into this many zones; 0 for none.")
     int zones;
 
@@ -86,7 +83,6 @@ public final class ClusterOptions {
                 storeUrl != null || (bucket == null && storeCredentials == null),
                 "--bucket and --store-credentials need --store-url");
         require(nodes >= 1 && nodes <= 1000, "--nodes must be from 1 to 1000");
-        require(coordinators >= 1 && coordinators <= 7, "--coordinators must be from 1 to 7");
         require(port >= 1 && port <= 65_535, "--port must be from 1 to 65535");
         require(
                 storeRps >= 0 && zones >= 0 && processors >= 0,

@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.IntSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Turns options into members: names, ports, directories and command lines. */
 final class ClusterPlanner {
@@ -33,12 +31,7 @@ final class ClusterPlanner {
             members.add(store());
             storeUrl = members.getFirst().url();
         }
-        List<Member> coordinators = coordinators();
-        members.addAll(coordinators);
-        String addresses = coordinators.stream()
-                .map(member -> Ports.HOST + ":" + member.port())
-                .collect(Collectors.joining(","));
-        for (int i = 0; i < httpPorts.length; i++) members.add(node(i, httpPorts[i], storeUrl, addresses, cores));
+        for (int i = 0; i < httpPorts.length; i++) members.add(node(i, httpPorts[i], storeUrl, cores));
         return members;
     }
 
@@ -49,28 +42,10 @@ final class ClusterPlanner {
         return member("store", Role.STORE, ports.getAsInt(), arguments, Map.of());
     }
 
-    private List<Member> coordinators() {
-        if (options.coordinators == 1) {
-            return List.of(member("coordinator-1", Role.COORDINATOR, ports.getAsInt(), List.of(), Map.of()));
-        }
-        String ensemble = Stream.generate(() -> Ports.HOST + ":" + ports.getAsInt() + ":" + ports.getAsInt())
-                .limit(options.coordinators)
-                .collect(Collectors.joining(","));
-        return IntStream.rangeClosed(1, options.coordinators)
-                .mapToObj(id -> member(
-                        "coordinator-" + id,
-                        Role.COORDINATOR,
-                        ports.getAsInt(),
-                        List.of("--id", "" + id, "--members", ensemble),
-                        Map.of()))
-                .toList();
-    }
-
-    private Member node(int index, int port, String storeUrl, String coordinators, int cores) {
+    private Member node(int index, int port, String storeUrl, int cores) {
         String name = "node-" + (index + 1);
         List<String> arguments = new ArrayList<>(List.of("--name", name, "--transport-port", "" + ports.getAsInt()));
-        arguments.addAll(
-                List.of("--coordinator", coordinators, "--store-url", storeUrl, "--store-rps", "" + options.storeRps));
+        arguments.addAll(List.of("--store-url", storeUrl, "--store-rps", "" + options.storeRps));
         arguments.addAll(List.of("--stop-notice", options.stopNotice));
         if (options.bucket != null) arguments.addAll(List.of("--bucket", options.bucket));
         if (options.storeCredentials != null)
@@ -96,8 +71,7 @@ final class ClusterPlanner {
         Security security = options.securityOption.security();
         if (security != null)
             arguments.addAll(List.of(Member.SECURITY, security.directory().toString()));
-        String url = (role == Role.COORDINATOR ? "tcp://" : security == null ? "http://" : "https://") + Ports.HOST
-                + ":" + port;
+        String url = (security == null ? "http://" : "https://") + Ports.HOST + ":" + port;
         String log = directory.resolve("logs").resolve(name + ".log").toString();
         return new Member(name, role, 0, url, dataDir, log, arguments, environment);
     }

@@ -37,10 +37,13 @@ public record Member(
     public enum Role {
         @JsonProperty("store")
         STORE,
-        @JsonProperty("coordinator")
-        COORDINATOR,
+
         @JsonProperty("node")
-        NODE
+        NODE,
+
+        /** Sluice starts none. It is OpenSearch's cluster manager in a benchmark, or left from an earlier release. */
+        @JsonProperty("coordinator")
+        COORDINATOR
     }
 
     Member withPid(long newPid) {

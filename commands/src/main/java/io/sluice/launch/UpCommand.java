@@ -7,9 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(
-        name = "up",
-        description = "Starts a store, a coordinator and nodes on this machine, and returns when they are ready.")
+@Command(name = "up", description = "Starts a store and nodes on this machine, and returns when they are ready.")
 public final class UpCommand implements Callable<Integer> {
     @Option(names = "--dir", required = true, description = "Where the cluster keeps its data, logs and cluster.json.")
     private Path directory;

@@ -25,16 +25,6 @@ public interface ClusterAdmin {
     interface Origin {
         /** Whether its client certainly still waits. */
         boolean isAwaited();
-
-        /** Whether its client has certainly left, and so gets no answer. */
-        boolean isAbandoned();
-
-        /** When this node read it, on this node's clock. */
-        long readAtNanos();
-
-        long leastAgeMillis();
-
-        long mostAgeMillis();
     }
 
     record Move(ShardId shard, String from, String to) {

@@ -4,7 +4,7 @@
  *
  * <p>The <i>layout</i> says where copies should be, and a node's <i>status</i> says what it has. Both travel as deltas.
  * Read {@link io.sluice.cluster.Layout} first. {@link io.sluice.cluster.plan} decides the layout, and
- * {@link io.sluice.control} spreads it.
+ * {@link io.sluice.membership} spreads it.
  */
 @NullMarked
 package io.sluice.cluster;

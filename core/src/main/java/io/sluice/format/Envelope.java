@@ -33,7 +33,11 @@ public enum Envelope {
     }
 
     public byte[] wrap(Consumer<Encoder> body) {
-        Encoder out = new Encoder().fixedInt(header());
+        return wrap(Formats.CURRENT, body);
+    }
+
+    byte[] wrap(int format, Consumer<Encoder> body) {
+        Encoder out = new Encoder().fixedInt(magic() << 8 | format);
         body.accept(out);
         byte[] bytes = out.fixedInt(0).toBytes();
         int end = bytes.length - Integer.BYTES;
@@ -55,7 +59,7 @@ public enum Envelope {
     }
 
     private Decoder open(byte[] bytes, int end) {
-        if (end < HEADER_BYTES || ByteBuffer.wrap(bytes).getInt(0) >>> 8 != header() >>> 8) {
+        if (end < HEADER_BYTES || ByteBuffer.wrap(bytes).getInt(0) >>> 8 != magic()) {
             throw new CorruptDataException("the object is not a Sluice " + kind());
         }
         return new Decoder(bytes, HEADER_BYTES, end - HEADER_BYTES)
@@ -66,8 +70,8 @@ public enum Envelope {
         return name().toLowerCase(Locale.ROOT);
     }
 
-    private int header() {
-        return 'S' << 24 | 'L' << 16 | letter << 8 | Formats.CURRENT;
+    private int magic() {
+        return 'S' << 16 | 'L' << 8 | letter;
     }
 
     private static int checksum(byte[] bytes, int length) {

@@ -1,5 +1,6 @@
 package io.sluice.format;
 
+import io.sluice.binary.Formats;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import java.util.List;
@@ -7,30 +8,22 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster's nodes, as its controller last counted them. The bucket is the one place that a node can still reach when it
- * hears from nobody. It is soft state: no write depends on it.
+ * The cluster's nodes and its controller. It is soft state: no write depends on it.
  *
- * @param epoch that of the layout which it was taken from
- * @param version the same
- * @param challenge 0, or a number put there by a node that wants to know whether this cluster still runs.
- *     Any of its nodes undoes an odd one, and only its controller an even one
- * @param beat 0, or a number that its controller changes every second because another could be elected beside it
+ * @param epoch rises with each controller
+ * @param version rises with each change that this controller makes
+ * @param challenge 0, or a <i>mark</i> by which somebody asks whether the controller still runs. It would remove the mark
  */
-public record Roll(
-        long epoch, long version, List<Entry> entries, long challenge, long beat, Orders orders, Office office) {
+public record Roll(long epoch, long version, List<Entry> entries, long challenge, Orders orders, Office office) {
     /** That of a roll from before there were feature levels. */
     public static final int FIRST_LEVEL = 1;
 
     private static final int FORMAT_WITH_OFFICE = 4;
-
-    /** For a controller that a coordinator has elected. */
-    public Roll(long epoch, long version, List<Entry> entries, long challenge, long beat, Orders orders) {
-        this(epoch, version, entries, challenge, beat, orders, Office.UNKNOWN);
-    }
+    private static final long UNUSED = 0;
 
     /** Stands for the roll of a bucket that has none. */
     public static Roll before(int level) {
-        return new Roll(0, 0, List.of(), 0, 0, Orders.NONE, new Office("", false, level));
+        return new Roll(0, 0, List.of(), 0, Orders.NONE, new Office("", false, level));
     }
 
     /**
@@ -53,21 +46,13 @@ public record Roll(
      */
     public record Entry(
             String name, String address, boolean alive, long incarnation, boolean contested, int highestLevel) {
-        public Entry(String name, String address, boolean alive, long incarnation) {
-            this(name, address, alive, incarnation, false, FIRST_LEVEL);
-        }
-
         public Entry with(boolean nowAlive, boolean nowContested) {
             return new Entry(name, address, nowAlive, incarnation, nowContested, highestLevel);
         }
 
-        private void writeTo(Encoder out) {
-            out.string(name)
-                    .string(address)
-                    .flag(alive)
-                    .fixedLong(incarnation)
-                    .flag(contested)
-                    .number(highestLevel);
+        private void writeTo(Encoder out, boolean old) {
+            out.string(name).string(address).flag(alive).fixedLong(incarnation);
+            if (!old) out.flag(contested).number(highestLevel);
         }
 
         private static Entry readFrom(Decoder in) {
@@ -99,8 +84,11 @@ public record Roll(
             return new Vote(version.ballot(), 0, version);
         }
 
+        /** A roll of 0.3.0 keeps its format, since that release's nodes may still run, and would take a later one for damage. */
         public byte[] encode() {
-            return Envelope.ROLL.wrap(out -> out.number(promised)
+            Roll roll = accepted.roll();
+            int format = roll == null || roll.predatesOffice() ? FORMAT_WITH_OFFICE - 1 : Formats.CURRENT;
+            return Envelope.ROLL.wrap(format, out -> out.number(promised)
                     .fixedLong(bidder)
                     .number(accepted.ballot())
                     .optional(accepted.roll(), Roll::writeTo));
@@ -119,20 +107,13 @@ public record Roll(
                 .orElse(null);
     }
 
-    /** Whether it has that name, for that run of a process or for one that its controller does not hear. */
-    public boolean mayMean(String name, long incarnation) {
-        Entry entry = entry(name);
-        return entry != null && (entry.incarnation() == 0 || entry.incarnation() == incarnation);
-    }
-
-    /** Whether it has any of these runs of processes, by name. */
-    public boolean sharesProcess(Map<String, Long> incarnations) {
-        return entries.stream()
-                .anyMatch(entry -> Long.valueOf(entry.incarnation()).equals(incarnations.get(entry.name())));
+    /** Whether release 0.3.0 wrote it. Its nodes did not name their controller. */
+    public boolean predatesOffice() {
+        return office.controller().isEmpty();
     }
 
     public Roll challenged(long number) {
-        return new Roll(epoch, version, entries, number, beat, orders, office);
+        return new Roll(epoch, version, entries, number, orders, office);
     }
 
     public Roll rivalled() {
@@ -141,7 +122,6 @@ public record Roll(
                 version,
                 entries,
                 challenge,
-                beat,
                 orders,
                 new Office(office.controller(), true, office.level()));
     }
@@ -158,20 +138,19 @@ public record Roll(
     private void writeTo(Encoder out) {
         orders.writeTo(out.number(epoch)
                 .number(version)
-                .list(entries, Entry::writeTo)
+                .list(entries, (entry, _) -> entry.writeTo(out, predatesOffice()))
                 .fixedLong(challenge)
-                .fixedLong(beat));
-        out.string(office.controller()).flag(office.rivalled()).number(office.level());
+                .fixedLong(UNUSED));
+        if (!predatesOffice()) out.string(office.controller()).flag(office.rivalled()).number(office.level());
     }
 
     private static Roll readFrom(Decoder in) {
-        return new Roll(
-                in.number(),
-                in.number(),
-                in.list(Entry::readFrom),
-                in.fixedLong(),
-                in.fixedLong(),
-                Orders.readFrom(in),
+        long epoch = in.number();
+        long version = in.number();
+        List<Entry> entries = in.list(Entry::readFrom);
+        long challenge = in.fixedLong();
+        var _ = in.fixedLong();
+        return new Roll(epoch, version, entries, challenge, Orders.readFrom(in),
                 in.format() < FORMAT_WITH_OFFICE ? Office.UNKNOWN : new Office(in.string(), in.flag(), in.count()));
     }
 }

@@ -233,7 +233,7 @@ final class Candidacy implements Poller.Caller {
         // A roll that has been lost says nothing of the controller that this node knows of.
         Roll before = roll.epoch() < subordinate.highestEpoch() ? roll.rivalled() : roll;
         Roll.Office office = new Roll.Office(node.name(), true, roll.office().level());
-        Bid next = new Bid(before, new Roll(epoch, 0, entries.list(), 0, 0, roll.orders(), office), watch.markSeenAt());
+        Bid next = new Bid(before, new Roll(epoch, 0, entries.list(), 0, roll.orders(), office), watch.markSeenAt());
         bid = next;
         return replace(seen, next.roll()) ? victory(next, seen.found().at()) : null;
     }

@@ -72,6 +72,12 @@ public final class Leases implements SharedCatalog.Footing {
         return last == null || !last.isSole() || !isWithin(last.at(), Timing.NAME_LEASE);
     }
 
+    /** Whether it was last told that it must wait for an earlier process with its name. */
+    public boolean isContested() {
+        Word last = word;
+        return last == null || (!last.isSole() && soleForMillis() < 0);
+    }
+
     /** Whether a process that the layout does not list may be serving, so that changes of the catalog must wait out its lease. */
     public boolean mayHaveStrays() {
         return strays || !knowsMembers();

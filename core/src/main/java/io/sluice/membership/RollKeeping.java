@@ -124,7 +124,7 @@ final class RollKeeping {
     private boolean replace(StoredRoll.Found found) {
         long change = entries.changes();
         Roll last = possible.getLast();
-        Roll next = new Roll(last.epoch(), change, entries.list(), 0, 0, orders, office);
+        Roll next = new Roll(last.epoch(), change, entries.list(), 0, orders, office);
         if (!next.equals(last)) possible.add(next);
         if (!node.replaceRoll(found, next, inOffice)) return false;
         possible.retainAll(List.of(next));

@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.transport.FailureTimers;
 import io.sluice.catalog.CatalogService;
 
 /** The times of membership, in milliseconds. */
@@ -9,13 +10,12 @@ final class Timing {
     /** For writers, deputies and every node of a small cluster. */
     static final long PROBE_EVERY = 200;
 
-    static final long LONGEST_PROBE_GAP = 500;
+    static final long LONGEST_PROBE_GAP = FailureTimers.LONGEST_PROBE_GAP;
 
     /** A node that has had no probe for so long tells a candidate that it misses the controller. */
     static final long MISSED = LONGEST_PROBE_GAP + 300;
 
-    /** After this a node, or a controller, is taken to be gone. Writes must resume within 4 s, and a takeover needs the rest. */
-    static final long SILENCE = 2_000;
+    static final long SILENCE = FailureTimers.SILENCE;
 
     /** A controller that hears a minority waits this much longer, so that a majority can replace it before it acts. */
     static final long MINORITY_DELAY = 1_000;

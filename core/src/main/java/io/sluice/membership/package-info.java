@@ -1,6 +1,5 @@
 /**
- * Who is in the cluster and who controls it, by the bucket alone. Nodes do not run this package yet: it is complete and simulated,
- * and replaces the coordinator by the steps in {@code journal/membership.md}.
+ * Who is in the cluster and who controls it, by the bucket alone.
  *
  * <p>The {@link io.sluice.format.Roll} is a register in the bucket. A <i>member</i> is a process that it names, and the
  * <i>controller</i> is the member that last raised its epoch. A node that misses the controller <i>canvasses</i> the others and

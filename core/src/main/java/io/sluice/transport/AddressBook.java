@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * first and the transport the second. Any thread may call it.
  */
 public final class AddressBook {
-    private static final long NEWS_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(FailureTimers.STANDARD.complaintLasts());
+    private static final long NEWS_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(FailureTimers.COMPLAINT_LASTS);
 
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
     private final Map<String, Long> unreachableAtNanos = new ConcurrentHashMap<>();

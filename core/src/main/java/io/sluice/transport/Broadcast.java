@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /** One request to many nodes. */
 public final class Broadcast {
     /** A node that is merely slow must not show as missing, so it gets as long as the controller gives it. */
-    private static final Duration TIMEOUT = Duration.ofMillis(FailureTimers.STANDARD.silence());
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
     /** Each node may need a new connection, and this one does its side of all their handshakes. */
     private static final long MILLIS_PER_NODE = 10;
 

@@ -41,7 +41,7 @@ public final class DemoCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(cluster, directory, keepLogs.get())));
         boolean passed = false;
         try (PortBlock ports = PortBlock.reserve()) {
-            System.out.printf("Starting a blob store, a coordinator and %d nodes, each as its own process%n", NODES);
+            System.out.printf("Starting a blob store and %d nodes, each as its own process%n", NODES);
             // In half a minute on a small machine, the optimizing compiler and a concurrent collector cost more than
             // they return.
             cluster.up(ClusterOptions.parse(List.of(

@@ -7,26 +7,15 @@ import io.sluice.blob.GiveUp;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.BucketCatalog;
-import io.sluice.coordinator.ClusterClaims;
 import io.sluice.format.Keys;
 import io.sluice.probe.StartCheck;
 import io.sluice.runtime.Fibers;
-import io.sluice.transport.FailureTimers;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Makes sure that a starting node's bucket is its cluster's, and that the store is fit for use. For fibers only. */
-record BucketOpener(
-        Fibers fibers,
-        Bucket bucket,
-        String address,
-        ShardDisk disk,
-        Supplier<@Nullable String> runningCluster,
-        FormatGate formats) {
-    private static final long ASK_EVERY_MILLIS = 1_000;
+record BucketOpener(Fibers fibers, Bucket bucket, String address, ShardDisk disk) {
 
     /** Waits for a store that is down, and throws for the wrong bucket or an unfit store. */
     BucketCatalog open() {
@@ -34,9 +23,9 @@ record BucketOpener(
         // A bucket that is not this cluster's is left as it was.
         if (!hasCatalog()) {
             if (onDisk != null) throw notTheDisks(onDisk, "is empty");
-            requireNoOtherClusterRuns();
+
             requireNoLostCatalog();
-            formats.pass(false);
+
             // Nodes that race to create the catalog rely on the store's conditions.
             StartCheck.run(fibers, bucket, address);
             return new BucketCatalog(fibers, bucket);
@@ -46,23 +35,11 @@ record BucketOpener(
         String inBucket = catalog.current().clusterUuid();
         if (onDisk != null && !onDisk.equals(inBucket)) throw notTheDisks(onDisk, "holds cluster " + inBucket);
         boolean outdated = catalog.format() < Formats.CURRENT;
-        if (outdated) formats.pass(true);
+
+        if (catalog.format() == FormatGate.FORMAT) new FormatGate(fibers, bucket).pass();
         StartCheck.run(fibers, bucket, address);
         if (outdated) catalog.update(UnaryOperator.identity());
         return catalog;
-    }
-
-    /** Nodes that seem to run may be dead, or may have started at the same time as this one, on this bucket. */
-    private void requireNoOtherClusterRuns() {
-        long deadline = fibers.millis() + FailureTimers.STANDARD.dropped();
-        while (true) {
-            boolean last = fibers.millis() >= deadline;
-            String running =
-                    fibers.call(() -> Optional.ofNullable(runningCluster.get())).orElse(null);
-            if (running == null || hasCatalog()) return;
-            if (last) throw new IllegalStateException(ClusterClaims.mixUp(running, "is empty"));
-            fibers.sleep(ASK_EVERY_MILLIS);
-        }
     }
 
     /** A new cluster's cleanup would delete the definitions and snapshots of the old one. */

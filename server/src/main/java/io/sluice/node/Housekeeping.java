@@ -5,8 +5,8 @@ import io.sluice.blob.Priority;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.DefinitionCleanup;
 import io.sluice.cluster.Layout;
-import io.sluice.control.ClusterNode;
 import io.sluice.id.ShardId;
+import io.sluice.membership.Participant;
 import io.sluice.metrics.NodeMetrics;
 import io.sluice.replication.Replication;
 import io.sluice.replication.cleanup.Janitor;
@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's slow chores: its own disk, its metrics, and the bucket while it is the controller. */
-record Housekeeping(NodeContext node, ClusterNode cluster, CatalogService catalog, Replication replication) {
+record Housekeeping(NodeContext node, Participant cluster, CatalogService catalog, Replication replication) {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
     private static final long DISK_EVERY_MILLIS = 2_000;
     private static final long METRICS_EVERY_MILLIS = 1_000;

@@ -26,10 +26,6 @@ final class Incarnations {
         return placeOf(lock) << Integer.SIZE | ThreadLocalRandom.current().nextLong(1, 1L << Integer.SIZE);
     }
 
-    static boolean hasEnded(long earlier, long running) {
-        return earlier != running && earlier >>> Integer.SIZE == running >>> Integer.SIZE;
-    }
-
     private static long placeOf(Path lock) {
         try {
             Object file = Files.readAttributes(lock, BasicFileAttributes.class).fileKey();

@@ -4,11 +4,11 @@ import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus.CopyStatus;
 import io.sluice.cluster.NodeStatus.PrimaryState;
 import io.sluice.cluster.NodeStatus.PrimaryStatus;
-import io.sluice.control.ClusterNode;
 import io.sluice.id.ShardId;
 import io.sluice.load.Duties;
 import io.sluice.load.LoadMeter;
 import io.sluice.load.NodeLoad;
+import io.sluice.membership.Participant;
 import io.sluice.replication.Replication;
 import io.sluice.replication.follow.Copy;
 import io.sluice.runtime.Clock;
@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 /** Tells the {@link LoadMeter} what this node is doing besides searching, each time that its status is made. For one fiber. */
 final class LoadWatch {
     private final Clock clock;
-    private final ClusterNode cluster;
+    private final Participant cluster;
     private final Replication replication;
     private final Warmth warmth;
     private final LoadMeter meter;
@@ -29,7 +29,7 @@ final class LoadWatch {
 
     LoadWatch(
             Clock clock,
-            ClusterNode cluster,
+            Participant cluster,
             Replication replication,
             Warmth warmth,
             LoadMeter meter,
@@ -45,7 +45,8 @@ final class LoadWatch {
     NodeLoad given(List<CopyStatus> copies, List<PrimaryStatus> primaries) {
         boolean takingOver = primaries.stream().anyMatch(it -> it.state() == PrimaryState.TAKING_OVER);
         long now = clock.millis();
-        if (cluster.isCampaigning()) duties.onCampaigning(now);
+        if (cluster.isController() && !cluster.layout().controller().equals(cluster.localNode()))
+            duties.onCampaigning(now);
         duties.onPrimaries(!primaries.isEmpty(), takingOver, writeDelayMillis.getAsLong(), now);
         meter.setDuty(duties.duty(primaries.stream().anyMatch(this::isShorthanded), now));
         Map<ShardId, Long> seqNos = new HashMap<>();

@@ -13,15 +13,15 @@ import io.sluice.catalog.BucketCatalog;
 import io.sluice.catalog.CatalogAccount;
 import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
-import io.sluice.control.ClusterNode;
-import io.sluice.control.ClusterSettings;
-import io.sluice.coordinator.ClusterClaims;
-import io.sluice.coordinator.NodeFormats;
+import io.sluice.cluster.Registration;
+import io.sluice.format.Roll;
 import io.sluice.http.Vertxes;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LocalCopies;
 import io.sluice.mapping.Schemas;
+import io.sluice.membership.MemberSettings;
+import io.sluice.membership.Participant;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.MemoryMetrics;
@@ -85,8 +85,7 @@ final class Node {
     private final MemoryBudget memory = ledger.requests();
     private final TcpTransport transport;
     private final SharedCatalog catalog;
-    private final ClusterNode cluster;
-    private final Standing standing;
+    private final Participant cluster;
     private final Replication replication;
     private final AdminEndpoints admin;
     private final RestServer server;
@@ -98,15 +97,6 @@ final class Node {
         stopNotice = options.stopNotice;
         Security security = options.security.securityToListenOn(options.bind);
         String httpUrl = (security == null ? "http://" : "https://") + options.advertisedHost() + ":" + options.port;
-        ClusterSettings settings = new ClusterSettings(
-                options.name,
-                options.zone,
-                httpUrl,
-                options.advertisedTransport(),
-                options.coordinators,
-                options.storeRps,
-                options.replaceAfter,
-                security);
         ShardDisk disk = new ShardDisk(options.directory);
         IndexResources resources = new IndexResources(ledger);
         S3Settings store = options.store.toSettings(options.name, security);
@@ -142,13 +132,8 @@ final class Node {
                         priority,
                         meters),
                 Bucket.PART_BYTES);
-        BucketCatalog storedCatalog = fibers.supply(new BucketOpener(
-                        fibers,
-                        bucket,
-                        store.endpoints() + store.region(),
-                        disk,
-                        () -> ClusterClaims.peek(options.coordinators, security),
-                        new FormatGate(fibers, () -> NodeFormats.read(options.coordinators, security)))::open)
+        BucketCatalog storedCatalog = fibers.supply(
+                        new BucketOpener(fibers, bucket, store.endpoints() + store.region(), disk)::open)
                 .join();
 
         AddressBook addresses = new AddressBook();
@@ -174,27 +159,25 @@ final class Node {
                 bucket,
                 disk,
                 new Problems(bucket.health(), resources.room(), resources.segmentMemory(), catalog, schemas));
-        cluster = new ClusterNode(
-                settings,
-                disk.newIncarnation(),
+        var self = new Registration(
+                options.name, options.zone, httpUrl, options.advertisedTransport(), disk.newIncarnation());
+        Fibers memberFibers = new ThreadFibers();
+        cluster = new Participant(
+                new MemberSettings(self, Roll.FIRST_LEVEL, Roll.FIRST_LEVEL, options.storeRps, options.replaceAfter),
+                memberFibers,
+                new Bucket(memberFibers, priority -> new MeteredStore(urgent, priority, meters), Bucket.PART_BYTES),
                 transport,
                 addresses,
-                catalog,
-                status::current,
-                share -> fibers.start(() -> bucket.budget().setShare(share)));
-
-        standing = new Standing(fibers, cluster, cluster.self(), catalog::onJoined);
-        catalog.standOn(standing);
-        RollCall roll = new RollCall(fibers, bucket);
-        EarlierRuns predecessors = new EarlierRuns(roll, cluster.self());
-        catalog.suspectTwinWhile(predecessors::mayServe);
+                new NodeSurroundings(fibers, bucket, catalog, status));
+        catalog.standOn(cluster.leases());
+        catalog.suspectTwinWhile(cluster.leases()::mayHaveStrays);
         Primaries primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), ledger);
         LuceneHost host = new LuceneHost(disk, resources, catalog, primaries, this::onDamage);
         NodeContext context = new NodeContext(
                 fibers,
                 bucket,
                 transport,
-                new OwnView(cluster, standing, predecessors),
+                cluster,
                 host,
                 options.cleanupGrace.toMillis(),
                 NodeContext.PACK_BYTES,
@@ -205,9 +188,7 @@ final class Node {
         Gauge.builder("sluice.log.limit.bytes", () -> NodeContext.forBusyShards(context.logBytes()))
                 .description("Unpublished log at which this node holds writes back")
                 .register(meters);
-        LocalCopies copies = new NamedCopies(
-                new ServedCopies(fibers, replication),
-                () -> standing.holdsItsName() ? predecessors.goneForMillis() : -1);
+        LocalCopies copies = new NamedCopies(new ServedCopies(fibers, replication), cluster.leases()::soleForMillis);
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters, ledger);
         brake.watch(searches.load()::isSearched, searches::gathers, searches.load()::strainNanos);
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
@@ -215,7 +196,7 @@ final class Node {
         admin = new AdminEndpoints(
                 catalog,
                 cluster,
-                cluster.admin(),
+                new NodeAdmin(cluster, transport, status::current),
                 transport,
                 schemas,
                 copies,
@@ -259,15 +240,8 @@ final class Node {
                 new RestServer.Options(options.bind, options.port, security, memory),
                 routes,
                 meters,
-                () -> !stopping
-                        && !warmUp.holdsClientsOff()
-                        && standing.isMember()
-                        && !predecessors.mayServe()
-                        && readiness.isReady());
-        RollKeeper keeper = new RollKeeper(roll, cluster.self());
-        fibers.start(() -> keeper.keep(cluster::attendance));
-        fibers.start(() -> roll.consult(standing));
-        cluster.start(new MemberHost(standing, roll, keeper, predecessors, disk.cluster() != null));
+                () -> !stopping && !warmUp.holdsClientsOff() && cluster.isMember() && !cluster.leases().isContested() && readiness.isReady());
+        cluster.start();
         LOG.info("{} listens at {}", options.name, httpUrl);
     }
 
@@ -298,7 +272,6 @@ final class Node {
         admin.stopWaiting();
         server.close();
         fibers.run(replication::leave).join();
-        cluster.close();
         transport.close();
         LOG.info("stopped");
     }
@@ -322,7 +295,6 @@ final class Node {
     }
 
     private SharedCatalog.Audience audience() {
-        if (standing.state() == Standing.State.REPLACED) return SharedCatalog.Audience.NONE;
         Layout layout = cluster.layout();
         Map<Boolean, List<String>> byAlive =
                 layout.nodes().keySet().stream().collect(Collectors.partitioningBy(layout::isAlive));

@@ -6,6 +6,7 @@ import io.sluice.blob.s3.S3Options;
 import io.sluice.capacity.HeapPages;
 import io.sluice.capacity.LowPriority;
 import io.sluice.security.SecurityOption;
+import io.sluice.transport.HostAndPort;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -43,13 +44,6 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(names = "--zone", description = "Copies of a shard go to different zones.")
     String zone = "default";
-
-    @Option(
-            names = "--coordinator",
-            required = true,
-            paramLabel = "HOST:PORT[,...]",
-            description = "The coordinator's members.")
-    String coordinators;
 
     @Option(
             names = "--store-rps",
@@ -106,6 +100,13 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         CompilerCheck.requireSoundLocks();
         require(cleanupGrace.toMillis() >= 1_000, "--cleanup-grace must be at least 1s");
+        require(
+                name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}"),
+                "a node name is 1 to 64 letters, digits, dots, dashes or underscores, and starts with a letter or digit: ["
+                        + name + "]");
+        require(storeRps >= 0, "the store's request cap must be 0 or more, was " + storeRps);
+        require(!replaceAfter.isNegative(), "the time before an absent node is replaced is negative");
+        HostAndPort.parse(advertisedTransport());
         require(warmUpRounds >= 0, "--warm-up-rounds cannot be negative");
         require(
                 advertise != null || !InetAddress.getByName(bind).isAnyLocalAddress(),

@@ -49,39 +49,9 @@ public final class Arrival {
                 : new Age(sinceRead, sinceRead + 1);
     }
 
-    /** Call it early, since a socket that has closed no longer tells how long the request lay in it. */
     public ClusterAdmin.Origin asOrigin() {
-        long askedAt = sinceReadMillis();
-        long silent = silentMillis.getAsLong();
-        long mostInSocket = silent < 0 ? Standstills.LEAST_MILLIS : Math.max(0, silent + USUAL_TICK_MILLIS - askedAt);
-        long leastInSocket = Math.max(0, silent - LEAST_SOCKET_MILLIS - sinceReadMillis());
-        return new ClusterAdmin.Origin() {
-            @Override
-            public boolean isAwaited() {
-                // A node that has stood still may not have seen the client leave.
-                return !clientLeft.getAsBoolean() && stoodMillis() == 0;
-            }
-
-            @Override
-            public boolean isAbandoned() {
-                return clientLeft.getAsBoolean();
-            }
-
-            @Override
-            public long readAtNanos() {
-                return readNanos;
-            }
-
-            @Override
-            public long leastAgeMillis() {
-                return sinceReadMillis() + leastInSocket;
-            }
-
-            @Override
-            public long mostAgeMillis() {
-                return sinceReadMillis() + 1 + mostInSocket;
-            }
-        };
+        // A node that has stood still may not have seen the client leave.
+        return () -> !clientLeft.getAsBoolean() && stoodMillis() == 0;
     }
 
     private long sinceReadMillis() {

@@ -1,73 +1,103 @@
 package io.sluice.node;
 
-import static io.sluice.binary.Formats.CURRENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
+import io.sluice.format.Orders;
+import io.sluice.format.Roll;
+import io.sluice.roll.StoredRoll;
+import io.sluice.sim.SimBucket;
 import io.sluice.sim.SimFibers;
+import io.sluice.sim.SimStore;
 import io.sluice.sim.World;
-import java.util.Map;
-import java.util.Optional;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class FormatGateTest {
     private final World world = new World(1);
-    private final SimFibers fibers = new SimFibers(world);
-    private Optional<Map<String, Integer>> announced = Optional.empty();
+    private final SimBucket objects = new SimBucket();
+    private final SimStore.Faults faults = new SimStore.Faults();
+    private SimFibers oldNode;
 
-    @Test
-    void anOlderNodeThatKeepsRunningIsNamed() {
-        announced = Optional.of(Map.of("old", CURRENT - 1, "same", CURRENT, "newer", CURRENT + 1));
-        CompletableFuture<Void> passed = pass(true);
-        world.runFor(20_000);
-        assertThat(passed).isDone();
-        assertThatThrownBy(passed::join).hasMessageContaining("the nodes [old] run an older release");
+    @BeforeEach
+    void runTheOlderRelease() {
+        oldNode = keepRoll("");
+        world.runFor(1_000);
     }
 
     @Test
-    void anUpgradeWaitsForTheCoordinatorAndForAKilledNodeToLeaveIt() {
-        CompletableFuture<Void> passed = pass(true);
-        world.runFor(60_000);
-        announced = Optional.of(Map.of("killed", 1));
-        world.runFor(4_000);
-        assertThat(passed).isNotDone();
-        announced = Optional.of(Map.of("same", CURRENT));
-        world.runFor(16_000);
-        assertThat(passed).isCompleted();
+    void anOlderNodeThatKeepsRunningIsNamedAndCanStillReadItsRoll() {
+        world.every(
+                10,
+                () -> assertThat(Keys.ROLL)
+                        .allMatch(key -> objects.objects().get(key).bytes()[3] == FormatGate.FORMAT));
+        List<CompletableFuture<Void>> nodes = Stream.generate(this::pass).limit(30).toList();
+        world.runFor(30_000);
+        for (CompletableFuture<Void> passed : nodes) {
+            assertThat(passed).isDone();
+            assertThatThrownBy(passed::join).hasMessageContaining("the nodes [old] still run an older release");
+        }
     }
 
     @Test
-    void anOlderNodeHasTimeToReturnToACoordinatorThatHasJustStarted() {
-        CompletableFuture<Void> passed = pass(true);
-        world.runFor(60_000);
-        announced = Optional.of(Map.of());
-        world.runFor(10_000);
-        announced = Optional.of(Map.of("old", CURRENT - 1));
-        world.runFor(10_000);
+    void aWholeClusterPassesOnceTheOlderNodesHaveStopped() {
+        oldNode.kill();
+        List<CompletableFuture<Void>> nodes = Stream.generate(this::pass).limit(300).toList();
+        world.runFor(8_000);
+        assertThat(nodes).noneMatch(CompletableFuture::isDone);
+        world.runFor(12_000);
+        assertThat(nodes).allSatisfy(passed -> assertThat(passed).isCompleted());
+    }
+
+    @Test
+    void anOutageOfTheStoreDoesNotCountAsTheirSilence() {
+        CompletableFuture<Void> passed = pass();
+        world.runFor(600);
+        faults.cutOffUntil = world.now() + 60_000;
+        world.runFor(90_000);
         assertThat(passed).isCompletedExceptionally();
     }
 
     @Test
-    void aCoordinatorThatStartsAgainMeanwhileGivesThemThatTimeAgain() {
-        announced = Optional.of(Map.of());
-        CompletableFuture<Void> passed = pass(true);
-        world.runFor(10_000);
-        announced = Optional.empty();
-        world.runFor(10_000);
-        announced = Optional.of(Map.of());
-        world.runFor(10_000);
-        assertThat(passed).isNotDone();
-    }
-
-    @Test
-    void anEmptyBucketNeedsNoCoordinator() {
-        CompletableFuture<Void> passed = pass(false);
+    void aControllerOfThisReleaseIsNoOlderNode() {
+        oldNode.kill();
+        CompletableFuture<Void> passed = pass();
         world.runFor(1_000);
+        keepRoll("new");
+        world.runFor(2_000);
         assertThat(passed).isCompleted();
     }
 
-    private CompletableFuture<Void> pass(boolean bucketIsInUse) {
-        return fibers.run(() -> new FormatGate(fibers, () -> announced).pass(bucketIsInUse));
+    private SimFibers keepRoll(String controller) {
+        List<Roll.Entry> entries = List.of(new Roll.Entry("old", "old:1", true, 1, false, 1));
+        Roll roll = new Roll(1, 1, entries, 0, Orders.NONE, new Roll.Office(controller, false, 1));
+        SimFibers fibers = new SimFibers(world);
+        Requests requests = open(fibers).requests(Priority.URGENT, () -> true);
+        StoredRoll stored = new StoredRoll(fibers);
+        fibers.start(() -> {
+            while (true) {
+                StoredRoll.Found found = stored.read(requests);
+                if (!roll.equals(found.roll())) stored.replace(requests, found, roll);
+                fibers.sleep(2_000);
+            }
+        });
+        return fibers;
+    }
+
+    private CompletableFuture<Void> pass() {
+        SimFibers fibers = new SimFibers(world);
+        return fibers.run(new FormatGate(fibers, open(fibers))::pass);
+    }
+
+    private Bucket open(SimFibers fibers) {
+        SimStore store = new SimStore(world, objects, fibers, faults);
+        return new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.cluster.Registration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,8 +17,12 @@ final class IncarnationsTest {
     void onlyARunOnTheSameFolderShowsThatAnEarlierOneHasEnded(@TempDir Path folder) throws IOException {
         Path lock = Files.createFile(folder.resolve("lock"));
         long first = Incarnations.next(lock);
-        assertThat(Incarnations.hasEnded(first, Incarnations.next(lock))).isTrue();
-        assertThat(Incarnations.hasEnded(first, Incarnations.next(Files.copy(lock, folder.resolve("copy")))))
+        assertThat(hasEnded(first, Incarnations.next(lock))).isTrue();
+        assertThat(hasEnded(first, Incarnations.next(Files.copy(lock, folder.resolve("copy")))))
                 .isFalse();
+    }
+
+    private static boolean hasEnded(long earlier, long running) {
+        return earlier != running && new Registration("node", "", "", "", running).isOrSucceeds(earlier);
     }
 }

@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The roll's three keys act as one that is replaced with {@code If-Match}. */
 final class StoredRollTest {
+    private static final Roll.Office OFFICE = new Roll.Office("node", false, 1);
+
     private World world = new World(1);
     private SimBucket objects = new SimBucket();
     private final SimStore.Faults faults = new SimStore.Faults();
@@ -51,7 +53,7 @@ final class StoredRollTest {
     }
 
     private static Roll roll(long version) {
-        return new Roll(1, version, List.of(), 0, 0, Orders.NONE);
+        return new Roll(1, version, List.of(), 0, Orders.NONE, OFFICE);
     }
 
     private void write(long version) {
@@ -219,8 +221,8 @@ final class StoredRollTest {
                 new ArrayList<>(found.roll() == null ? List.of() : found.roll().entries());
         assertThat(names).hasSizeGreaterThanOrEqualTo(knownBefore);
         extend(history, names);
-        names.add(new Roll.Entry("", "", true, world.random().nextLong()));
-        if (stored.replace(requests, found, new Roll(1, 1, names, 0, 0, Orders.NONE))) extend(history, names);
+        names.add(new Roll.Entry("", "", true, world.random().nextLong(), false, 1));
+        if (stored.replace(requests, found, new Roll(1, 1, names, 0, Orders.NONE, OFFICE))) extend(history, names);
     }
 
     private static void extend(List<Roll.Entry> history, List<Roll.Entry> seen) {

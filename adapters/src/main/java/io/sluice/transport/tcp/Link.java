@@ -32,7 +32,7 @@ final class Link {
     private static final int RETIRE_TICKS = 6;
     private static final int RETIRED_GRACE_TICKS = 8;
     private static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
-    private static final long UNREACHABLE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(FailureTimers.STANDARD.silence());
+    private static final long UNREACHABLE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(FailureTimers.SILENCE);
 
     private record Waiting(String action, byte[] request, CompletableFuture<byte[]> reply) {}
 

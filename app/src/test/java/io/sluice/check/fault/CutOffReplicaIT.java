@@ -42,7 +42,6 @@ final class CutOffReplicaIT {
         rig.start(
                 4,
                 List.of(
-                        "--coordinators=1",
                         "--port=" + ports.first(),
                         "--heap=512m",
                         "--processors=2",

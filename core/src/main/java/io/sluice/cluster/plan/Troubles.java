@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Troubles {
     private static final Logger LOG = LoggerFactory.getLogger(Troubles.class);
-    private static final long STORE_CUT_MILLIS = FailureTimers.STANDARD.silence();
+    private static final long STORE_CUT_MILLIS = 3_000;
     private static final long STORE_SLOW_MILLIS = 500;
     private static final long STORE_DOUBT_MILLIS = STORE_CUT_MILLIS / 2;
     /** After an outage, nodes get back to the store at different moments. The first do not yet count against the last. */
@@ -32,7 +32,7 @@ final class Troubles {
     /** Long, because nobody calls a node that has lost its primaries, so the complaints stop while the fault lasts. */
     private static final long PEER_PENALTY_MILLIS = 30_000;
     /** Complaints about a node outlive its return by this much. */
-    private static final long COMPLAINT_LAG_MILLIS = FailureTimers.STANDARD.complaintLag();
+    private static final long COMPLAINT_LAG_MILLIS = FailureTimers.COMPLAINT_LAG;
 
     private final Set<NodeState> cutFromStore = new LinkedHashSet<>();
     private final Map<NodeState, Long> storeDoubtedAtMillis = new HashMap<>();

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * A shard's copies, as its writer knows them. A copy may serve only on the strength of a head that lists it, so the
- * writer knows every copy that may be serving without asking the coordinator: those listed, and those dropped less
+ * writer knows every copy that may be serving without asking the controller: those listed, and those dropped less
  * than a proof's lifetime ago.
  */
 final class Roster {

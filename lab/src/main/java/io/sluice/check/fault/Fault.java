@@ -1,5 +1,6 @@
 package io.sluice.check.fault;
 
+import io.sluice.format.Keys;
 import static io.sluice.check.fault.Breakage.rule;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,7 +29,6 @@ final class Fault {
     private final RandomGenerator random;
     private final CountDownLatch over;
     private final List<String> nodes;
-    private final List<String> coordinators;
     final Breakage breakage;
     final Placement placement;
 
@@ -37,7 +37,6 @@ final class Fault {
         this.random = random;
         this.over = over;
         nodes = rig.names(Role.NODE);
-        coordinators = rig.names(Role.COORDINATOR);
         breakage = new Breakage(rig);
         placement = new Placement(rig, nodes);
     }
@@ -55,19 +54,13 @@ final class Fault {
             case EMPTY_DISK -> breakage.killed(List.of(node), Disks::wipe, () -> hold(0, 3));
             case OLD_DISK -> breakage.killed(List.of(node), Disks::swapWithOld, () -> hold(0, 3));
             case DAMAGED_FILES -> damageFiles(node);
-            case WIPE_ALL -> breakage.killed(concat(coordinators, nodes), Disks::wipe, () -> "");
+            case WIPE_ALL -> breakage.killed(nodes, Disks::wipe, () -> "");
             // It still has the store and its clients, so only the seals can stop it.
-            case ISOLATE -> breakage.cut(List.of(primary), concat(coordinators, nodes), true, () -> hold(6, 20));
+            case ISOLATE -> breakage.cut(List.of(primary), nodes, true, () -> hold(6, 20));
             case PARTITION -> partition(node);
             case RESET_CONNECTIONS -> resetConnections();
-            case COORDINATOR_MEMBER ->
-                random.nextInt(3) == 0
-                        ? breakage.paused(any(coordinators), () -> hold(1, 15))
-                        : breakage.killed(
-                                List.of(any(coordinators)),
-                                random.nextBoolean() ? Disks::wipe : Disks::swapWithOld,
-                                () -> hold(0, 8));
-            case COORDINATOR_WIPE -> breakage.killed(coordinators, Disks::wipe, () -> hold(0, 12));
+            case LOST_CONTROLLER -> loseController();
+            case FAILING_ROLL -> failRoll(node);
             case CLOCK_JUMP -> jumpClock(any(Rig.NODES_WITH_SETTABLE_CLOCKS));
             case STORE_RESTART -> restartStore();
             case STORE_OUTAGE ->
@@ -111,11 +104,39 @@ final class Fault {
     /** A node starts, on its own disk or a new one, with its clients and the store. The cluster is out of its reach. */
     private String joinSlowly(String node) throws IOException, InterruptedException {
         Breakage.DiskChange disk = random.nextBoolean() ? Disks::wipe : _ -> {};
-        return breakage.cut(List.of(node), concat(coordinators, nodes), true, () -> {
+        return breakage.cut(List.of(node), nodes, true, () -> {
             String killed = breakage.killed(List.of(node), disk, () -> "");
             for (int waited = 0; waited < 30 && rig.admin(node).get("/").call().status() <= 0; waited++) hold(0.9, 1);
             return killed + hold(10, 20);
         });
+    }
+
+    /** It is paused or cut off, with or without its store. Or the store parks its writes of the roll until it has a successor. */
+    private String loseController() throws IOException, InterruptedException {
+        String controller = placement.controller();
+        Meanwhile hold = () -> hold(1, 18);
+        return switch (random.nextInt(4)) {
+            case 0 -> breakage.paused(controller, hold);
+            case 1 -> breakage.cut(List.of(controller), nodes, true, hold);
+            case 2 -> breakage.cut(List.of(controller), concat(nodes, List.of(Rig.STORE)), true, hold);
+            default -> breakage.withRule(
+                    rule(controller, "PUT", anyOf(Keys.ROLL), "\"hold\": true"),
+                    () -> breakage.cut(List.of(controller), nodes, true, hold));
+        };
+    }
+
+    /** One of its keys fails altogether, or none takes writes, so that nobody can be elected. A node may be killed meanwhile. */
+    private String failRoll(String node) throws IOException, InterruptedException {
+        String oneKey = anyOf(List.of(any(Keys.ROLL)));
+        String rule = random.nextBoolean()
+                ? "{\"keyPattern\": \"%s\", \"errorRate\": 1}".formatted(oneKey)
+                : "{\"methods\": [\"PUT\"], \"keyPattern\": \"%s\", \"errorRate\": 1}".formatted(anyOf(Keys.ROLL));
+        Meanwhile hold = () -> hold(3, 15);
+        return breakage.withRule(rule, random.nextBoolean() ? hold : () -> breakage.killed(List.of(node), _ -> {}, hold));
+    }
+
+    private static String anyOf(List<String> keys) {
+        return "^(" + String.join("|", keys) + ")$";
     }
 
     /** Every third node is killed, or cut off from everything but clients. */
@@ -126,7 +147,7 @@ final class Fault {
         Meanwhile hold = () -> hold(8, 20);
         return random.nextBoolean()
                 ? breakage.killed(lost, _ -> {}, hold)
-                : breakage.cut(lost, concat(concat(nodes, coordinators), List.of(Rig.STORE)), true, hold);
+                : breakage.cut(lost, concat(nodes, List.of(Rig.STORE)), true, hold);
     }
 
     /** The node is given a primary first, and a merge that does not fit afterwards. It may have to start so, too. */
@@ -167,14 +188,7 @@ final class Fault {
     private String partition(String node) throws IOException, InterruptedException {
         List<String> side = random.nextInt(4) == 0 ? List.of(node, any(nodes)) : List.of(node);
         List<String> store = List.of(Rig.STORE);
-        List<String> others = any(List.of(
-                nodes,
-                List.of(any(nodes)),
-                store,
-                store,
-                coordinators,
-                concat(nodes, store),
-                concat(concat(nodes, store), coordinators)));
+        List<String> others = any(List.of(nodes, List.of(any(nodes)), store, store, concat(nodes, store)));
         Meanwhile hold = () -> hold(3, 22);
         return switch (random.nextInt(3)) {
             case 0 -> breakage.cut(side, others, false, hold);

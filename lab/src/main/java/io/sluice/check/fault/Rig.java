@@ -61,11 +61,9 @@ public final class Rig implements Closeable {
     /** Starts the cluster, with options of {@code sluice up}, and with what those faults need. */
     public void start(int nodes, List<String> options, List<FaultKind> faults)
             throws IOException, InterruptedException {
-        List<String> all = new ArrayList<>(List.of(
-                "--nodes=" + nodes,
-                "--coordinators=3",
-                "--store-arg=--journal=" + journal,
-                "--store-arg=--journal-bodies"));
+        List<String> all = new ArrayList<>(
+                List.of("--nodes=" + nodes, "--store-arg=--journal=" + journal, "--store-arg=--journal-bodies"));
+
         all.addAll(options);
         Runtime.getRuntime().addShutdownHook(killOnExit);
         if (faults.contains(FaultKind.FULL_DISK)) smallDisk = new SmallDisk(directory.resolve("small-disk"));
@@ -174,7 +172,7 @@ public final class Rig implements Closeable {
         }
     }
 
-    /** The store and the coordinators come first, so each node can be given its own way to them. */
+    /** The store comes first, so each node can be given its own way to it. */
     private Member wire(Member member, boolean settableClocks) {
         if (member.role() != Role.NODE) {
             services.add(member);

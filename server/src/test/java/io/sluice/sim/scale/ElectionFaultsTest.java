@@ -30,8 +30,9 @@ final class ElectionFaultsTest {
     private int orders;
 
     static IntStream seeds() {
+        int first = Integer.getInteger("sim.first", 0);
         // Those two have found bugs.
-        return IntStream.concat(IntStream.range(0, Integer.getInteger("sim.count", 6)), IntStream.of(456, 588))
+        return IntStream.concat(IntStream.range(first, first + Integer.getInteger("sim.count", 6)), IntStream.of(456, 588))
                 .distinct();
     }
 

@@ -1,0 +1,74 @@
+package io.sluice.node;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.cluster.ClusterAdmin;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.cluster.StatusDelta;
+import io.sluice.membership.Directive;
+import io.sluice.membership.Participant;
+import io.sluice.transport.Broadcast;
+import io.sluice.transport.Transport;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** {@link ClusterAdmin} through this node. */
+final class NodeAdmin implements ClusterAdmin {
+    private static final Transport.Action STATUS = new Transport.Action("cluster/status", Transport.Lane.CONTROL);
+
+    private final Participant cluster;
+    private final Transport transport;
+
+    NodeAdmin(Participant cluster, Transport transport, Supplier<NodeStatus> status) {
+        this.cluster = cluster;
+        this.transport = transport;
+        transport.register(
+                STATUS,
+                (_, _) -> CompletableFuture.supplyAsync(() -> {
+                    Encoder out = new Encoder();
+                    StatusDelta.write(StatusDelta.NOTHING, status.get(), out);
+                    return out.toBytes();
+                }));
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> status() {
+        Stream<String> alive = cluster.layout().nodes().keySet().stream().filter(cluster.layout()::isAlive);
+        List<String> asked =
+                Stream.concat(Stream.of(cluster.localNode()), alive).distinct().toList();
+        return Broadcast.call(transport, asked, STATUS, new byte[0]).thenApplyAsync(replies -> {
+            SortedMap<String, NodeStatus> answers = new TreeMap<>();
+            replies.forEach(
+                    (node, reply) -> answers.put(node, StatusDelta.read(StatusDelta.NOTHING, new Decoder(reply))));
+            return new ClusterStatus(layoutAsHeard(), answers);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> move(List<Move> moves, Origin origin) {
+        return order(new Directive.MoveCopies(moves), origin);
+    }
+
+    @Override
+    public CompletableFuture<Void> drain(String node, boolean draining, Origin origin) {
+        return order(new Directive.Drain(node, draining), origin);
+    }
+
+    /** What the caller does next must not take membership's turn. */
+    private CompletableFuture<Void> order(Directive order, Origin origin) {
+        return cluster.order(order, origin::isAwaited).whenCompleteAsync((_, _) -> {});
+    }
+
+    /** It names no controller once none has been at work here for as long as an election takes. */
+    private Layout layoutAsHeard() {
+        Layout last = cluster.layout();
+        return cluster.knowsController()
+                ? last
+                : new Layout(last.epoch(), last.version(), "", last.nodes(), last.shards(), last.lastOrders());
+    }
+}

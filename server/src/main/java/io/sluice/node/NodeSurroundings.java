@@ -1,0 +1,61 @@
+package io.sluice.node;
+
+import io.sluice.blob.Bucket;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.SharedCatalog;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.id.ShardId;
+import io.sluice.membership.Surroundings;
+import io.sluice.runtime.Fibers;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The rest of a node, for its membership. That has fibers of its own, so that a busy node does not look dead. */
+record NodeSurroundings(Fibers fibers, Bucket bucket, SharedCatalog catalog, StatusBoard board)
+        implements Surroundings {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeSurroundings.class);
+
+    @Override
+    public NodeStatus status() {
+        return board.current();
+    }
+
+    @Override
+    public CompletableFuture<?> refreshCatalog() {
+        return catalog.refresh();
+    }
+
+    @Override
+    public long catalogVersion() {
+        return catalog.current().version();
+    }
+
+    @Override
+    public Map<ShardId, Integer> shards() {
+        SortedMap<ShardId, Integer> replicas = new TreeMap<>();
+        for (IndexMetadata index : catalog.current().indices().values())
+            index.shardIds().forEach(shard -> replicas.put(shard, index.replicas()));
+        return replicas;
+    }
+
+    @Override
+    public void onShare(double requestsPerSecond) {
+        fibers.start(() -> bucket.budget().setShare(requestsPerSecond));
+    }
+
+    @Override
+    public void onReturn() {
+        catalog.onJoined();
+    }
+
+    @Override
+    public void onExpelled(String reason) {
+        LOG.error(reason);
+        // The exit waits for the node's stop, which needs the calling fiber's turn.
+        Thread.ofPlatform().name("expulsion").start(() -> System.exit(1));
+    }
+}
