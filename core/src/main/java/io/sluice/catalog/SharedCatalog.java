@@ -1,5 +1,8 @@
 package io.sluice.catalog;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.time.Duration;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -23,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 /** The catalog for the rest of a node: callable from any thread, with each change pushed to the other nodes. */
 public final class SharedCatalog implements CatalogService {
     private static final Transport.Action CHANGED = new Transport.Action("catalog.changed", Transport.Lane.CONTROL);
+
+    /** Reads the catalog for the caller, and answers with its version. */
+    private static final Transport.Action READ = new Transport.Action("catalog.read", Transport.Lane.CONTROL);
+
+    private static final long OWN_READ_PATIENCE_MILLIS = 500;
 
     /** An absent node is usually down and refuses at once. One that is silent must not hold up every change for long. */
     private static final long ABSENT_PATIENCE_MILLIS = 500;
@@ -99,6 +107,8 @@ public final class SharedCatalog implements CatalogService {
                         .flag(learn(request))
                         .flag(mayHaveTwin.getAsBoolean())
                         .toBytes()));
+        transport.register(
+                READ, (_, _) -> fibers.supply(() -> new Encoder().number(stored.refresh().version()).toBytes()));
     }
 
     @Override
@@ -156,6 +166,25 @@ public final class SharedCatalog implements CatalogService {
         knownSince.set(Long.MAX_VALUE);
         long join = joins.incrementAndGet();
         fibers.start(() -> catchUp(join));
+        fibers.start(() -> catchUpThroughOthers(join));
+    }
+
+    /** A node that is cut off from the store has usually missed nothing, as when the controller changes, and can go on routing. */
+    private void catchUpThroughOthers(long join) {
+        for (fibers.sleep(OWN_READ_PATIENCE_MILLIS); joins.get() == join && caughtUp < join; fibers.sleep(RETRY_MILLIS)) {
+            // Two, since one may be this node.
+            List<String> live = new ArrayList<>(audience.get().live());
+            Collections.shuffle(live, fibers.random());
+            for (String node : live.subList(0, Math.min(2, live.size()))) {
+                var _ = transport
+                        .call(node, READ, new byte[0], Duration.ofMillis(RETRY_MILLIS))
+                        .thenAcceptAsync(
+                                latest -> {
+                                    if (current().version() >= new Decoder(latest).number()) caughtUp = Math.max(caughtUp, join);
+                                },
+                                fibers::start);
+            }
+        }
     }
 
     private void catchUp(long join) {

@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import io.sluice.id.ShardId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.blob.BlobStore;
@@ -18,6 +19,7 @@ final class FootingTest {
     private final World world = new World(1);
     private final SimBucket objects = new SimBucket();
     private final SimNetwork network = new SimNetwork(world);
+    private SimStore.Faults faults = new SimStore.Faults();
     private boolean known = true;
     private boolean knowsMembers = true;
 
@@ -53,6 +55,21 @@ final class FootingTest {
         }
     }
 
+    @Test
+    void aNodeWithoutTheStoreLearnsFromAnotherWhetherItHasMissedAChange() {
+        SharedCatalog running = share("running", List.of());
+        faults = new SimStore.Faults();
+        SharedCatalog returning = share("absent", List.of());
+        faults.cutOffUntil = Long.MAX_VALUE;
+        returning.onJoined();
+        assertThat(world.runUntil(returning::hearsOfChanges, 2_000)).isTrue();
+
+        var _ = running.update(old -> new Catalog(old.clusterUuid(), old.version(), old.indices(), List.of(new ShardId("gone", 0))));
+        world.runFor(2_000);
+        returning.onJoined();
+        assertThat(world.runUntil(returning::hearsOfChanges, 10_000)).isFalse();
+    }
+
     private CatalogService.Change change(SharedCatalog node) {
         CompletableFuture<CatalogService.Change> change = node.update(same -> same);
         assertThat(world.runUntil(change::isDone, 10_000)).isTrue();
@@ -61,7 +78,7 @@ final class FootingTest {
 
     private SharedCatalog share(String name, List<String> absent) {
         SimFibers fibers = new SimFibers(world);
-        BlobStore store = new SimStore(world, objects, fibers, new SimStore.Faults());
+        BlobStore store = new SimStore(world, objects, fibers, faults);
         CompletableFuture<BucketCatalog> opening =
                 fibers.supply(() -> new BucketCatalog(fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES)));
         assertThat(world.runUntil(opening::isDone, 10_000)).isTrue();

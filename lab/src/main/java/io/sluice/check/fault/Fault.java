@@ -1,6 +1,5 @@
 package io.sluice.check.fault;
 
-import io.sluice.format.Keys;
 import static io.sluice.check.fault.Breakage.rule;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -24,6 +23,8 @@ import java.util.stream.Stream;
 final class Fault {
     private static final String HOSTILE = """
             {"errorRate": %s, "lostReplyRate": %s, "lateWriteRate": %2$s, "cutBodyRate": %2$s, "flipBitRate": %2$s, "listDelayMs": 30000}""";
+
+    private static final List<String> ROLL_KEYS = List.of("members", "roster", "attendance");
 
     private final Rig rig;
     private final RandomGenerator random;
@@ -120,17 +121,17 @@ final class Fault {
             case 1 -> breakage.cut(List.of(controller), nodes, true, hold);
             case 2 -> breakage.cut(List.of(controller), concat(nodes, List.of(Rig.STORE)), true, hold);
             default -> breakage.withRule(
-                    rule(controller, "PUT", anyOf(Keys.ROLL), "\"hold\": true"),
+                    rule(controller, "PUT", anyOf(ROLL_KEYS), "\"hold\": true"),
                     () -> breakage.cut(List.of(controller), nodes, true, hold));
         };
     }
 
     /** One of its keys fails altogether, or none takes writes, so that nobody can be elected. A node may be killed meanwhile. */
     private String failRoll(String node) throws IOException, InterruptedException {
-        String oneKey = anyOf(List.of(any(Keys.ROLL)));
+        String oneKey = anyOf(List.of(any(ROLL_KEYS)));
         String rule = random.nextBoolean()
                 ? "{\"keyPattern\": \"%s\", \"errorRate\": 1}".formatted(oneKey)
-                : "{\"methods\": [\"PUT\"], \"keyPattern\": \"%s\", \"errorRate\": 1}".formatted(anyOf(Keys.ROLL));
+                : "{\"methods\": [\"PUT\"], \"keyPattern\": \"%s\", \"errorRate\": 1}".formatted(anyOf(ROLL_KEYS));
         Meanwhile hold = () -> hold(3, 15);
         return breakage.withRule(rule, random.nextBoolean() ? hold : () -> breakage.killed(List.of(node), _ -> {}, hold));
     }
