@@ -21,4 +21,9 @@ public interface ClusterView {
     default boolean mayHaveTwin() {
         return false;
     }
+
+    /** For how long this process has had its name to itself, or -1. Its copies serve only on proofs from within that time. */
+    default long soleForMillis() {
+        return Long.MAX_VALUE;
+    }
 }

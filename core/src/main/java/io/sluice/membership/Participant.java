@@ -134,6 +134,11 @@ public final class Participant implements ClusterView {
         return leases.mayHaveTwin();
     }
 
+    @Override
+    public long soleForMillis() {
+        return leases.soleForMillis();
+    }
+
     private boolean isLedLately(long millis) {
         return node.now() - subordinate.ledAt() < millis;
     }

@@ -188,7 +188,7 @@ final class Node {
         Gauge.builder("sluice.log.limit.bytes", () -> NodeContext.forBusyShards(context.logBytes()))
                 .description("Unpublished log at which this node holds writes back")
                 .register(meters);
-        LocalCopies copies = new NamedCopies(new ServedCopies(fibers, replication), cluster.leases()::soleForMillis);
+        LocalCopies copies = new NamedCopies(new ServedCopies(fibers, replication), cluster::soleForMillis);
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters, ledger);
         brake.watch(searches.load()::isSearched, searches::gathers, searches.load()::strainNanos);
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);

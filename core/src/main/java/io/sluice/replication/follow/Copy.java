@@ -213,7 +213,7 @@ public final class Copy {
                 shard,
                 appliedId(),
                 latestId(),
-                proofs.serving(),
+                proven != null && proofs.serving() && proven.ageMillis() <= node.cluster().soleForMillis(),
                 lag.millis(node.now()),
                 proven == null ? NodeStatus.CopyStatus.NO_PROOF : Math.max(0, proven.ageMillis()),
                 applied == null ? 0 : applied.sizeBytes(),
