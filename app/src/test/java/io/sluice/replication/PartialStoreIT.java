@@ -129,7 +129,9 @@ final class PartialStoreIT {
                 .contains("belongs to cluster", "holds cluster", "empty its folder");
         assertThat(startAlone(stray, folder, "other")).contains("belongs to cluster", "is empty");
         Files.delete(folder.resolve("cluster"));
-        assertThat(startAlone(stray, folder, "other")).contains("the running nodes belong to cluster", "is empty");
+        String wanted =
+                "--cluster-uuid=" + cluster.get("/").ok().path("cluster_uuid").asText();
+        assertThat(startAlone(stray, folder, "other", wanted)).contains("--cluster-uuid is", "is empty");
         assertThat(cluster.callOn("store", "GET", "/other?list-type=2", "").body())
                 .doesNotContain("<Key>");
 
@@ -139,7 +141,7 @@ final class PartialStoreIT {
             fibers.run(() -> new BucketCatalog(fibers, new Bucket(fibers, _ -> other, 1 << 20)))
                     .join();
         }
-        assertThat(startAlone(stray, folder, "other")).contains("the running nodes belong to cluster", "holds cluster");
+        assertThat(startAlone(stray, folder, "other", wanted)).contains("--cluster-uuid is", "holds cluster");
 
         cluster.start(stray);
         cluster.awaitGreen();
@@ -147,7 +149,7 @@ final class PartialStoreIT {
     }
 
     /** Returns all that a node printed before it gave up. */
-    private String startAlone(String name, Path folder, String bucket) throws Exception {
+    private String startAlone(String name, Path folder, String bucket, String... options) throws Exception {
         List<String> command = new ArrayList<>(List.of(
                 ProcessHandle.current().info().command().orElseThrow(),
                 "-Xmx256m",
@@ -160,6 +162,7 @@ final class PartialStoreIT {
         command.addAll(cluster.launcher().member(name).arguments());
         command.set(command.indexOf("--dir") + 1, folder.toString());
         command.addAll(List.of("--bucket", bucket));
+        command.addAll(List.of(options));
         Path log = cluster.directory().resolve("alone.log");
         Process node = new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -1,8 +1,5 @@
 package io.sluice.catalog;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.time.Duration;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -12,6 +9,9 @@ import io.sluice.runtime.Fibers;
 import io.sluice.shard.Freshness;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -108,7 +108,9 @@ public final class SharedCatalog implements CatalogService {
                         .flag(mayHaveTwin.getAsBoolean())
                         .toBytes()));
         transport.register(
-                READ, (_, _) -> fibers.supply(() -> new Encoder().number(stored.refresh().version()).toBytes()));
+                READ,
+                (_, _) -> fibers.supply(
+                        () -> new Encoder().number(stored.refresh().version()).toBytes()));
     }
 
     @Override
@@ -171,7 +173,9 @@ public final class SharedCatalog implements CatalogService {
 
     /** A node that is cut off from the store has usually missed nothing, as when the controller changes, and can go on routing. */
     private void catchUpThroughOthers(long join) {
-        for (fibers.sleep(OWN_READ_PATIENCE_MILLIS); joins.get() == join && caughtUp < join; fibers.sleep(RETRY_MILLIS)) {
+        for (fibers.sleep(OWN_READ_PATIENCE_MILLIS);
+                joins.get() == join && caughtUp < join;
+                fibers.sleep(RETRY_MILLIS)) {
             // Two, since one may be this node.
             List<String> live = new ArrayList<>(audience.get().live());
             Collections.shuffle(live, fibers.random());
@@ -180,7 +184,8 @@ public final class SharedCatalog implements CatalogService {
                         .call(node, READ, new byte[0], Duration.ofMillis(RETRY_MILLIS))
                         .thenAcceptAsync(
                                 latest -> {
-                                    if (current().version() >= new Decoder(latest).number()) caughtUp = Math.max(caughtUp, join);
+                                    if (current().version() >= new Decoder(latest).number())
+                                        caughtUp = Math.max(caughtUp, join);
                                 },
                                 fibers::start);
             }

@@ -1,10 +1,9 @@
 package io.sluice.format;
 
-import io.sluice.binary.Formats;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,10 +87,12 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
         public byte[] encode() {
             Roll roll = accepted.roll();
             int format = roll == null || roll.predatesOffice() ? FORMAT_WITH_OFFICE - 1 : Formats.CURRENT;
-            return Envelope.ROLL.wrap(format, out -> out.number(promised)
-                    .fixedLong(bidder)
-                    .number(accepted.ballot())
-                    .optional(accepted.roll(), Roll::writeTo));
+            return Envelope.ROLL.wrap(
+                    format,
+                    out -> out.number(promised)
+                            .fixedLong(bidder)
+                            .number(accepted.ballot())
+                            .optional(accepted.roll(), Roll::writeTo));
         }
 
         public static Vote decode(byte[] bytes) {
@@ -118,12 +119,7 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
 
     public Roll rivalled() {
         return new Roll(
-                epoch,
-                version,
-                entries,
-                challenge,
-                orders,
-                new Office(office.controller(), true, office.level()));
+                epoch, version, entries, challenge, orders, new Office(office.controller(), true, office.level()));
     }
 
     /** The entries that have a process, alive or not. */
@@ -141,7 +137,8 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
                 .list(entries, (entry, _) -> entry.writeTo(out, predatesOffice()))
                 .fixedLong(challenge)
                 .fixedLong(UNUSED));
-        if (!predatesOffice()) out.string(office.controller()).flag(office.rivalled()).number(office.level());
+        if (!predatesOffice())
+            out.string(office.controller()).flag(office.rivalled()).number(office.level());
     }
 
     private static Roll readFrom(Decoder in) {
@@ -150,7 +147,12 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
         List<Entry> entries = in.list(Entry::readFrom);
         long challenge = in.fixedLong();
         var _ = in.fixedLong();
-        return new Roll(epoch, version, entries, challenge, Orders.readFrom(in),
+        return new Roll(
+                epoch,
+                version,
+                entries,
+                challenge,
+                Orders.readFrom(in),
                 in.format() < FORMAT_WITH_OFFICE ? Office.UNKNOWN : new Office(in.string(), in.flag(), in.count()));
     }
 }

@@ -1,7 +1,7 @@
 package io.sluice.membership;
 
-import io.sluice.transport.FailureTimers;
 import io.sluice.catalog.CatalogService;
+import io.sluice.transport.FailureTimers;
 
 /** The times of membership, in milliseconds. */
 final class Timing {

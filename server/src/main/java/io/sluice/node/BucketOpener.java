@@ -13,9 +13,15 @@ import io.sluice.runtime.Fibers;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Makes sure that a starting node's bucket is its cluster's, and that the store is fit for use. For fibers only. */
-record BucketOpener(Fibers fibers, Bucket bucket, String address, ShardDisk disk) {
+record BucketOpener(
+        Fibers fibers,
+        Bucket bucket,
+        String address,
+        ShardDisk disk,
+        @Nullable String wanted) {
 
     /** Waits for a store that is down, and throws for the wrong bucket or an unfit store. */
     BucketCatalog open() {
@@ -24,6 +30,7 @@ record BucketOpener(Fibers fibers, Bucket bucket, String address, ShardDisk disk
         if (!hasCatalog()) {
             if (onDisk != null) throw notTheDisks(onDisk, "is empty");
 
+            if (wanted != null) throw notTheWanted("is empty");
             requireNoLostCatalog();
 
             // Nodes that race to create the catalog rely on the store's conditions.
@@ -34,6 +41,7 @@ record BucketOpener(Fibers fibers, Bucket bucket, String address, ShardDisk disk
         BucketCatalog catalog = new BucketCatalog(fibers, bucket);
         String inBucket = catalog.current().clusterUuid();
         if (onDisk != null && !onDisk.equals(inBucket)) throw notTheDisks(onDisk, "holds cluster " + inBucket);
+        if (wanted != null && !wanted.equals(inBucket)) throw notTheWanted("holds cluster " + inBucket);
         boolean outdated = catalog.format() < Formats.CURRENT;
 
         if (catalog.format() == FormatGate.FORMAT) new FormatGate(fibers, bucket).pass();
@@ -67,6 +75,11 @@ record BucketOpener(Fibers fibers, Bucket bucket, String address, ShardDisk disk
         } catch (BlobException e) {
             throw new IllegalStateException("the blob store refuses this node", e);
         }
+    }
+
+    private IllegalStateException notTheWanted(String inBucket) {
+        return new IllegalStateException(
+                "--cluster-uuid is " + wanted + ", but the bucket " + inBucket + ". Check --store-url and --bucket.");
     }
 
     private IllegalStateException notTheDisks(String onDisk, String inBucket) {

@@ -132,8 +132,8 @@ final class Node {
                         priority,
                         meters),
                 Bucket.PART_BYTES);
-        BucketCatalog storedCatalog = fibers.supply(
-                        new BucketOpener(fibers, bucket, store.endpoints() + store.region(), disk)::open)
+        BucketCatalog storedCatalog = fibers.supply(new BucketOpener(
+                        fibers, bucket, store.endpoints() + store.region(), disk, options.clusterUuid)::open)
                 .join();
 
         AddressBook addresses = new AddressBook();

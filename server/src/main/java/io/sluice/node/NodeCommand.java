@@ -42,6 +42,10 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--transport-port", description = "For other nodes.")
     int transportPort = 9300;
 
+    @Option(names = "--cluster-uuid", description = "Start only if the bucket holds this cluster, as `GET /` shows it.")
+    @Nullable
+    String clusterUuid;
+
     @Option(names = "--zone", description = "Copies of a shard go to different zones.")
     String zone = "default";
 

@@ -1,10 +1,10 @@
 package io.sluice.catalog;
 
-import io.sluice.id.ShardId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
+import io.sluice.id.ShardId;
 import io.sluice.sim.SimBucket;
 import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimNetwork;
@@ -64,7 +64,8 @@ final class FootingTest {
         returning.onJoined();
         assertThat(world.runUntil(returning::hearsOfChanges, 2_000)).isTrue();
 
-        var _ = running.update(old -> new Catalog(old.clusterUuid(), old.version(), old.indices(), List.of(new ShardId("gone", 0))));
+        var _ = running.update(
+                old -> new Catalog(old.clusterUuid(), old.version(), old.indices(), List.of(new ShardId("gone", 0))));
         world.runFor(2_000);
         returning.onJoined();
         assertThat(world.runUntil(returning::hearsOfChanges, 10_000)).isFalse();

@@ -38,7 +38,8 @@ final class FormatGateTest {
                 10,
                 () -> assertThat(Keys.ROLL)
                         .allMatch(key -> objects.objects().get(key).bytes()[3] == FormatGate.FORMAT));
-        List<CompletableFuture<Void>> nodes = Stream.generate(this::pass).limit(30).toList();
+        List<CompletableFuture<Void>> nodes =
+                Stream.generate(this::pass).limit(30).toList();
         world.runFor(30_000);
         for (CompletableFuture<Void> passed : nodes) {
             assertThat(passed).isDone();
@@ -49,7 +50,8 @@ final class FormatGateTest {
     @Test
     void aWholeClusterPassesOnceTheOlderNodesHaveStopped() {
         oldNode.kill();
-        List<CompletableFuture<Void>> nodes = Stream.generate(this::pass).limit(300).toList();
+        List<CompletableFuture<Void>> nodes =
+                Stream.generate(this::pass).limit(300).toList();
         world.runFor(8_000);
         assertThat(nodes).noneMatch(CompletableFuture::isDone);
         world.runFor(12_000);

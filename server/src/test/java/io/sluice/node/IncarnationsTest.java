@@ -1,8 +1,8 @@
 package io.sluice.node;
 
-import io.sluice.cluster.Registration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.Registration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -107,7 +107,8 @@ final class SnapshotCopyTest {
     @Test
     void aRunningClusterIsNoticedThoughItHasRetiredNothing() {
         backup.keys().forEach(backup::remove);
-        byte[] roll = Roll.Vote.accepting(new Roll.Version(1, new Roll(1, 1, List.of(), 0, Orders.NONE, new Roll.Office("node", false, 1))))
+        byte[] roll = Roll.Vote.accepting(new Roll.Version(
+                        1, new Roll(1, 1, List.of(), 0, Orders.NONE, new Roll.Office("node", false, 1))))
                 .encode();
         Keys.ROLL.forEach(key -> backup.set(key, roll));
         // As a controller does, it undoes any mark on its roll.

@@ -213,7 +213,9 @@ public final class Copy {
                 shard,
                 appliedId(),
                 latestId(),
-                proven != null && proofs.serving() && proven.ageMillis() <= node.cluster().soleForMillis(),
+                proven != null
+                        && proofs.serving()
+                        && proven.ageMillis() <= node.cluster().soleForMillis(),
                 lag.millis(node.now()),
                 proven == null ? NodeStatus.CopyStatus.NO_PROOF : Math.max(0, proven.ageMillis()),
                 applied == null ? 0 : applied.sizeBytes(),

@@ -120,9 +120,10 @@ final class Fault {
             case 0 -> breakage.paused(controller, hold);
             case 1 -> breakage.cut(List.of(controller), nodes, true, hold);
             case 2 -> breakage.cut(List.of(controller), concat(nodes, List.of(Rig.STORE)), true, hold);
-            default -> breakage.withRule(
-                    rule(controller, "PUT", anyOf(ROLL_KEYS), "\"hold\": true"),
-                    () -> breakage.cut(List.of(controller), nodes, true, hold));
+            default ->
+                breakage.withRule(
+                        rule(controller, "PUT", anyOf(ROLL_KEYS), "\"hold\": true"),
+                        () -> breakage.cut(List.of(controller), nodes, true, hold));
         };
     }
 
@@ -133,7 +134,8 @@ final class Fault {
                 ? "{\"keyPattern\": \"%s\", \"errorRate\": 1}".formatted(oneKey)
                 : "{\"methods\": [\"PUT\"], \"keyPattern\": \"%s\", \"errorRate\": 1}".formatted(anyOf(ROLL_KEYS));
         Meanwhile hold = () -> hold(3, 15);
-        return breakage.withRule(rule, random.nextBoolean() ? hold : () -> breakage.killed(List.of(node), _ -> {}, hold));
+        return breakage.withRule(
+                rule, random.nextBoolean() ? hold : () -> breakage.killed(List.of(node), _ -> {}, hold));
     }
 
     private static String anyOf(List<String> keys) {

@@ -32,7 +32,8 @@ final class ElectionFaultsTest {
     static IntStream seeds() {
         int first = Integer.getInteger("sim.first", 0);
         // Those two have found bugs.
-        return IntStream.concat(IntStream.range(first, first + Integer.getInteger("sim.count", 6)), IntStream.of(456, 588))
+        return IntStream.concat(
+                        IntStream.range(first, first + Integer.getInteger("sim.count", 6)), IntStream.of(456, 588))
                 .distinct();
     }
 

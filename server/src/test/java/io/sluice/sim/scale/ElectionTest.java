@@ -167,7 +167,9 @@ final class ElectionTest {
         ElectedNode again = cluster.start(stopped.name(), stopped.address());
         cluster.nodes().forEach(node -> node.sized.storeFaults.unwritable = Keys.ROLL.subList(0, 2)::contains);
         run(30);
-        assertThat(cluster.nodes()).filteredOn(node -> node.leases().soleForMillis() < 0).containsExactly(again);
+        assertThat(cluster.nodes())
+                .filteredOn(node -> node.leases().soleForMillis() < 0)
+                .containsExactly(again);
         cluster.nodes().forEach(node -> node.sized.storeFaults.unwritable = _ -> false);
         cluster.await("all are vouched for", 15_000, cluster::allAreVouchedFor);
     }
