@@ -1,5 +1,7 @@
 package io.sluice.membership;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -98,12 +100,16 @@ final class Candidacy implements Poller.Caller {
         if (named) canvass(roll);
         else stopCanvassing();
         int processes = roll.processes().size();
-        long support = count(roll, response -> !response.led());
+        // A process has no say for its namesake, or two sets of them would depose each other for ever.
+        Map<String, Long> incarnations = roll.processes().stream().collect(Collectors.toMap(Roll.Entry::name, Roll.Entry::incarnation));
+        Predicate<Response> misses = response -> !response.led()
+                && response.process().isOrSucceeds(incarnations.getOrDefault(response.process().name(), 0L));
+        long support = count(roll, misses);
         long dueAt = quietSince() + (isDead(roll) ? 0 : Timing.SILENCE);
         if (processes == 0) return drawsLot(roll) ? bid(seen, roll) : null;
         if (2 * support > processes) {
             // Rounds of Paxos that overlap undo each other, so each node backs only one candidate.
-            boolean backed = 2 * count(roll, response -> !response.led() && response.backs()) > processes;
+            boolean backed = 2 * count(roll, misses.and(Response::backs)) > processes;
             return (backed && node.now() >= dueAt) || hasWaited(dueAt, MARK_MILLIS) ? bid(seen, roll) : null;
         }
         if (count(roll, Response::led) > 0) {

@@ -217,6 +217,15 @@ final class ElectionTest {
                 .isBetween(0L, 100L);
     }
 
+    @Test
+    void theTwinOfAClustersOnlyNodeDoesNotDeposeIt() {
+        start(1, 1);
+        long epoch = epoch();
+        ElectedNode twin = cluster.start(FIRST, "elsewhere");
+        cluster.await("the twin ends", 20_000, () -> twin.expulsion != null);
+        assertThat(epoch()).isEqualTo(epoch);
+    }
+
     /** Every member answers the heir at once, but the process that has lost its name is no member. */
     @Test
     void anHeirWaitsOutTheWordGivenToAProcessThatHasJustBeenReplaced() {
