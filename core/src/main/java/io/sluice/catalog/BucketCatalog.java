@@ -30,6 +30,10 @@ public final class BucketCatalog {
     private static final long READ_EVERY_MILLIS = 10_000;
 
     private static final long MIN_READ_GAP_MILLIS = 25;
+
+    /** Nodes that nobody vouches for read it for every request, which under a low cap would leave the controller no requests. */
+    private static final long THROTTLED_READ_GAP_MILLIS = 1_000;
+
     private static final long PATIENCE_MILLIS = 30_000;
     private static final int MAX_WAITING_CHANGES = 2_000;
 
@@ -106,7 +110,7 @@ public final class BucketCatalog {
                 read.completeExceptionally(e);
             }
             readingSince = null;
-            fibers.sleep(MIN_READ_GAP_MILLIS);
+            fibers.sleep(bucket.budget().wasRefusedLately() ? THROTTLED_READ_GAP_MILLIS : MIN_READ_GAP_MILLIS);
         }
     }
 

@@ -1,7 +1,5 @@
 package io.sluice.membership;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -9,10 +7,12 @@ import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
 import io.sluice.format.Roll;
 import io.sluice.runtime.Moment;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,9 +101,12 @@ final class Candidacy implements Poller.Caller {
         else stopCanvassing();
         int processes = roll.processes().size();
         // A process has no say for its namesake, or two sets of them would depose each other for ever.
-        Map<String, Long> incarnations = roll.processes().stream().collect(Collectors.toMap(Roll.Entry::name, Roll.Entry::incarnation));
+        Map<String, Long> incarnations =
+                roll.processes().stream().collect(Collectors.toMap(Roll.Entry::name, Roll.Entry::incarnation));
         Predicate<Response> misses = response -> !response.led()
-                && response.process().isOrSucceeds(incarnations.getOrDefault(response.process().name(), 0L));
+                && response.process()
+                        .isOrSucceeds(
+                                incarnations.getOrDefault(response.process().name(), 0L));
         long support = count(roll, misses);
         long dueAt = quietSince() + (isDead(roll) ? 0 : Timing.SILENCE);
         if (processes == 0) return drawsLot(roll) ? bid(seen, roll) : null;

@@ -240,7 +240,11 @@ final class Node {
                 new RestServer.Options(options.bind, options.port, security, memory),
                 routes,
                 meters,
-                () -> !stopping && !warmUp.holdsClientsOff() && cluster.isMember() && !cluster.leases().isContested() && readiness.isReady());
+                () -> !stopping
+                        && !warmUp.holdsClientsOff()
+                        && cluster.isMember()
+                        && !cluster.leases().isContested()
+                        && readiness.isReady());
         cluster.start();
         LOG.info("{} listens at {}", options.name, httpUrl);
     }

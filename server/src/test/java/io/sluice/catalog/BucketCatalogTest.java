@@ -233,13 +233,13 @@ final class BucketCatalogTest {
         Transport transport = new Transport() {
             @Override
             public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
-                Handler handler = handlers.get(node);
+                Handler handler = handlers.get(node + " " + action.name());
                 return handler == null ? new CompletableFuture<>() : handler.handle(name, request);
             }
 
             @Override
             public void register(Action action, Handler handler) {
-                handlers.put(name, handler);
+                handlers.put(name + " " + action.name(), handler);
             }
         };
         return new SharedCatalog(fibers, opening.join(), transport, () -> audience, _ -> {});
