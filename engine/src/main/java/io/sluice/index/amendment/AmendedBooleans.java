@@ -2,7 +2,7 @@ package io.sluice.index.amendment;
 
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
-import io.sluice.index.document.BooleanTerms;
+import io.sluice.index.amendment.BooleanBits.Term;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,21 +24,10 @@ final class AmendedBooleans extends FilterLeafReader.FilterTerms {
     /** In order, and only those that some document has. */
     private final List<Term> terms = new ArrayList<>(2);
 
-    private record Term(BytesRef text, FixedBitSet docs, int count) {}
-
-    AmendedBooleans(Terms original, AmendedValues amended, int maxDoc) throws IOException {
+    AmendedBooleans(Terms original, List<Term> both) {
         super(original);
-        TermsEnum cursor = original.iterator();
-        for (int value = 0; value <= 1; value++) {
-            BytesRef text = new BytesRef(BooleanTerms.of(value == 1));
-            FixedBitSet docs = new FixedBitSet(maxDoc);
-            if (cursor.seekExact(text)) docs.or(cursor.postings(null, PostingsEnum.NONE));
-            docs.andNot(amended.docs());
-            for (int doc = amended.nextDoc(0); doc != NO_MORE_DOCS; doc = amended.nextDoc(doc + 1)) {
-                if (amended.get(doc, 0) == value) docs.set(doc);
-            }
-            int count = docs.cardinality();
-            if (count > 0) terms.add(new Term(text, docs, count));
+        for (Term term : both) {
+            if (term.count() > 0) terms.add(term);
         }
     }
 
@@ -57,7 +46,7 @@ final class AmendedBooleans extends FilterLeafReader.FilterTerms {
 
         @Override
         public FixedBitSet bits() {
-            return terms.get(at).docs;
+            return terms.get(at).docs();
         }
 
         @Override
@@ -81,7 +70,7 @@ final class AmendedBooleans extends FilterLeafReader.FilterTerms {
 
         @Override
         public BytesRef term() {
-            return terms.get(at).text;
+            return terms.get(at).text();
         }
 
         @Override
@@ -91,7 +80,7 @@ final class AmendedBooleans extends FilterLeafReader.FilterTerms {
 
         @Override
         public int docFreq() {
-            return terms.get(at).count;
+            return terms.get(at).count();
         }
 
         @Override
@@ -101,7 +90,7 @@ final class AmendedBooleans extends FilterLeafReader.FilterTerms {
 
         @Override
         public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
-            return new Postings(new BitSetIterator(terms.get(at).docs, docFreq()));
+            return new Postings(new BitSetIterator(terms.get(at).docs(), docFreq()));
         }
 
         @Override

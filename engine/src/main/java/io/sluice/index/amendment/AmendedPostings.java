@@ -13,14 +13,12 @@ import org.jspecify.annotations.Nullable;
 final class AmendedPostings extends FieldsProducer {
     private final FieldsProducer original;
     private final Amendments amendments;
-    private final int maxDoc;
     /** Weak, so that an old view pins no bit for each document. */
     private final Map<String, WeakReference<Terms>> made = new ConcurrentHashMap<>(2);
 
-    AmendedPostings(FieldsProducer original, Amendments amendments, int maxDoc) {
+    AmendedPostings(FieldsProducer original, Amendments amendments) {
         this.original = original;
         this.amendments = amendments;
-        this.maxDoc = maxDoc;
     }
 
     @Override
@@ -30,7 +28,7 @@ final class AmendedPostings extends FieldsProducer {
         WeakReference<Terms> known = made.get(field);
         Terms amended = known == null ? null : known.get();
         if (amended == null) {
-            amended = new AmendedBooleans(terms, amendments.values(field), maxDoc);
+            amended = new AmendedBooleans(terms, amendments.booleans(field).with(amendments.values(field), terms));
             made.put(field, new WeakReference<>(amended));
         }
         return amended;
@@ -48,7 +46,7 @@ final class AmendedPostings extends FieldsProducer {
 
     @Override
     public FieldsProducer getMergeInstance() {
-        return new AmendedPostings(original.getMergeInstance(), amendments, maxDoc);
+        return new AmendedPostings(original.getMergeInstance(), amendments);
     }
 
     @Override

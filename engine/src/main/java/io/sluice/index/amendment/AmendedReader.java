@@ -21,7 +21,7 @@ public class AmendedReader extends FilterCodecReader {
         this.amendments = amendments;
         this.postings = amendments.isEmpty()
                 ? null
-                : new AmendedPostings(segment.getPostingsReader(), amendments, segment.maxDoc());
+                : new AmendedPostings(segment.getPostingsReader(), amendments);
     }
 
     @Override

@@ -41,7 +41,7 @@ public final class Amendments {
     private final Map<String, AmendedValues> values = new ConcurrentHashMap<>(2);
 
     /** @param orders for each field the order that was made last, from which the next is derived */
-    private record Segment(FieldInfos fields, int maxDoc, Map<String, AtomicReference<OrderedValues>> orders) {}
+    private record Segment(FieldInfos fields, int maxDoc, Map<String, AtomicReference<OrderedValues>> orders, Map<String, BooleanBits> booleans) {}
 
     private Amendments(Segment segment, Page[] pages, long[] pageSeqNos, BitSet fields, int count, long heapBytes) {
         this.segment = segment;
@@ -54,12 +54,17 @@ public final class Amendments {
     }
 
     public static Amendments none(LeafReader reader) {
-        return none(new Segment(reader.getFieldInfos(), reader.maxDoc(), new ConcurrentHashMap<>(2)));
+        return none(new Segment(reader.getFieldInfos(), reader.maxDoc(), new ConcurrentHashMap<>(2), new ConcurrentHashMap<>(2)));
     }
 
     /** The same segment as it was written. */
     public Amendments none() {
         return isEmpty() ? this : none(segment);
+    }
+
+    /** The same segment with only these rows. The orders that are made of it are no start for a checkpoint's. */
+    public Amendments only(List<Row> rows) {
+        return none(new Segment(segment.fields, segment.maxDoc, new ConcurrentHashMap<>(2), segment.booleans)).with(rows);
     }
 
     private static Amendments none(Segment segment) {
@@ -248,6 +253,10 @@ public final class Amendments {
         if (!amends(field)) return AmendedValues.none(segment.maxDoc);
         AmendedValues known = values.get(field);
         return known != null ? known : values.computeIfAbsent(field, this::gather);
+    }
+
+    BooleanBits booleans(String field) {
+        return segment.booleans.computeIfAbsent(field, _ -> new BooleanBits(segment.maxDoc));
     }
 
     private IntFunction<long[]> columnsOf(String field) {

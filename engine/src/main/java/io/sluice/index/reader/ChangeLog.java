@@ -160,7 +160,7 @@ public final class ChangeLog {
                     sameValues
                             ? view
                             : view.at(now.with(
-                                    now.removed(), Amendments.none(view.core()).with(rows))),
+                                    now.removed(), now.amendments().only(rows))),
                     IntStream.of(gone).filter(now::isLive).toArray());
         }
     }
