@@ -142,7 +142,7 @@ class CountingTest {
         random = new Random(seed);
         facets = new RandomFacets(random);
         lucene = new LuceneSearch(new MemoryLedger(heapBytes));
-        List<SearchBody> bodies = Stream.generate(this::body).limit(searches).toList();
+        List<SearchBody> bodies = IntStream.range(0, searches).mapToObj(i -> body(i % 3 / 2)).toList();
         List<List<ShardView>> open = new ArrayList<>();
         try (SearchRig opened = new SearchRig(root, SHARDS)) {
             rig = opened;
@@ -169,10 +169,11 @@ class CountingTest {
         return rig.shards.get(id % SHARDS);
     }
 
-    private SearchBody body() {
+    /** With hits, more searches list their matches first. */
+    private SearchBody body(int hits) {
         String aggregations = facets.aggregations(random.nextInt(4), 2, true);
         return new SearchBody(Json.toBytes(SearchRig.json(
-                "{'size':0,'track_total_hits':true,'query':%s,'aggs':%s}".formatted(facets.query(2), aggregations))));
+                "{'size':%d,'track_total_hits':true,'query':%s,'aggs':%s}".formatted(hits, facets.query(2), aggregations))));
     }
 
     private void change(int items, boolean publish) throws IOException {

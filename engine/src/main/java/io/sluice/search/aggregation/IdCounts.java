@@ -6,12 +6,16 @@ import io.sluice.search.column.TermIds;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.util.LongHeap;
 
-/** A count for each term id: in a hash table while few have been counted, and then in an array. */
+/** A count for each term id: in a hash table while few have been counted, and then in an array. One that is kept is a list, with its corrections in the table. */
 final class IdCounts {
     /** Clearing and reading so many slots of an array costs about as much as one step in the table. */
-    private static final int SLOTS_PER_HASHING = 2;
+    private static final int SLOTS_PER_HASHING = 24;
+
+    /** A longer array leaves the processor's cache, and waits until it takes no more memory than the table may. */
+    private static final int MOST_SLOTS_AT_HAND = 1 << 17;
 
     private static final int BYTES_PER_HASHED = 24;
     private static final int SLOTS_PER_HASHED = BYTES_PER_HASHED / Integer.BYTES;
@@ -24,6 +28,7 @@ final class IdCounts {
     private final Workspace workspace;
     private IntIntHashMap few = new IntIntHashMap();
     private int[] all = {};
+    private long[] kept = {};
     private int highestId;
     private long hashings;
     private long chargedBytes;
@@ -51,36 +56,44 @@ final class IdCounts {
 
     void add(IdCounts other, int sign) {
         documents += other.documents;
-        if (other.all.length > 0 && !workspace.isForKeeping()) {
+        highestId = Math.max(highestId, other.highestId);
+        if (workspace.isForKeeping() && documents == other.documents && sign > 0) {
+            kept = other.list();
+        } else if (other.all.length > 0 && !workspace.isForKeeping()) {
             grow(other.highestId);
             int[] mine = all;
             int[] theirs = other.all;
             for (int id = 0; id < theirs.length; id++) mine[id] += sign * theirs[id];
         } else {
-            long[] listed = other.list();
-            if (usesArray(other.highestId, listed.length)) {
-                for (long each : listed) all[(int) each] += sign * countOf(each);
-            } else {
-                few.ensureCapacity(Math.max(few.size(), listed.length));
-                for (long each : listed) few.addTo((int) each, sign * countOf(each));
-            }
+            add(other.list(), sign);
         }
+        add(other.kept, sign);
         charge(all.length);
     }
 
+    private void add(long[] listed, int sign) {
+        if (usesArray(highestId, listed.length)) {
+            int[] mine = all;
+            for (long each : listed) mine[(int) each] += sign * countOf(each);
+        } else {
+            few.ensureCapacity(Math.max(few.size(), listed.length));
+            for (long each : listed) few.addTo((int) each, sign * countOf(each));
+        }
+    }
+
     private void charge(long slots) {
-        long bytes = Integer.BYTES * slots + (long) BYTES_PER_HASHED * few.size();
-        workspace.charge(bytes - chargedBytes);
+        long bytes = Integer.BYTES * slots + (long) BYTES_PER_HASHED * few.size() + (long) Long.BYTES * kept.length;
+        if (bytes != chargedBytes) workspace.charge(bytes - chargedBytes);
         chargedBytes = bytes;
     }
 
-    /** Counts that are kept take the form that is smaller. Others also take an array once hashing has cost as much as that will. */
+    /** Corrections that are kept take the form that is smaller. Others take an array once hashing has cost as much as that will. */
     private boolean usesArray(int highest, int steps) {
         highestId = Math.max(highestId, highest);
         hashings += steps;
         boolean tableServes = workspace.isForKeeping()
                 ? few.size() + steps <= highestId / SLOTS_PER_HASHED
-                : few.size() <= highestId / SLOTS_PER_HASHED && hashings <= highestId / SLOTS_PER_HASHING;
+                : hashings <= highestId / (highestId <= MOST_SLOTS_AT_HAND ? SLOTS_PER_HASHING : SLOTS_PER_HASHED);
         if (all.length == 0 && tableServes) return false;
         grow(highest);
         return true;
@@ -108,15 +121,19 @@ final class IdCounts {
      * last places. Only those that may win by {@code tieOrder}, where the lowest does, are passed.
      */
     long forEachOfTop(int size, IntToLongFunction tieOrder, Visitor visitor) {
-        long[] listed = list();
-        if (listed.length <= size) {
+        if (size >= (all.length > 0 ? all.length : few.size())) {
             // Also those below zero: a correction may take out a term that the files' count had left out as unwanted.
-            for (long each : listed) visitor.accept((int) each, countOf(each));
+            for (long each : list()) visitor.accept((int) each, countOf(each));
             return 0;
         }
-        LongHeap top = new LongHeap(size, 0);
-        for (long each : listed) {
-            if (countOf(each) > top.top()) top.updateTop(countOf(each));
+        LongHeap top = new LongHeap(size, 1);
+        long[] listed = all.length > 0 ? listContenders(all, top) : list();
+        long others = sum(all);
+        if (all.length == 0) {
+            for (long each : listed) {
+                others += countOf(each);
+                if (countOf(each) > top.top()) top.updateTop(countOf(each));
+            }
         }
         int least = (int) top.top();
         int places = 0;
@@ -127,17 +144,40 @@ final class IdCounts {
             if (countOf(each) == least) tied.insertWithOverflow(~tieOrder.applyAsLong((int) each));
         }
         long lastOfTied = ~tied.top();
-        long others = 0;
         for (long each : listed) {
             int id = (int) each;
             int count = countOf(each);
-            if (count > least || (count == least && tieOrder.applyAsLong(id) <= lastOfTied)) visitor.accept(id, count);
-            else others += count;
+            if (count < least || (count == least && tieOrder.applyAsLong(id) > lastOfTied)) continue;
+            visitor.accept(id, count);
+            others -= count;
         }
         return others;
     }
 
-    /** Each count that is not zero, above its id. */
+    /** Fills the heap with the highest counts, and lists those that reached its least when they came. Soon few do. */
+    private static long[] listContenders(int[] counts, LongHeap top) {
+        LongArrayList listed = new LongArrayList(256);
+        for (int id = nextReaching(counts, 0, 1); id < counts.length; id = nextReaching(counts, id + 1, (int) top.top())) {
+            listed.add((long) counts[id] << Integer.SIZE | id);
+            if (counts[id] > top.top()) top.updateTop(counts[id]);
+        }
+        return listed.toArray();
+    }
+
+    private static int nextReaching(int[] counts, int from, int least) {
+        for (int id = from; id < counts.length; id++) {
+            if (counts[id] >= least) return id;
+        }
+        return counts.length;
+    }
+
+    private static long sum(int[] counts) {
+        long sum = 0;
+        for (int count : counts) sum += count;
+        return sum;
+    }
+
+    /** Each count that is not zero, above its id, apart from the kept list. */
     private long[] list() {
         int[] counts = all;
         int size = few.size();

@@ -26,6 +26,11 @@ public final class Census {
     /** The segments of a tier differ in size by up to this factor. */
     private static final int TIER_FACTOR = 16;
 
+    private static final int NO_TIER = -1;
+
+    /** A smaller part of a shard would take as much of the cache as the largest, and save next to nothing. */
+    private static final int MAX_SHARD_PER_TIER = 64;
+
     /** Shards wait to be counted side by side only while their bindings take less than this. */
     private static final long MOST_WAITING_BYTES = 4 << 20;
 
@@ -63,28 +68,33 @@ public final class Census {
      */
     public void add(Object identity, Scope scope, Query query, boolean global) throws IOException {
         ShardCount shard = new ShardCount(aggregations, global, query, scope);
-        int leastDocs = Thresholds.size(LEAST_DOCS, 2);
-        Map<Integer, Tier> bySize = new TreeMap<>();
-        for (LeafReaderContext segment : shard.segments()) {
-            int docs = segment.reader().maxDoc();
-            if (docs < leastDocs || !aggregations.isAdditive()) {
-                shard.count(segment, 0, docs, root, MatchBatch.ofThisThread());
+        int shardDocs = scope.searcher().getIndexReader().maxDoc();
+        for (Map.Entry<Integer, List<LeafReaderContext>> alike : bySize(shard.segments()).entrySet()) {
+            List<LeafReaderContext> segments = alike.getValue();
+            if (alike.getKey() == NO_TIER || Tier.docs(segments) * MAX_SHARD_PER_TIER < shardDocs) {
+                for (LeafReaderContext segment : segments)
+                    shard.count(segment, 0, segment.reader().maxDoc(), root, MatchBatch.ofThisThread());
                 continue;
             }
-            bySize.computeIfAbsent(
-                            MathUtil.log(docs / leastDocs, TIER_FACTOR),
-                            tier -> new Tier(
-                                    shard,
-                                    new KeptCounts.Key(shard.question(identity), tier),
-                                    kept,
-                                    aggregations,
-                                    root,
-                                    workspace))
-                    .segments
-                    .add(segment);
+            Tier tier = new Tier(shard, new KeptCounts.Key(shard.question(identity), alike.getKey()), kept, aggregations, root, workspace);
+            tier.segments.addAll(segments);
+            tiers.add(tier);
         }
-        tiers.addAll(bySize.values());
         if (++waitingShards >= shardsAtOnce(aggregations)) finish();
+    }
+
+    /** Tiers are numbered from the largest segment down, so that the first has most of the shard. */
+    private Map<Integer, List<LeafReaderContext>> bySize(List<LeafReaderContext> segments) {
+        int leastDocs = aggregations.isAdditive() ? Thresholds.size(LEAST_DOCS, 2) : Integer.MAX_VALUE;
+        int largest = 0;
+        for (LeafReaderContext segment : segments) largest = Math.max(largest, segment.reader().maxDoc());
+        Map<Integer, List<LeafReaderContext>> alike = new TreeMap<>();
+        for (LeafReaderContext segment : segments) {
+            int docs = segment.reader().maxDoc();
+            int tier = docs < leastDocs ? NO_TIER : MathUtil.log(largest / docs, TIER_FACTOR);
+            alike.computeIfAbsent(tier, _ -> new ArrayList<>()).add(segment);
+        }
+        return alike;
     }
 
     public void finish() throws IOException {

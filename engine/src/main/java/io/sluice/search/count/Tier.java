@@ -28,9 +28,6 @@ final class Tier {
     /** A chore is short, so that a helper is soon free again. */
     private static final int DOCS_PER_CHORE = 1 << 21;
 
-    /** A smaller part of a shard would take as much of the cache as the largest, and save next to nothing. */
-    private static final int MAX_SHARD_PER_TIER = 64;
-
     // Work is measured in matches counted.
     private static final int DOCS_SCANNED_PER_MATCH = 128;
     private static final int MATCHES_PER_CORRECTED_DOC = 32;
@@ -130,7 +127,7 @@ final class Tier {
         return counted.count() + docs(segments) / DOCS_SCANNED_PER_MATCH;
     }
 
-    private static long docs(List<LeafReaderContext> some) {
+    static long docs(List<LeafReaderContext> some) {
         long docs = 0;
         for (LeafReaderContext segment : some) docs += segment.reader().maxDoc();
         return docs;
@@ -190,7 +187,6 @@ final class Tier {
 
     private boolean isWorthKeeping(Part whole) {
         return work(whole.bucket()) >= (long) Thresholds.size(MATCHES_PER_CORRECTED_SEGMENT, 0) * segments.size()
-                && docs(segments) * MAX_SHARD_PER_TIER >= docs(shard.segments())
                 && kept.hasRoomFor(whole.workspace().usedBytes())
                 && segments.stream().allMatch(shard::lasts);
     }
