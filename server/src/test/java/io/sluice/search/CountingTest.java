@@ -37,7 +37,6 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -142,7 +141,8 @@ class CountingTest {
         random = new Random(seed);
         facets = new RandomFacets(random);
         lucene = new LuceneSearch(new MemoryLedger(heapBytes));
-        List<SearchBody> bodies = IntStream.range(0, searches).mapToObj(i -> body(i % 3 / 2)).toList();
+        List<SearchBody> bodies =
+                IntStream.range(0, searches).mapToObj(i -> body(i % 3 / 2)).toList();
         List<List<ShardView>> open = new ArrayList<>();
         try (SearchRig opened = new SearchRig(root, SHARDS)) {
             rig = opened;
@@ -172,8 +172,8 @@ class CountingTest {
     /** With hits, more searches list their matches first. */
     private SearchBody body(int hits) {
         String aggregations = facets.aggregations(random.nextInt(4), 2, true);
-        return new SearchBody(Json.toBytes(SearchRig.json(
-                "{'size':%d,'track_total_hits':true,'query':%s,'aggs':%s}".formatted(hits, facets.query(2), aggregations))));
+        return new SearchBody(Json.toBytes(SearchRig.json("{'size':%d,'track_total_hits':true,'query':%s,'aggs':%s}"
+                .formatted(hits, facets.query(2), aggregations))));
     }
 
     private void change(int items, boolean publish) throws IOException {

@@ -1,7 +1,5 @@
 package io.sluice.index.amendment;
 
-import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
-
 import io.sluice.index.amendment.BooleanBits.Term;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -19,9 +19,7 @@ public class AmendedReader extends FilterCodecReader {
     public AmendedReader(CodecReader segment, Amendments amendments) {
         super(segment);
         this.amendments = amendments;
-        this.postings = amendments.isEmpty()
-                ? null
-                : new AmendedPostings(segment.getPostingsReader(), amendments);
+        this.postings = amendments.isEmpty() ? null : new AmendedPostings(segment.getPostingsReader(), amendments);
     }
 
     @Override

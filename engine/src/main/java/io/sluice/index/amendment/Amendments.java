@@ -41,7 +41,11 @@ public final class Amendments {
     private final Map<String, AmendedValues> values = new ConcurrentHashMap<>(2);
 
     /** @param orders for each field the order that was made last, from which the next is derived */
-    private record Segment(FieldInfos fields, int maxDoc, Map<String, AtomicReference<OrderedValues>> orders, Map<String, BooleanBits> booleans) {}
+    private record Segment(
+            FieldInfos fields,
+            int maxDoc,
+            Map<String, AtomicReference<OrderedValues>> orders,
+            Map<String, BooleanBits> booleans) {}
 
     private Amendments(Segment segment, Page[] pages, long[] pageSeqNos, BitSet fields, int count, long heapBytes) {
         this.segment = segment;
@@ -54,7 +58,8 @@ public final class Amendments {
     }
 
     public static Amendments none(LeafReader reader) {
-        return none(new Segment(reader.getFieldInfos(), reader.maxDoc(), new ConcurrentHashMap<>(2), new ConcurrentHashMap<>(2)));
+        return none(new Segment(
+                reader.getFieldInfos(), reader.maxDoc(), new ConcurrentHashMap<>(2), new ConcurrentHashMap<>(2)));
     }
 
     /** The same segment as it was written. */
@@ -64,7 +69,8 @@ public final class Amendments {
 
     /** The same segment with only these rows. The orders that are made of it are no start for a checkpoint's. */
     public Amendments only(List<Row> rows) {
-        return none(new Segment(segment.fields, segment.maxDoc, new ConcurrentHashMap<>(2), segment.booleans)).with(rows);
+        return none(new Segment(segment.fields, segment.maxDoc, new ConcurrentHashMap<>(2), segment.booleans))
+                .with(rows);
     }
 
     private static Amendments none(Segment segment) {

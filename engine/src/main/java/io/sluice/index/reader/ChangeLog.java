@@ -1,6 +1,5 @@
 package io.sluice.index.reader;
 
-import io.sluice.index.amendment.Amendments;
 import io.sluice.index.amendment.Row;
 import io.sluice.index.document.MetadataFields;
 import java.util.ArrayDeque;
@@ -159,8 +158,7 @@ public final class ChangeLog {
                     gone,
                     sameValues
                             ? view
-                            : view.at(now.with(
-                                    now.removed(), now.amendments().only(rows))),
+                            : view.at(now.with(now.removed(), now.amendments().only(rows))),
                     IntStream.of(gone).filter(now::isLive).toArray());
         }
     }

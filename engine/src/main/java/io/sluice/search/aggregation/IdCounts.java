@@ -157,7 +157,9 @@ final class IdCounts {
     /** Fills the heap with the highest counts, and lists those that reached its least when they came. Soon few do. */
     private static long[] listContenders(int[] counts, LongHeap top) {
         LongArrayList listed = new LongArrayList(256);
-        for (int id = nextReaching(counts, 0, 1); id < counts.length; id = nextReaching(counts, id + 1, (int) top.top())) {
+        for (int id = nextReaching(counts, 0, 1);
+                id < counts.length;
+                id = nextReaching(counts, id + 1, (int) top.top())) {
             listed.add((long) counts[id] << Integer.SIZE | id);
             if (counts[id] > top.top()) top.updateTop(counts[id]);
         }

@@ -7,10 +7,12 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.PackedNumbers;
+import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
@@ -27,6 +29,7 @@ final class NumberColumn implements Column {
     private final ValueFormat format;
     private final Scope scope;
     private final @Nullable Number missing;
+    private final SegmentColumns.@Nullable FacetNumbers inMemory;
 
     /** If there is one, it gives the values, and the field only says what they are. */
     private final @Nullable ScriptedValues script;
@@ -44,6 +47,7 @@ final class NumberColumn implements Column {
         this.whole = field.docValues() != MappedField.DocValues.DOUBLE;
         this.format = format;
         this.scope = scope;
+        this.inMemory = mapped && script == null ? scope.columns().facetNumbers(scope.indexName(), field) : null;
         this.missing = missing == null ? null : (Number) keyOf(missing);
     }
 
@@ -109,6 +113,7 @@ final class NumberColumn implements Column {
         private @Nullable SortedNumericDocValues file;
         private @Nullable NumericDocValues single;
         private @Nullable PackedNumbers packed;
+        private @Nullable ToIntFunction<MatchBatch> batches;
         private ScriptedValues.@Nullable Codes computed;
         private int readSingly;
         private long code;
@@ -131,8 +136,8 @@ final class NumberColumn implements Column {
             if (script != null) return -1;
             int count = mapped ? batch.numbersRead(field.name()) : 0;
             if (count < 0) {
-                PackedNumbers column = scope.columns().numbers(segment.reader(), field.name(), batch.size());
-                count = column != null ? column.read(batch, field) : readFromFile(batch);
+                if (batches == null && inMemory != null) batches = inMemory.in(segment.reader(), batch.size());
+                count = batches != null ? batches.applyAsInt(batch) : readFromFile(batch);
                 if (count < 0) return -1;
                 batch.onNumbersRead(field.name(), count);
             }

@@ -17,7 +17,7 @@ final class CodeLanes {
     private static final long EACH_LANE = -1L >>> -LANES;
 
     /** Four bytes must hold a code, wherever in a byte it begins. */
-    private static final int MAX_BITS = Integer.SIZE - 7;
+    static final int MAX_BITS = Integer.SIZE - 7;
 
     /** With 8 lanes it was slower than single reads, up to a fifth of the documents. Fewer do not end on a whole byte. */
     private static final int LEAST_LANES = 16;

@@ -86,6 +86,14 @@ final class ColumnCache {
         roomFromNanos = System.nanoTime() + SHORT_OF_ROOM_NANOS;
     }
 
+    boolean isShortOfRoom() {
+        return System.nanoTime() - roomFromNanos < 0;
+    }
+
+    long usedBytes() {
+        return cache.usedBytes();
+    }
+
     /** A search of many segments reads hundreds of entries, and noting each use would cost more than counting its matches. */
     static boolean notesThisUse() {
         return ThreadLocalRandom.current().nextInt(USES_PER_NOTE) == 0;
@@ -139,7 +147,7 @@ final class ColumnCache {
     @Nullable
     Object onMiss(ColumnKey key, Held entry, LiveSegment segment, long wanted, Packer packer) throws IOException {
         if (wanted == 0 || entry.taken.get()) return entry.values;
-        boolean waits = entry.again || System.nanoTime() - roomFromNanos < 0;
+        boolean waits = entry.again || isShortOfRoom();
         long mark = waits ? Thresholds.size(segment.maxDoc() / DOCS_PACKED_PER_READ, 1) : 1;
         if (entry.readFromFile.addAndGet(wanted) < mark || !entry.taken.compareAndSet(false, true)) return entry.values;
         if (segment.maxDoc() <= Thresholds.size(MOST_DOCS_PACKED_AT_ONCE, Integer.MAX_VALUE))

@@ -1,6 +1,5 @@
 package io.sluice.search.column;
 
-import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,6 @@ public final class MatchBatch {
     private static final int FULL = 2_048;
 
     private static final int UNROLLED = 8;
-    private static final int KEPT_ROWS = 3;
 
     private static final ThreadLocal<MatchBatch> OF_THREAD = ThreadLocal.withInitial(MatchBatch::new);
 
@@ -28,11 +26,7 @@ public final class MatchBatch {
     private double[] numbers = {};
     private @Nullable MatchBatch part;
 
-    // The rows that have been read for these documents. Each serves several fields.
-    private final @Nullable Object[] rowsRead = new Object[KEPT_ROWS];
-    private final long[][] rows = new long[KEPT_ROWS][0];
-    private int rowReadings;
-    private int sizeOfRows;
+    private final RowsRead rows = new RowsRead();
 
     // Whose values are in the numbers, and how many. Several aggregations often read one field.
     private @Nullable String numbersOf;
@@ -66,7 +60,7 @@ public final class MatchBatch {
         size = kept;
         window = null;
         listed = true;
-        forgetRows();
+        rows.forget();
     }
 
     /** Makes it the documents of a window that begins at a whole word. Nothing may be added, and the bits must not change. */
@@ -75,7 +69,7 @@ public final class MatchBatch {
         firstOfWindow = first;
         listed = false;
         size = bits.cardinality();
-        forgetRows();
+        rows.forget();
     }
 
     @Nullable
@@ -94,6 +88,15 @@ public final class MatchBatch {
     public void add(int doc) {
         if (size == docs.length) docs = ArrayUtil.growExact(docs, 4 * size);
         docs[size++] = doc;
+    }
+
+    /** Adds those from one place on until it is full or they end, and returns how many that is. */
+    public int fill(int[] more, int from, int end) {
+        int count = Math.clamp(FULL - size, 0, end - from);
+        if (size + count > docs.length) docs = ArrayUtil.growExact(docs, Math.min(FULL, 4 * (size + count)));
+        System.arraycopy(more, from, docs, size, count);
+        size += count;
+        return count;
     }
 
     /** Adds the documents of a window that begins at {@code first}. */
@@ -144,22 +147,8 @@ public final class MatchBatch {
         return last < end ? last * Long.SIZE : segment.length();
     }
 
-    private void forgetRows() {
-        if (rowReadings > 0) Arrays.fill(rowsRead, null);
-        rowReadings = 0;
-    }
-
-    /** Each document's row. The array may be longer, and is good until other rows are asked for. */
-    long[] rowsOf(Packed all) {
-        if (sizeOfRows != size) forgetRows();
-        sizeOfRows = size;
-        for (int i = 0; i < KEPT_ROWS; i++) {
-            if (all.identity.equals(rowsRead[i])) return rows[i];
-        }
-        int place = rowReadings++ % KEPT_ROWS;
-        if (rows[place].length < size) rows[place] = new long[2 * size];
-        rowsRead[place] = all.identity;
-        return all.gather(this, rows[place]);
+    RowsRead rowsRead() {
+        return rows.of(size);
     }
 
     /** Call it before reading numbers for other documents than the last. */

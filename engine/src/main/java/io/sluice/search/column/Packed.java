@@ -25,9 +25,6 @@ final class Packed {
     /** The highest code that fits. */
     final long mask;
 
-    /** A thread's batch names it by this, so as not to keep it alive. */
-    final Object identity = new Object();
-
     private Packed(byte[][] pages, int bits) {
         this.pages = pages;
         this.bits = bits;

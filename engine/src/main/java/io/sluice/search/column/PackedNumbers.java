@@ -87,6 +87,10 @@ public final class PackedNumbers {
         return codes.bytes() + favorite.bytes() + (long) Long.BYTES * amended.count();
     }
 
+    NumberCoding coding() {
+        return coding;
+    }
+
     public long codeOf(int doc) {
         return codes.get(doc);
     }

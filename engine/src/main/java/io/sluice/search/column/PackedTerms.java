@@ -16,7 +16,7 @@ public final class PackedTerms {
      */
     record Spill(Packed starts, Packed ids) {}
 
-    private final Packed rows;
+    private final Rows rows;
     private final int shift;
     private final int bits;
     private final int slots;
@@ -24,7 +24,7 @@ public final class PackedTerms {
     private final int highestId;
     private final Object dictionary;
 
-    PackedTerms(Packed rows, int shift, int bits, int slots, @Nullable Spill spill, int highestId, Object dictionary) {
+    PackedTerms(Rows rows, int shift, int bits, int slots, @Nullable Spill spill, int highestId, Object dictionary) {
         this.rows = rows;
         this.shift = shift;
         this.bits = bits;
@@ -34,21 +34,24 @@ public final class PackedTerms {
         this.dictionary = dictionary;
     }
 
-    /** The same in a copy of its rows. */
-    PackedTerms in(Packed wider) {
-        return new PackedTerms(wider, shift, bits, slots, spill, highestId, dictionary);
+    /** The same in other rows, whose part from that bit on is empty. */
+    PackedTerms copyTo(Rows other, int otherShift, int docs) {
+        long own = -1L >>> -width();
+        for (int doc = 0; doc < docs; doc++) other.add(doc, otherShift, rows.get(doc, shift) & own);
+        return new PackedTerms(other, otherShift, bits, slots, spill, highestId, dictionary);
     }
 
     boolean isOf(TermIds ids) {
         return dictionary.equals(ids.identity);
     }
 
-    Packed rows() {
+    Rows rows() {
         return rows;
     }
 
-    int endBit() {
-        return shift + slots * bits + (spill == null ? 0 : 1);
+    /** In bits. */
+    int width() {
+        return slots * bits + (spill == null ? 0 : 1);
     }
 
     /** Apart from the rows. */
@@ -66,10 +69,11 @@ public final class PackedTerms {
 
     /** Adds one to the count of each id of each document. */
     public void count(MatchBatch batch, int[] counts) {
-        long[] found = batch.rowsOf(rows);
-        countSlot(found, batch.size(), shift, mask(), counts);
+        long[] found = rows.gather(batch, shift, width());
+        int offset = rows.offsetOf(shift, width());
+        countSlot(found, batch.size(), offset, mask(), counts);
         int lacking = counts[TermIds.NONE];
-        for (int slot = 1; slot < slots; slot++) countSlot(found, batch.size(), shift + slot * bits, mask(), counts);
+        for (int slot = 1; slot < slots; slot++) countSlot(found, batch.size(), offset + slot * bits, mask(), counts);
         counts[TermIds.NONE] = lacking;
         if (spill != null) spill.ids().count(spilledPlaces(spill, batch, found), counts);
     }
@@ -80,11 +84,12 @@ public final class PackedTerms {
 
     /** For fewer documents than would repay an array of counts. Returns how many have no term, and passes the ids of the others. */
     public int forEachId(MatchBatch batch, IntConsumer action) {
-        long[] found = batch.rowsOf(rows);
+        long[] found = rows.gather(batch, shift, width());
+        int offset = rows.offsetOf(shift, width());
         int[] ids = batch.narrowCodes();
         int lacking = 0;
         for (int slot = 0; slot < slots; slot++) {
-            int count = listSlot(found, batch.size(), shift + slot * bits, mask(), ids);
+            int count = listSlot(found, batch.size(), offset + slot * bits, mask(), ids);
             if (slot == 0) lacking = batch.size() - count;
             for (int i = 0; i < count; i++) action.accept(ids[i]);
         }
@@ -114,10 +119,11 @@ public final class PackedTerms {
     /** In the order of the documents. The visitor must not use the batch. */
     public void forEach(MatchBatch batch, Visitor visitor) throws IOException {
         int[] docs = batch.docs();
-        long[] found = batch.rowsOf(rows);
+        long[] found = rows.gather(batch, shift, width());
+        int offset = rows.offsetOf(shift, width());
         for (int i = 0; i < batch.size(); i++) {
             int doc = docs[i];
-            long own = found[i] >>> shift;
+            long own = found[i] >>> offset;
             for (int slot = 0; slot < slots; slot++, own >>>= bits) {
                 int id = (int) own & mask();
                 if (slot == 0 || id != TermIds.NONE) visitor.accept(doc, id);
@@ -130,14 +136,8 @@ public final class PackedTerms {
 
     /** Where the documents' spilled ids are. Listing them first lets many reads of memory be under way at once. */
     private MatchBatch spilledPlaces(Spill spilled, MatchBatch batch, long[] found) {
-        int[] docs = batch.docs();
         int[] spilling = batch.narrowCodes();
-        int flag = shift + slots * bits;
-        int count = 0;
-        for (int i = 0; i < batch.size(); i++) {
-            spilling[count] = docs[i];
-            count += (int) (found[i] >>> flag) & 1;
-        }
+        int count = Rows.listFlagged(found, batch, rows.offsetOf(shift, width()) + slots * bits, spilling);
         long[] firsts = batch.codes();
         spilled.starts().gather(spilling, count, firsts);
         MatchBatch places = batch.part();

@@ -1,22 +1,21 @@
 package io.sluice.search.column;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.capacity.Builders;
-import io.sluice.capacity.BusyTicker;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.mapping.field.MappedField;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.search.column.ColumnCache.Held;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.LeafReader;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +38,11 @@ public final class SegmentColumns {
     /** A column is taken back to an older view only for a search that reads one value in so many of it at once. */
     private static final int DOCS_PER_READ_TO_GO_BACK = 4_096;
 
-    private static final int MOST_FIELDS_IN_USE = 1_024;
+    /** Wide rows take about half as much memory again, so they are made only while all columns take less than this part of the heap. */
+    private static final int COLUMNS_BESIDE_WIDE_ROWS = 4;
+
+    /** Fewer trips to a column cost less than looking for its copy in the rows. */
+    private static final int LEAST_READS_OF_A_COPY = 32;
 
     /** In a {@link ColumnKey}, for what it does not depend on. No index or field has this name. */
     private static final String ANY = "";
@@ -47,14 +50,9 @@ public final class SegmentColumns {
     /** A column with the dictionary that its ids are from. */
     public record Terms(PackedTerms column, TermIds dictionary) {}
 
-    private record Use(ColumnKey field, long times) {}
-
     private final ColumnCache cache;
-
-    /** How often each field of keywords has lately been asked for. These are what a new segment's rows hold. */
-    private final Cache<ColumnKey, LongAdder> inUse;
-
-    private final BusyTicker searching = new BusyTicker(System::nanoTime);
+    private final FieldsInUse keywordsInUse;
+    private final FieldsInUse numbersInUse;
     private final long maxColumnBytes;
     private final boolean hasNumbers;
 
@@ -65,19 +63,16 @@ public final class SegmentColumns {
 
     SegmentColumns(MemoryLedger memory, Consumer<TermIds> onDropped, Executor packers) {
         this.cache = new ColumnCache(memory, onDropped, packers);
-        this.inUse = Caffeine.newBuilder()
-                .maximumSize(MOST_FIELDS_IN_USE)
-                .ticker(searching)
-                .expireAfterAccess(Duration.ofMinutes(10))
-                .executor(Runnable::run)
-                .build();
+        this.keywordsInUse = new FieldsInUse();
+        this.numbersInUse = new FieldsInUse();
         this.maxColumnBytes = Math.min(memory.heapBytes() / LEAST_COLUMNS, Integer.MAX_VALUE / COLUMNS_IN_ROWS);
         this.hasNumbers = true;
     }
 
     private SegmentColumns(SegmentColumns all) {
         this.cache = all.cache;
-        this.inUse = all.inUse;
+        this.keywordsInUse = all.keywordsInUse;
+        this.numbersInUse = all.numbersInUse;
         this.maxColumnBytes = all.maxColumnBytes;
         this.hasNumbers = false;
     }
@@ -127,10 +122,7 @@ public final class SegmentColumns {
     /** Ask for all of a search's fields before reading any, so that they are packed side by side. */
     public Keywords keywords(String index, String field) {
         ColumnKey key = new ColumnKey(null, index, field);
-        if (ColumnCache.notesThisUse() || inUse.policy().getIfPresentQuietly(key) == null) {
-            searching.onUse();
-            inUse.get(key, _ -> new LongAdder()).increment();
-        }
+        keywordsInUse.note(key);
         return new Keywords(index, field, cache.dictionary(key));
     }
 
@@ -160,6 +152,42 @@ public final class SegmentColumns {
         }
     }
 
+    /** Likewise for a facet's numbers. */
+    public FacetNumbers facetNumbers(String index, MappedField field) {
+        numbersInUse.note(new ColumnKey(null, index, field.name()));
+        return new FacetNumbers(index, field);
+    }
+
+    /** One field of numbers, for one search. */
+    public final class FacetNumbers {
+        private final String index;
+        private final MappedField field;
+
+        private FacetNumbers(String index, MappedField field) {
+            this.index = index;
+            this.field = field;
+        }
+
+        /** What does {@link PackedNumbers#read} soonest. Null if the caller must read its {@code wanted} values from the file. */
+        public @Nullable ToIntFunction<MatchBatch> in(LeafReader leaf, int wanted) throws IOException {
+            PackedNumbers column = numbers(leaf, field.name(), wanted);
+            if (column == null) return null;
+            RowNumbers copy =
+                    wanted < Thresholds.size(LEAST_READS_OF_A_COPY, 1) ? null : copyIn(LiveSegment.of(leaf), wanted);
+            return batch ->
+                    copy != null && copy.suits(batch) ? copy.read(batch, column, field) : column.read(batch, field);
+        }
+
+        private @Nullable RowNumbers copyIn(LiveSegment segment, int wanted) throws IOException {
+            ColumnKey key = rowsKey(index, segment);
+            Held entry = cache.of(key, segment);
+            if (!(entry.values instanceof FacetRows rows)) return null;
+            if (!rows.settlesNumbers(field.name())) cache.onMiss(key, entry, segment, wanted, rowsPacker(index));
+            RowNumbers copy = rows.numbers(field.name());
+            return copy != null && copy.serves(segment.position().amendments(), field) ? copy : null;
+        }
+    }
+
     private void keepRowsReady(String index, LiveSegment segment) {
         segment.keepReady(
                 new ColumnKey(null, index, ANY),
@@ -173,28 +201,25 @@ public final class SegmentColumns {
     private ColumnCache.Packer rowsPacker(String index) {
         return (segment, before) -> {
             FacetRows rows = before.values instanceof FacetRows known ? known : FacetRows.NONE;
-            List<ColumnKey> lacking = mostUsedFirst(index);
+            List<ColumnKey> lacking = new ArrayList<>();
+            for (String field : keywordsInUse.mostUsedFirst(index)) lacking.add(new ColumnKey(null, index, field));
             lacking.removeIf(field -> rows.settles(field.field(), cache.dictionary(field)));
-            long bytes = BYTES_PER_DOC_OF_TERMS * segment.maxDoc() * lacking.size();
+            long bytes = BYTES_PER_DOC_OF_TERMS * segment.maxDoc() * lacking.size() + wideRowBytes(segment);
             try (HeapCache.Room room = cache.roomToBuild(Math.min(bytes, COLUMNS_IN_ROWS * maxColumnBytes))) {
                 if (room == null) return ColumnCache.later(before);
-                FacetRows made = withFields(rows, segment, lacking);
+                FacetRows made = withFields(rows, segment, lacking, columnsToCopy(index, segment));
                 return new Held(made, made.bytes(), false);
             }
         };
     }
 
-    private List<ColumnKey> mostUsedFirst(String index) {
-        List<Use> uses = new ArrayList<>();
-        for (Map.Entry<ColumnKey, LongAdder> used : inUse.asMap().entrySet()) {
-            if (used.getKey().index().equals(index))
-                uses.add(new Use(used.getKey(), used.getValue().sum()));
-        }
-        uses.sort(Comparator.comparingLong(Use::times).reversed());
-        return new ArrayList<>(uses.stream().map(Use::field).toList());
+    private static long wideRowBytes(LiveSegment segment) {
+        return (long) segment.maxDoc() * Rows.MOST_BITS / Byte.SIZE;
     }
 
-    private FacetRows withFields(FacetRows rows, LiveSegment segment, List<ColumnKey> fields) throws IOException {
+    private FacetRows withFields(
+            FacetRows rows, LiveSegment segment, List<ColumnKey> fields, Map<String, PackedNumbers> numbers)
+            throws IOException {
         List<TermSlots> added = new ArrayList<>();
         List<String> refused = new ArrayList<>();
         long bytesLeft = COLUMNS_IN_ROWS * maxColumnBytes - rows.bytes();
@@ -209,6 +234,23 @@ public final class SegmentColumns {
                 refused.add(key.field());
             }
         }
-        return rows.with(segment, added, refused);
+        boolean roomy = wideRowBytes(segment) <= Math.min(maxColumnBytes, bytesLeft)
+                && cache.usedBytes() <= COLUMNS_BESIDE_WIDE_ROWS * maxColumnBytes
+                && !cache.isShortOfRoom();
+        return rows.with(segment, new FacetRows.Wanted(added, refused, numbers, roomy));
+    }
+
+    /** The numbers in use that are packed, for any checkpoint. One that another thread has yet to pack is asked for again. */
+    private Map<String, PackedNumbers> columnsToCopy(String index, LiveSegment segment) throws IOException {
+        Map<String, PackedNumbers> columns = new LinkedHashMap<>();
+        for (String field : numbersInUse.mostUsedFirst(index)) {
+            // An earlier index of the same name may have been the one that was asked for it.
+            FieldInfo info = segment.getFieldInfos().fieldInfo(field);
+            boolean hasValues = info != null && info.getDocValuesType() == DocValuesType.SORTED_NUMERIC;
+            ColumnKey key = numbersKey(segment, field);
+            if (hasValues && !cache.isShortOfRoom()) cache.packAhead(key, segment, numbersPacker(field));
+            if (cache.of(key, segment).values instanceof PackedNumbers known) columns.put(field, known);
+        }
+        return columns;
     }
 }

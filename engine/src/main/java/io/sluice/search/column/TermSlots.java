@@ -94,7 +94,7 @@ final class TermSlots {
     }
 
     /** Fills its part of the rows, which is empty and begins at that bit. */
-    PackedTerms write(LeafReader segment, Packed rows, int shift) throws IOException {
+    PackedTerms write(LeafReader segment, Rows rows, int shift) throws IOException {
         PackedTerms.Spill spill = spilled == 0
                 ? null
                 : new PackedTerms.Spill(Packed.zeros(maxDoc + 1, spilled), Packed.zeros((int) spilled, highestId));
@@ -109,7 +109,7 @@ final class TermSlots {
                 for (; count > slots; count--) spill.ids().set(next++, byOrdinal[(int) values.nextOrd()]);
                 spill.starts().set(doc + 1, next);
             }
-            rows.set(doc, rows.get(doc) | own << shift);
+            rows.add(doc, shift, own);
         }
         return new PackedTerms(rows, shift, bits, slots, spill, highestId, dictionary.identity);
     }

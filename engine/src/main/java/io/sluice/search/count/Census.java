@@ -69,14 +69,21 @@ public final class Census {
     public void add(Object identity, Scope scope, Query query, boolean global) throws IOException {
         ShardCount shard = new ShardCount(aggregations, global, query, scope);
         int shardDocs = scope.searcher().getIndexReader().maxDoc();
-        for (Map.Entry<Integer, List<LeafReaderContext>> alike : bySize(shard.segments()).entrySet()) {
+        for (Map.Entry<Integer, List<LeafReaderContext>> alike :
+                bySize(shard.segments()).entrySet()) {
             List<LeafReaderContext> segments = alike.getValue();
             if (alike.getKey() == NO_TIER || Tier.docs(segments) * MAX_SHARD_PER_TIER < shardDocs) {
                 for (LeafReaderContext segment : segments)
                     shard.count(segment, 0, segment.reader().maxDoc(), root, MatchBatch.ofThisThread());
                 continue;
             }
-            Tier tier = new Tier(shard, new KeptCounts.Key(shard.question(identity), alike.getKey()), kept, aggregations, root, workspace);
+            Tier tier = new Tier(
+                    shard,
+                    new KeptCounts.Key(shard.question(identity), alike.getKey()),
+                    kept,
+                    aggregations,
+                    root,
+                    workspace);
             tier.segments.addAll(segments);
             tiers.add(tier);
         }
@@ -87,7 +94,8 @@ public final class Census {
     private Map<Integer, List<LeafReaderContext>> bySize(List<LeafReaderContext> segments) {
         int leastDocs = aggregations.isAdditive() ? Thresholds.size(LEAST_DOCS, 2) : Integer.MAX_VALUE;
         int largest = 0;
-        for (LeafReaderContext segment : segments) largest = Math.max(largest, segment.reader().maxDoc());
+        for (LeafReaderContext segment : segments)
+            largest = Math.max(largest, segment.reader().maxDoc());
         Map<Integer, List<LeafReaderContext>> alike = new TreeMap<>();
         for (LeafReaderContext segment : segments) {
             int docs = segment.reader().maxDoc();
