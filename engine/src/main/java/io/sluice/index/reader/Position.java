@@ -79,6 +79,11 @@ public final class Position {
         return of(Deletes.none(deletes.maxDoc()), amendments.none(), families);
     }
 
+    /** It tells which documents are live, and keeps no row in the heap. */
+    public Position withoutAmendments() {
+        return new Position(deletes, removed, amendments.none(), families);
+    }
+
     public boolean isLive(int doc) {
         return !deletes.has(doc);
     }

@@ -1,5 +1,6 @@
 package io.sluice.query.score;
 
+import org.apache.lucene.util.IOFunction;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.IndexSearcher;
@@ -29,10 +30,13 @@ public final class Rescoring {
     }
 
     public Cursor open(LeafReaderContext segment) throws IOException {
+ return open(segment, field -> ScoreFunction.Numbers.inFile(segment.reader(), field)); }
+
+ public Cursor open(LeafReaderContext segment, IOFunction<String, ScoreFunction.Numbers> fields) throws IOException {
         ScoreFunction.Values[] values = new ScoreFunction.Values[filters.length];
         @Nullable Probe[] applying = new Probe[filters.length];
         for (int i = 0; i < values.length; i++) {
-            values[i] = scoring.parts().get(i).function().open(segment.reader());
+            values[i] = scoring.parts().get(i).function().open(segment.reader(), fields);
             Weight weight = filters[i];
             if (weight == null) continue;
             // An iterator would go on to its next match, and run a script on documents that the search does not find.

@@ -10,9 +10,9 @@ public record ScoreBound(double times, double plus) {
     private static final double SLACK = 1.00001;
 
     /** Null if a low score could not be ruled out by it, or if some document might make the search fail. */
-    public static @Nullable ScoreBound of(Scoring scoring, IndexReader shard) throws IOException {
+    static @Nullable ScoreBound of(Scoring scoring, double[] mostOfEachFunction) {
         double factor =
-                scoring.parts().isEmpty() ? Double.NaN : Math.min(mostFactor(scoring, shard), scoring.maxFactor());
+                scoring.parts().isEmpty() ? Double.NaN : Math.min(mostFactor(scoring, mostOfEachFunction), scoring.maxFactor());
         if (!(factor > 0 && factor < Float.MAX_VALUE)) return null;
         return switch (scoring.blend()) {
             case MULTIPLY -> new ScoreBound(factor, 0);
@@ -23,11 +23,12 @@ public record ScoreBound(double times, double plus) {
     }
 
     /** Where no function applies, or none has weight, the factor is 1. */
-    private static double mostFactor(Scoring scoring, IndexReader shard) throws IOException {
+    private static double mostFactor(Scoring scoring, double[] mosts) {
         double folded = scoring.fold() == Scoring.Fold.MULTIPLY ? 1 : 0;
         boolean oneApplies = false;
-        for (Scoring.Part part : scoring.parts()) {
-            double most = part.function().most(shard);
+        for (int i = 0; i < mosts.length; i++) {
+ Scoring.Part part = scoring.parts().get(i);
+ double most = mosts[i];
             double weighted = most * part.weight();
             oneApplies |= part.filter() == null && part.weight() > 0;
             folded = switch (scoring.fold()) {

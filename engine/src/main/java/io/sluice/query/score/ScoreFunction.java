@@ -1,5 +1,6 @@
 package io.sluice.query.score;
 
+import org.apache.lucene.util.IOFunction;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.query.limit.RequestWork;
@@ -22,7 +23,27 @@ public sealed interface ScoreFunction {
         double of(int doc, float queryScore) throws IOException;
     }
 
-    Values open(LeafReader segment) throws IOException;
+    /** A field's doc values. Documents must be asked for in order. */
+    interface Numbers {
+        /** Returns how many values the document has. */
+        int moveTo(int doc) throws IOException;
+
+        /** They are ascending. */
+        long next() throws IOException;
+
+        static Numbers inFile(LeafReader segment, String field) throws IOException {
+            SortedNumericDocValues values = DocValues.getSortedNumeric(segment, field);
+            return new Numbers() {
+                @Override
+                public int moveTo(int doc) throws IOException { return values.advanceExact(doc) ? values.docValueCount() : 0; }
+
+                @Override
+                public long next() throws IOException { return values.nextValue(); }
+            };
+        }
+    }
+
+    Values open(LeafReader segment, IOFunction<String, Numbers> fields) throws IOException;
 
     /** No document of the shard gets more. It is not a number if some document might get an error, or less than zero. */
     double most(IndexReader shard) throws IOException;
@@ -38,7 +59,7 @@ public sealed interface ScoreFunction {
         }
 
         @Override
-        public Values open(LeafReader segment) {
+        public Values open(LeafReader segment, IOFunction<String, Numbers> fields) {
             return (_, _) -> value;
         }
     }
@@ -51,7 +72,7 @@ public sealed interface ScoreFunction {
         }
 
         @Override
-        public Values open(LeafReader segment) {
+        public Values open(LeafReader segment, IOFunction<String, Numbers> fields) {
             SegmentScript values = script.open(segment, RequestWork.listener());
             return (doc, queryScore) -> {
                 values.setScore(queryScore);
@@ -108,16 +129,18 @@ public sealed interface ScoreFunction {
             return most;
         }
 
-        /** From zero up, every modifier only rises or only falls, so its values at the ends bound the rest. */
+        boolean rises() { return factor > 0 && modifier != Modifier.RECIPROCAL; }
+
+ /** From zero up, every modifier only rises or only falls, so its values at the ends bound the rest. */
         private double at(double value) {
             return valid(modifier.apply(valid(value * factor)));
         }
 
         @Override
-        public Values open(LeafReader segment) throws IOException {
-            SortedNumericDocValues values = DocValues.getSortedNumeric(segment, field.name());
+        public Values open(LeafReader segment, IOFunction<String, Numbers> fields) throws IOException {
+            Numbers values = fields.apply(field.name());
             return (doc, _) -> {
-                double value = values.advanceExact(doc) ? field.decode(values.nextValue()) : missing;
+                double value = values.moveTo(doc) > 0 ? field.decode(values.next()) : missing;
                 if (Double.isNaN(value))
                     throw SluiceException.illegalArgument(
                             "Missing value for " + field + " in [field_value_factor]; set [missing]");
@@ -146,14 +169,15 @@ public sealed interface ScoreFunction {
         }
 
         @Override
-        public Values open(LeafReader segment) throws IOException {
-            SortedNumericDocValues values = DocValues.getSortedNumeric(segment, field.name());
+        public Values open(LeafReader segment, IOFunction<String, Numbers> fields) throws IOException {
+            Numbers values = fields.apply(field.name());
             double logDecay = Math.log(decay);
             return (doc, _) -> {
-                if (!values.advanceExact(doc)) return 1;
+                int count = values.moveTo(doc);
+ if (count == 0) return 1;
                 double nearest = Double.POSITIVE_INFINITY;
-                for (int i = values.docValueCount(); i > 0; i--)
-                    nearest = Math.min(nearest, Math.abs(field.decode(values.nextValue()) - origin));
+                for (int i = count; i > 0; i--)
+                    nearest = Math.min(nearest, Math.abs(field.decode(values.next()) - origin));
                 double scales = Math.max(0, nearest - offset) / scale;
                 return switch (curve) {
                     case GAUSS -> Math.exp(logDecay * scales * scales);

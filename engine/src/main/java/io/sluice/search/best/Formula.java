@@ -1,5 +1,6 @@
 package io.sluice.search.best;
 
+import java.util.BitSet;
 import io.sluice.search.term.ShardTerm;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -109,7 +110,7 @@ record Formula(List<Word> words, Node root) {
 
     /** For so many documents at once. Each word has an array of their scores, and the result may be one of those. */
     float[] score(float[][] scoresOfWords, int size) {
-        return root.score(scoresOfWords, size);
+        return root.score(scoresOfWords, size, new Sheet());
     }
 
     private static Node parse(Query query, float boost, List<Word> words) {
@@ -143,61 +144,103 @@ record Formula(List<Word> words, Node root) {
         return parts;
     }
 
-    sealed interface Node {
-        float[] score(float[][] words, int size);
-    }
 
-    private record One(int word) implements Node {
-        @Override
-        public float[] score(float[][] words, int size) {
-            return words[word];
+    /** Room for one node's arithmetic, and inside it for that of its parts. */
+    static final class Sheet {
+        private double[] sums = {};
+        private int[] counts = {};
+        private float[] result = {};
+        private @Nullable Sheet inner;
+
+        /** Returns the sheet for the parts. */
+        private Sheet clear(int size) {
+            if (result.length < size) {
+                int room = Math.max(size, 4 * result.length);
+                sums = new double[room];
+                counts = new int[room];
+                result = new float[room];
+            }
+            Arrays.fill(sums, 0, size, 0);
+            if (inner == null) inner = new Sheet();
+            return inner;
         }
     }
 
-    private record Sum(List<Node> parts, int least) implements Node {
+    sealed interface Node {
+        /** The result is good until the sheet is used again. */
+        float[] score(float[][] words, int size, Sheet sheet);
+
+        List<Node> parts();
+
+        default void addWordsTo(BitSet words) {
+            for (Node part : parts()) part.addWordsTo(words);
+        }
+    }
+
+    record One(int word) implements Node {
         @Override
-        public float[] score(float[][] words, int size) {
-            double[] sums = new double[size];
-            int[] matching = new int[size];
+        public float[] score(float[][] words, int size, Sheet sheet) {
+            return words[word];
+        }
+
+        @Override
+        public List<Node> parts() { return List.of(); }
+
+        @Override
+        public void addWordsTo(BitSet words) { words.set(word); }
+    }
+
+    record Sum(List<Node> parts, int least) implements Node {
+        @Override
+        public float[] score(float[][] words, int size, Sheet sheet) {
+            Sheet inner = sheet.clear(size);
+            double[] sums = sheet.sums;
+            int[] matching = sheet.counts;
+            Arrays.fill(matching, 0, size, 0);
             for (Node part : parts) {
-                float[] scores = part.score(words, size);
+                float[] scores = part.score(words, size, inner);
+                // Each loop by itself, and with no branch, is one that the compiler turns into vector instructions.
+                for (int i = 0; i < size; i++) sums[i] += Math.max(0, scores[i]);
                 for (int i = 0; i < size; i++) {
-                    sums[i] += Math.max(0, scores[i]);
-                    matching[i] += scores[i] == ABSENT ? 0 : 1;
+                    int differing = Float.floatToRawIntBits(scores[i]) ^ Float.floatToRawIntBits(ABSENT);
+                    matching[i] += (differing | -differing) >>> 31;
                 }
             }
-            float[] result = new float[size];
+            float[] result = sheet.result;
             for (int i = 0; i < size; i++) result[i] = matching[i] < least ? ABSENT : (float) sums[i];
             return result;
         }
     }
 
-    private record Best(List<Node> parts, float shareOfOthers) implements Node {
+    record Best(List<Node> parts, float shareOfOthers) implements Node {
         @Override
-        public float[] score(float[][] words, int size) {
-            float[] best = new float[size];
-            Arrays.fill(best, ABSENT);
-            double[] others = new double[size];
+        public float[] score(float[][] words, int size, Sheet sheet) {
+            Sheet inner = sheet.clear(size);
+            float[] best = sheet.result;
+            Arrays.fill(best, 0, size, ABSENT);
+            double[] others = sheet.sums;
             for (Node part : parts) {
-                float[] scores = part.score(words, size);
-                for (int i = 0; i < size; i++) {
-                    others[i] += Math.max(0, Math.min(best[i], scores[i]));
-                    best[i] = Math.max(best[i], scores[i]);
-                }
+                float[] scores = part.score(words, size, inner);
+                for (int i = 0; i < size; i++) others[i] += Math.max(0, Math.min(best[i], scores[i]));
+                for (int i = 0; i < size; i++) best[i] = Math.max(best[i], scores[i]);
             }
             for (int i = 0; i < size; i++) best[i] = (float) (best[i] + others[i] * shareOfOthers);
             return best;
         }
     }
 
-    private record Bonus(Node required, Node optional) implements Node {
+    record Bonus(Node required, Node optional) implements Node {
         @Override
-        public float[] score(float[][] words, int size) {
-            float[] base = required.score(words, size);
-            float[] extra = optional.score(words, size);
-            float[] result = new float[size];
-            for (int i = 0; i < size; i++) result[i] = base[i] == ABSENT ? ABSENT : base[i] + Math.max(0, extra[i]);
+        public float[] score(float[][] words, int size, Sheet sheet) {
+            Sheet inner = sheet.clear(size);
+            float[] result = sheet.result;
+            System.arraycopy(required.score(words, size, inner), 0, result, 0, size);
+            float[] extra = optional.score(words, size, inner);
+            for (int i = 0; i < size; i++) result[i] = result[i] == ABSENT ? ABSENT : result[i] + Math.max(0, extra[i]);
             return result;
         }
+
+        @Override
+        public List<Node> parts() { return List.of(required, optional); }
     }
 }

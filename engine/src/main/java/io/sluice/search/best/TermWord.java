@@ -1,5 +1,9 @@
 package io.sluice.search.best;
 
+import org.apache.lucene.search.similarities.Similarity.BulkSimScorer;
+import io.sluice.search.term.ImpactBar;
+import io.sluice.search.match.Hint;
+import io.sluice.search.match.Condition;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import io.sluice.search.term.HeldDocs;
@@ -40,7 +44,8 @@ final class TermWord implements ShardWord {
     private final Similarity similarity;
     private long docFreq = -1;
     private @Nullable SimScorer scoring;
-    private float most = Formula.ABSENT;
+    private @Nullable BulkSimScorer bulk;
+ private float most = Formula.ABSENT;
 
     TermWord(TermQuery query, float boost, Similarity similarity, Lexicon lexicon) {
         this.term = lexicon.find(query.getTerm());
@@ -100,6 +105,12 @@ final class TermWord implements ShardWord {
         return term.postings(segment, PostingsEnum.NONE);
     }
 
+    /** Its documents, of which only those that score so much are of interest. If that is above zero, some document must have it. */
+    Condition reaching(float least) throws IOException {
+        Condition all = new Condition.HasTerm(term);
+        return least > 0 ? new Condition.Hinted(all, new Hint.Scoring(new ImpactBar(scoring(), least))) : all;
+    }
+
     PostingsEnum withFrequencies(LeafReaderContext segment) throws IOException {
         return term.postings(segment, PostingsEnum.FREQS);
     }
@@ -122,9 +133,9 @@ final class TermWord implements ShardWord {
     }
 
     private Cursor inMemory(HeldImpacts held) throws IOException {
-        HeldDocs.Cursor place = held.cursor();
-        SimScorer scorer = scoring();
-        return (docs, size, scores) -> held.score(place, scorer, docs, size, scores, Formula.ABSENT);
+        if (bulk == null) bulk = scoring().asBulkSimScorer();
+        BulkSimScorer scorer = bulk;
+        return (docs, size, scores) -> held.score(scorer, docs, size, scores, Formula.ABSENT);
     }
 
     private Cursor inFile(LeafReaderContext segment, Scratch scratch) throws IOException {

@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.search.match.NumberRange;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.util.Arrays;
@@ -32,7 +33,8 @@ final class Finalists implements MatchSink {
     /** No higher key can be on the page. */
     private long bar = Long.MAX_VALUE;
 
-    private int base;
+    private long barWhenAsked = Long.MAX_VALUE;
+ private int base;
     private long[] batchKeys = {};
     private long[] keys = {};
     private int[] docs = {};
@@ -72,6 +74,38 @@ final class Finalists implements MatchSink {
         if (waiting < mostWaiting) return;
         dropTheBeaten();
         if (waiting >= mostWaiting / 2) finish();
+    }
+
+    @Override
+    public boolean ranksByScore() { return firstKey instanceof FirstKey.Score; }
+
+    @Override
+    public boolean ranksByValue() { return firstKey instanceof FirstKey.Value; }
+
+    @Override
+    public boolean hasRaisedBar() {
+        boolean raised = bar < barWhenAsked;
+        barWhenAsked = bar;
+        return raised;
+    }
+
+    /** The highest key with which a later document can get onto the page. */
+    private long lastKey() {
+        return tiesByDoc && bar > Long.MIN_VALUE ? bar - 1 : bar;
+    }
+
+    @Override
+    public float leastScore() {
+        float least = ranksByScore() && bar < Long.MAX_VALUE ? FirstKey.Score.scoreOf(lastKey()) : 0;
+        // Where scores overflow or vanish, nothing bounds their rounding.
+        return least >= Float.MIN_NORMAL && least < Float.MAX_VALUE ? least : 0;
+    }
+
+    @Override
+    public @Nullable NumberRange valuesOfInterest() {
+        return firstKey instanceof FirstKey.Value value && bar < Long.MAX_VALUE
+                ? value.between(shown == null ? Long.MIN_VALUE : shown, lastKey())
+                : null;
     }
 
     private boolean admits(long key) {

@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.search.match.NumberRange;
 import io.sluice.search.column.PackedNumbers;
 import io.sluice.search.column.SegmentColumns;
 import java.io.IOException;
@@ -37,7 +38,9 @@ sealed interface FirstKey {
             return keyOf((Float) value);
         }
 
-        private static long keyOf(float score) {
+        static float scoreOf(long key) { return NumericUtils.sortableIntToFloat((int) ~key); }
+
+ private static long keyOf(float score) {
             return ~NumericUtils.floatToSortableInt(score);
         }
 
@@ -90,6 +93,12 @@ sealed interface FirstKey {
                 file = SortedNumericSelector.wrap(
                         DocValues.getSortedNumeric(reader, by.getField()), by.getSelector(), SortField.Type.LONG);
             for (int i = 0; i < size; i++) keys[i] = (file.advanceExact(docs[i]) ? file.longValue() : missing) ^ flip;
+        }
+
+        /** The values with these keys, both included. Null if a document without a value has one of them. */
+        @Nullable NumberRange between(long first, long last) {
+            if (first <= (missing ^ flip) && (missing ^ flip) <= last) return null;
+            return flip == 0 ? new NumberRange(by.getField(), first, last) : new NumberRange(by.getField(), ~last, ~first);
         }
 
         /** The codes are read first, so that their cache misses overlap. */

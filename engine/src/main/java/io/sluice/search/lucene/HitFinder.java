@@ -88,7 +88,8 @@ final class HitFinder {
             group.scan(plan.hitQuery, pageEnd.onlyLater(collector));
             return counted(countLimit, hits(collector.topDocs().scoreDocs));
         }
-        ScoreDoc[] best = best(countLimit);
+        if (ranksInOnePass()) return listed(countLimit);
+ ScoreDoc[] best = best(countLimit);
         if (best != null)
             // A page that is not full has every match.
             return best.length < request.window() && pageEnd == null
@@ -96,7 +97,7 @@ final class HitFinder {
                     : counted(countLimit, hits(best));
         if (use() == Shortlist.Use.FIRST_FEW
                 ? group.isShortlisted(plan.hitQuery, use())
-                : group.listsQuickly(plan.hitQuery)) return listed();
+                : group.listsQuickly(plan.hitQuery)) return listed(countLimit);
         TopDocsCollector<?> collector = collector(Math.max(0, countLimit));
         group.scan(plan.hitQuery, collector);
         TopDocs top = collector.topDocs();
@@ -112,7 +113,17 @@ final class HitFinder {
         return inDocOrder ? Shortlist.Use.FIRST_FEW : Shortlist.Use.RANKING;
     }
 
-    private Matches listed() throws IOException {
+    private boolean ranksInOnePass() throws IOException {
+        if (use() != Shortlist.Use.RANKING) return false;
+        if (group.isShortlisted(plan.hitQuery, use())) return true;
+        if (!plan.sort.isEmpty() && FirstKey.of(plan.sort.getFirst().field(), group.shards.getFirst().columns) == null) return false;
+        for (ShardScanner shard : group.shards) {
+            if (!shard.ranksByNotes(plan.hitQuery)) return false;
+        }
+        return true;
+    }
+
+    private Matches listed(int countLimit) throws IOException {
         // A collector that has counted enough prepares to skip, which is wasted if it is shown every match anyway.
         TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
         Finalists finalists = plan.sort.isEmpty()
@@ -120,9 +131,10 @@ final class HitFinder {
                         group, Sort.RELEVANCE, after == null ? null : after.score(), request.window(), collector)
                 : new Finalists(
                         group, sort(), pageEnd == null ? null : pageEnd.values()[0], request.window(), collector);
-        group.list(plan.hitQuery, finalists);
+        boolean sawAll = group.list(plan.hitQuery, finalists);
         finalists.finish();
-        return matches(finalists.seen(), false, hits(collector.topDocs().scoreDocs));
+        List<Hit> hits = hits(collector.topDocs().scoreDocs);
+ return sawAll ? matches(finalists.seen(), false, hits) : counted(countLimit, hits);
     }
 
     private Matches counted(int countLimit, List<Hit> hits) throws IOException {

@@ -36,9 +36,11 @@ final class ShardGroup implements Closeable {
         forEach(collector, (shard, own) -> shard.scan(query, own));
     }
 
-    /** Only if it {@link #listsQuickly}. */
-    void list(Conjunction query, MatchSink sink) throws IOException {
-        for (int i = 0; i < starts.length; i++) shards.get(i).list(query, starts[i], sink);
+    /** Only if it {@link #listsQuickly}. Returns whether the sink was given every match. */
+    boolean list(Conjunction query, MatchSink sink) throws IOException {
+        boolean all = true;
+        for (int i = 0; i < starts.length; i++) all &= shards.get(i).list(query, starts[i], sink);
+        return all;
     }
 
     private interface Search {

@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import org.apache.lucene.util.IntsRef;
 import io.sluice.error.SluiceException;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.clause.KnownTerms;
@@ -42,9 +43,11 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     private static final int LARGE_SEGMENT_DOCS = 100_000;
     private static final double MAX_SHARE_TO_LIST = 0.25;
     private static final double MAX_SHARE_TO_SCORE = 0.125;
-    private static final int DOCS_SCORED_AT_ONCE = 1_024;
+    
 
-    final int rank;
+    private static final int FIRST_POSTINGS = 1_024;
+
+ final int rank;
     final Lexicon lexicon;
     final Kept kept;
     final SegmentColumns columns;
@@ -114,7 +117,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     }
 
     /** The last is remembered. */
-    private Condition conditionOf(Conjunction query) throws IOException {
+    Condition conditionOf(Conjunction query) throws IOException {
         if (condition == null || !query.equals(compiledFor))
             condition = conditions().of(query.whole);
         compiledFor = query;
@@ -135,16 +138,15 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     /** The first matches, ascending. */
     int[] first(Conjunction query, int wanted) throws IOException {
         Condition matching = conditionOf(query);
-        MatchBatch batch = new MatchBatch();
         int[] docs = new int[wanted];
         int found = 0;
         for (LeafReaderContext segment : leafContexts) {
             if (found == wanted) break;
             Scan scan = new Scan(matching, segment, 0, segment.reader().maxDoc(), pulse::beat);
-            while (found < wanted && scan.nextFew(batch)) {
-                for (int i = 0; i < batch.size() && found < wanted; i++)
-                    docs[found++] = segment.docBase + batch.docs()[i];
-            }
+            while (found < wanted && scan.reached() < segment.reader().maxDoc()) {
+ IntsRef some = scan.step(FIRST_POSTINGS);
+ for (int i = 0; i < some.length && found < wanted; i++) docs[found++] = segment.docBase + some.ints[i];
+ }
         }
         return Arrays.copyOf(docs, found);
     }
@@ -153,36 +155,26 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     boolean listsQuickly(Conjunction query) throws IOException {
         if (shortlist(query, Shortlist.Use.RANKING) != null || leafContexts.isEmpty()) return true;
         if (query.scoring && (query.scored == null || !ListScorer.hasOnlyTerms(rewrite(query.scored)))) return false;
-        return conditionOf(query).shareOf(lexicon.largest())
-                <= (query.scoring ? MAX_SHARE_TO_SCORE : MAX_SHARE_TO_LIST);
+        LeafReaderContext largest = lexicon.largest();
+        double share = query.scoring ? MAX_SHARE_TO_SCORE : MAX_SHARE_TO_LIST;
+        // The terms alone mostly tell, and spare estimating a range.
+        return Listing.bound(conditionOf(query), largest) <= share * largest.reader().maxDoc()
+                || conditionOf(query).shareOf(largest) <= share;
     }
 
-    /** The base is the number of the shard's first document in its group. */
-    void list(Conjunction query, int base, MatchSink sink) throws IOException {
+    /** Whether terms in memory lead it, so that a {@link Ranking} skips most matches. */
+    boolean ranksByNotes(Conjunction query) throws IOException {
+        if (alreadyListed(query) != null || leafContexts.isEmpty()) return true;
+        if (!listsQuickly(query) || !Shortlist.opensCheaply(conditionOf(query))) return false;
+        // Totals are counted in the first segments, so those are the first to have terms in memory.
+        return Scan.readsNotes(conditionOf(query), lexicon.largest())
+                || Scan.readsNotes(conditionOf(query), leafContexts.getFirst());
+    }
+
+    /** As {@link Ranking#run}. */
+    boolean list(Conjunction query, int base, MatchSink sink) throws IOException {
         Listing few = alreadyListed(query);
-        if (few != null && few.size() == 0) return;
-        Condition matching = few != null ? new Condition.Listed(few) : conditionOf(query);
-        ListScorer scorer = query.scoring && query.scored != null ? ListScorer.of(query.scored, this, lexicon) : null;
-        MatchBatch batch = new MatchBatch();
-        for (LeafReaderContext segment : leafContexts) {
-            if (matching.rulesOut(segment)) continue;
-            Scan scan = new Scan(matching, segment, 0, segment.reader().maxDoc(), pulse::beat);
-            ListScorer.Cursor scores = scorer == null ? null : scorer.open(segment);
-            sink.open(segment, base + segment.docBase);
-            while (scan.next(batch)) {
-                if (scores == null) sink.take(batch.docs(), null, batch.size());
-                else score(batch, scores, sink);
-            }
-        }
-    }
-
-    /** A few at a time, since each word of the query needs a score for each. */
-    private static void score(MatchBatch batch, ListScorer.Cursor scores, MatchSink sink) throws IOException {
-        for (int from = 0; from < batch.size(); from += DOCS_SCORED_AT_ONCE) {
-            int size = Math.min(DOCS_SCORED_AT_ONCE, batch.size() - from);
-            int[] docs = from == 0 ? batch.docs() : Arrays.copyOfRange(batch.docs(), from, from + size);
-            sink.take(docs, scores.score(docs, size), size);
-        }
+        return (few != null && few.size() == 0) || new Ranking(this, query, sink).run(few, base);
     }
 
     /** Lets Lucene skip what the collector has no use for. */

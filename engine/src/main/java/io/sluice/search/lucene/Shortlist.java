@@ -18,7 +18,10 @@ final class Shortlist {
     private static final int MATCHES_A_SHARD = 4_096;
     /** And skipping through so many documents as much as ranking one. */
     private static final int DOCS_A_MATCH = 256;
-    /** Facets must visit every match anyway, unless their counts are kept. */
+    /** A total usually counts so many anyway. More are listed only if they are a small part of the postings that lead. */
+ private static final int FEW_TO_RANK = 12_288;
+
+ /** Facets must visit every match anyway, unless their counts are kept. */
     private static final int MORE_FOR_FACETS = 2;
     /** With a clause that is costly to open, a list is begun only if a term leaves so few that it will be finished. */
     private static final int SURELY_FEW = 16_384;
@@ -41,6 +44,8 @@ final class Shortlist {
         int docs = shard.getIndexReader().maxDoc();
         long most = (long) Thresholds.size(MATCHES_A_SHARD, 0) + docs / Thresholds.size(DOCS_A_MATCH, 16);
         if (use == Use.FACETS) most *= MORE_FOR_FACETS;
+        else if (most > FEW_TO_RANK)
+            most = Math.clamp(Listing.bound(condition, segments) / Ranking.POSTINGS_A_MATCH, FEW_TO_RANK, most);
         if (use == Use.FIRST_FEW || !opensCheaply(condition)) {
             if (Listing.bound(condition, segments) > Math.min(SURELY_FEW, docs / DOCS_A_MATCH_OF_SURELY_FEW))
                 return null;
@@ -51,7 +56,7 @@ final class Shortlist {
         return listing;
     }
 
-    private static boolean opensCheaply(Condition condition) {
+    static boolean opensCheaply(Condition condition) {
         return switch (condition) {
             case Condition.All all -> openCheaply(all.required()) && openCheaply(all.excluded());
             case Condition.HasChild nested -> opensCheaply(nested.child());

@@ -19,7 +19,7 @@ final class AllMatcher extends Matcher {
     private static final int LISTED_PER_SKIP = 48;
 
     /** Going through so many documents costs as much as having Lucene estimate a clause. */
-    private static final int DOCS_AN_ESTIMATE = 32_768;
+    static final int DOCS_AN_ESTIMATE = 32_768;
     /** Lucene takes so many times longer to list a document. */
     private static final int DOCS_A_DOC_OF_LUCENE = 8;
 

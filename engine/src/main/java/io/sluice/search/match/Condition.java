@@ -41,6 +41,16 @@ public sealed interface Condition {
 
     /** At least one is required. */
     record All(List<Condition> required, List<Condition> excluded) implements Condition {
+        /** The same, and one more that is required. */
+        public All and(Condition first) {
+            List<Condition> more = new ArrayList<>(required.size() + 1);
+            more.add(first);
+            for (Condition member : required) {
+                if (!(member instanceof Everything)) more.add(member);
+            }
+            return new All(more, excluded);
+        }
+
         @Override
         public boolean rulesOut(LeafReaderContext segment) throws IOException {
             for (Condition member : required) {
@@ -135,6 +145,15 @@ public sealed interface Condition {
             Descent descent = Descent.of(segment.reader(), level, path);
             return descent == null ? nothing() : new ParentMatcher(descent, child.open(segment));
         }
+    }
+
+    /** Another condition, of whose matches a {@link Scan} may leave out those that the hint has no use for. */
+    record Hinted(Condition condition, Hint hint) implements Condition {
+        @Override
+        public boolean rulesOut(LeafReaderContext segment) throws IOException { return condition.rulesOut(segment); }
+
+        @Override
+        public Matcher open(LeafReaderContext segment) throws IOException { return condition.open(segment); }
     }
 
     /** The live matches of another condition, which are already found. It is for a {@link Scan} alone. */

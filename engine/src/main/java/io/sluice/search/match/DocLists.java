@@ -1,5 +1,7 @@
 package io.sluice.search.match;
 
+import java.util.List;
+import io.sluice.index.reader.Position;
 import java.util.Arrays;
 import org.apache.lucene.util.VectorUtil;
 
@@ -15,6 +17,30 @@ public final class DocLists {
             if (distinct == 0 || docs[i] != docs[distinct - 1]) docs[distinct++] = docs[i];
         }
         return distinct;
+    }
+
+    /** Closes up the live ones from one place up to another, and returns where they end. */
+    static int keepLive(Position position, int[] docs, int first, int end) {
+        if (position.deletedCount() == 0) return end;
+        int kept = first;
+        for (int i = first; i < end; i++) {
+            int doc = docs[i];
+            docs[kept] = doc;
+            kept += position.isLive(doc) ? 1 : 0;
+        }
+        return kept;
+    }
+
+    /** The size is that of all together. */
+    static int[] joined(List<int[]> parts, int size) {
+        if (parts.size() == 1) return parts.getFirst();
+        int[] all = new int[size];
+        int end = 0;
+        for (int[] part : parts) {
+            System.arraycopy(part, 0, all, end, part.length);
+            end += part.length;
+        }
+        return all;
     }
 
     /** Leaves those that are not in the part, and returns how many they are. Both are ascending. */

@@ -39,4 +39,7 @@ final class EveryMatcher extends Matcher {
     void list(int from, int to, IntsRefBuilder out) {
         for (int doc = from; doc < to; doc++) out.append(doc);
     }
+
+@Override
+ int sift(int[] docs, int size, boolean wanted) { return wanted ? size : 0; }
 }

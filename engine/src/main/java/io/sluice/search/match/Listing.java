@@ -1,5 +1,7 @@
 package io.sluice.search.match;
 
+import org.apache.lucene.util.IntsRef;
+import java.util.ArrayList;
 import io.sluice.search.column.MatchBatch;
 import java.io.IOException;
 import java.util.Arrays;
@@ -39,8 +41,8 @@ public final class Listing {
             throws IOException {
         int[][] bySegment = new int[segments.size()][];
         Arrays.fill(bySegment, NONE);
-        MatchBatch batch = new MatchBatch();
-        int[] docs = NONE;
+        List<int[]> steps = new ArrayList<>();
+ int postings = 2 * SAMPLE;
         long earlier = 0;
         for (LeafReaderContext segment : segments) {
             if (condition.rulesOut(segment)) continue;
@@ -52,17 +54,19 @@ public final class Listing {
             }
             Scan scan = new Scan(condition, segment, 0, segment.reader().maxDoc(), pulse);
             int size = 0;
-            while (scan.next(batch)) {
-                long found = earlier + size + batch.size();
+            steps.clear();
+ while (scan.reached() < segment.reader().maxDoc()) {
+ IntsRef some = scan.step(postings);
+ postings = Math.min(2 * postings, Scan.LONG_STEP);
+ long found = earlier + size + some.length;
                 double expected =
                         (double) found * segment.parent.reader().maxDoc() / (segment.docBase + scan.reached());
                 if (found > most || (found >= SAMPLE && expected > most && bound(condition, segments) > most))
                     return null;
-                docs = ArrayUtil.grow(docs, size + batch.size());
-                System.arraycopy(batch.docs(), 0, docs, size, batch.size());
-                size += batch.size();
+                if (some.length > 0) steps.add(Arrays.copyOf(some.ints, some.length));
+ size += some.length;
             }
-            if (size > 0) bySegment[segment.ord] = Arrays.copyOf(docs, size);
+            if (size > 0) bySegment[segment.ord] = DocLists.joined(steps, size);
             earlier += size;
         }
         return new Listing(bySegment);
@@ -86,7 +90,9 @@ public final class Listing {
                 docs = 0;
                 for (Condition member : any.members()) docs += bound(member, segment);
             }
-            default -> {}
+            case Condition.HasChild nested -> docs = bound(nested.child(), segment);
+ case Condition.Hinted hinted -> docs = bound(hinted.condition(), segment);
+ default -> {}
         }
         return docs;
     }

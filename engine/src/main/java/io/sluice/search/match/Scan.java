@@ -1,41 +1,37 @@
 package io.sluice.search.match;
 
-import io.sluice.index.reader.LiveSegment;
-import io.sluice.index.reader.Position;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes once through the live matches in a part of one segment. If some required clause is rare, it lists its documents a batch at a
- * time, and the others sift them, so that the work follows that clause and not the segment. If all are common, a {@link WindowScan}
- * combines them as bits.
+ * Goes once through the live matches in a part of one segment. If some required clause is rare, it {@link Leads leads}, so that the
+ * work follows that clause and not the segment. If all are common, a {@link WindowScan} combines them as bits.
  */
 public final class Scan {
-    /** A clause with a document in so many is as quick to list as to combine as bits. */
-    private static final int DOCS_A_POSTING_OF_A_LEAD = 48;
-    /** No window is worth making for so few. */
-    private static final int FEW_DOCS = 256;
-    /** A batch of so many stays in the processor's first cache. */
-    private static final int DOCS_A_STEP = 2_048;
+    /** A step through so many postings takes far longer than starting it, and far less than a millisecond. */
+    public static final int LONG_STEP = 16_384;
 
-    private final LeafReaderContext segment;
+    /** About a batch of matches. */
+    private static final int SHORT_STEP = 4_096;
+
     private final Runnable pulse;
     private final int end;
-    private final IntsRefBuilder found = new IntsRefBuilder();
-    private @Nullable Matcher led;
+    private List<Lead> leads = List.of();
     private @Nullable WindowScan windows;
+    private @Nullable MatchBatch ofWindows;
+
     /** Matches that are found, and not yet given out. */
     private int[] waiting = IntsRef.EMPTY_INTS;
 
     private int nextWaiting;
     private int endOfWaiting;
-    private long step;
     private int next;
 
     /**
@@ -43,90 +39,92 @@ public final class Scan {
      * @param pulse throws if the search is to stop
      */
     public Scan(Condition condition, LeafReaderContext segment, int from, int to, Runnable pulse) throws IOException {
-        this.segment = segment;
         this.pulse = pulse;
-        this.next = from;
+        this.next = to;
         this.end = to;
         if (condition.rulesOut(segment)) return;
         if (condition instanceof Condition.Listed(Listing listing)) {
             waiting = listing.in(segment);
-            nextWaiting = placeOf(waiting, from);
-            endOfWaiting = placeOf(waiting, to);
+            nextWaiting = from == 0 ? 0 : placeOf(waiting, from);
+            endOfWaiting = to == segment.reader().maxDoc() ? waiting.length : placeOf(waiting, to);
             return;
         }
-        Matcher matcher = condition.open(segment);
-        int maxDoc = segment.reader().maxDoc();
-        long leads = matcher.roughCost();
-        if (leads <= Thresholds.size(FEW_DOCS, 0) || leads <= maxDoc / Thresholds.size(DOCS_A_POSTING_OF_A_LEAD, 5)) {
-            led = matcher;
-            step = Math.max(1, (long) Thresholds.size(DOCS_A_STEP, 16) * maxDoc / Math.max(1, leads));
-        } else {
-            windows = new WindowScan(condition, segment, from, to, pulse);
-        }
+        next = from;
+        leads = Leads.of(condition, segment);
+        if (leads.isEmpty())
+ windows = new WindowScan(condition instanceof Condition.Hinted hinted ? hinted.condition() : condition, segment, from, to, pulse); }
+
+    /** Whether a term that leads the condition there has its postings in memory, and room for notes beside them. */
+    public static boolean readsNotes(Condition condition, LeafReaderContext segment) throws IOException {
+        return Leads.of(condition, segment).stream().anyMatch(NotedLead.class::isInstance);
     }
 
     /** Replaces the batch's documents with the next matches. Returns false if there are no more. */
     public boolean next(MatchBatch batch) throws IOException {
         if (windows != null) return windows.next(batch);
         batch.clear();
-        while (!batch.isFull() && addSome(batch)) pulse.run();
-        return batch.size() > 0;
-    }
-
-    /** Like {@link #next}, but it stops soon after the first match. */
-    public boolean nextFew(MatchBatch batch) throws IOException {
-        if (windows != null) return windows.nextFew(batch);
-        batch.clear();
-        while (batch.size() == 0 && addSome(batch)) pulse.run();
+        nextWaiting += fill(batch, waiting, nextWaiting, endOfWaiting);
+        while (!batch.isFull() && next < end) {
+            IntsRef found = step(SHORT_STEP);
+            int taken = fill(batch, found.ints, 0, found.length);
+            if (taken == found.length) continue;
+            waiting = Arrays.copyOfRange(found.ints, taken, found.length);
+            nextWaiting = 0;
+            endOfWaiting = waiting.length;
+        }
+        pulse.run();
         return batch.size() > 0;
     }
 
     /** Counts the matches, and may stop once they are more than the limit. */
     public long count(long limit, MatchBatch batch) throws IOException {
         if (windows != null) return windows.count(limit, batch);
-        long count = 0;
-        while (count <= limit && nextFew(batch)) count += batch.size();
+        long count = endOfWaiting - nextWaiting;
+        nextWaiting = endOfWaiting;
+        while (count <= limit && next < end) count += step(SHORT_STEP).length;
         return count;
     }
 
-    /** The first document that it has not yet looked at. */
-    int reached() {
+    /** The first document that it has not yet looked at: a multiple of 64, or the end. */
+    public int reached() {
         return windows != null ? windows.reached() : next;
     }
 
-    /** Returns false if it was at the end. In a sorted segment one step may find more than many batches take. */
-    private boolean addSome(MatchBatch batch) throws IOException {
-        if (nextWaiting == endOfWaiting) {
-            if (led == null || next == end) return false;
-            step(led);
+    /**
+     * In place of {@link #next}, for a condition that is not already listed, until the end is {@link #reached}.
+     *
+     * @return the matches among about so many more postings of the clause that leads, at the start of an array that this thread's next
+     *     step of any scan overwrites
+     */
+    public IntsRef step(int postings) throws IOException {
+        if (windows != null) {
+            if (ofWindows == null) ofWindows = new MatchBatch();
+            boolean _ = postings < LONG_STEP ? windows.nextFew(ofWindows) : windows.next(ofWindows);
+            return new IntsRef(ofWindows.docs(), 0, ofWindows.size());
         }
-        while (nextWaiting < endOfWaiting && !batch.isFull()) batch.add(waiting[nextWaiting++]);
-        return true;
-    }
-
-    private void step(Matcher matcher) throws IOException {
-        int to = (int) Math.min(end, next + step);
-        found.clear();
-        matcher.list(next, to, found);
+        pulse.run();
+        long reach = end;
+        for (Lead lead : leads) reach = Math.min(reach, lead.reach(next, Thresholds.size(postings, 1 + postings / 100)));
+        int to = (int) Math.min(end, (reach | (Long.SIZE - 1)) + 1);
+        Workbench bench = Workbench.ofThisThread();
+        IntsRefBuilder found = bench.found();
+        for (Lead lead : leads) {
+            int earlier = found.length();
+            lead.list(next, to, found);
+            if (earlier > 0 && earlier < found.length())
+                found.setLength(DocLists.unite(found.ints(), 0, earlier, found.length(), bench.spare(found.length())));
+        }
         next = to;
-        waiting = found.ints();
-        nextWaiting = 0;
-        endOfWaiting = found.length() == 0 ? 0 : keepLive(waiting, found.length());
-    }
-
-    private int keepLive(int[] docs, int size) {
-        Position position = LiveSegment.of(segment.reader()).position();
-        if (position.deletedCount() == 0) return size;
-        int kept = 0;
-        for (int i = 0; i < size; i++) {
-            docs[kept] = docs[i];
-            kept += position.isLive(docs[i]) ? 1 : 0;
-        }
-        return kept;
+        return found.get();
     }
 
     private static int placeOf(int[] docs, int doc) {
         int place = Arrays.binarySearch(docs, doc);
         return place < 0 ? ~place : place;
     }
+
+private static int fill(MatchBatch batch, int[] docs, int from, int to) {
+ int end = from;
+ while (end < to && !batch.isFull()) batch.add(docs[end++]);
+ return end - from; }
 }

@@ -19,7 +19,6 @@ final class TermMatcher extends Matcher {
     private final LeafReaderContext segment;
     private final int docFreq;
     private @Nullable HeldDocs held;
-    private HeldDocs.@Nullable Cursor cursor;
     private @Nullable DocIdSetIterator file;
 
     TermMatcher(ShardTerm term, LeafReaderContext segment) throws IOException {
@@ -48,11 +47,9 @@ final class TermMatcher extends Matcher {
     }
 
     /** Null if the work, in postings decoded, must be done on the file. */
-    private HeldDocs.@Nullable Cursor inMemory(long work) throws IOException {
-        if (cursor != null) return cursor;
-        held = term.docs(segment, work);
-        if (held != null) cursor = held.cursor();
-        return cursor;
+    private @Nullable HeldDocs inMemory(long work) throws IOException {
+        if (held == null) held = term.docs(segment, work);
+        return held;
     }
 
     private long postingsAmong(int docs) {
@@ -67,13 +64,13 @@ final class TermMatcher extends Matcher {
 
     @Override
     public boolean matches(int doc) throws IOException {
-        HeldDocs.Cursor docs = file != null && file.docID() >= doc ? null : inMemory(0);
+        HeldDocs docs = file != null && file.docID() >= doc ? null : inMemory(0);
         return docs != null ? docs.has(doc) : fileFrom(doc).docID() == doc;
     }
 
     @Override
     int sift(int[] docs, int size, boolean wanted) throws IOException {
-        HeldDocs.Cursor own = inMemory((long) POSTINGS_A_SKIP * size);
+        HeldDocs own = inMemory((long) POSTINGS_A_SKIP * size);
         if (own != null) return own.sift(docs, size, wanted);
         int kept = 0;
         for (int i = 0; i < size; i++) {
@@ -84,7 +81,7 @@ final class TermMatcher extends Matcher {
 
     @Override
     int addTo(FixedBitSet window, int from, int to) throws IOException {
-        HeldDocs.Cursor docs = inMemory(postingsAmong(to - from));
+        HeldDocs docs = inMemory(postingsAmong(to - from));
         if (docs != null) return docs.addTo(window, from, to);
         DocIdSetIterator each = fileFrom(from);
         if (each.docID() < to) each.intoBitSet(to, window, from);
@@ -93,7 +90,7 @@ final class TermMatcher extends Matcher {
 
     @Override
     void list(int from, int to, IntsRefBuilder out) throws IOException {
-        HeldDocs.Cursor docs = inMemory(postingsAmong(to - from));
+        HeldDocs docs = inMemory(postingsAmong(to - from));
         if (docs != null) {
             docs.list(from, to, out);
             return;

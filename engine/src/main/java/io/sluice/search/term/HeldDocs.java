@@ -1,12 +1,11 @@
 package io.sluice.search.term;
 
+import org.apache.lucene.util.BitSetIterator;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRefBuilder;
-import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,37 +13,31 @@ import org.jspecify.annotations.Nullable;
  * other a list. Immutable.
  */
 public final class HeldDocs {
-    /** From here bits take at most twice the list's memory, and answer in a third of its time. */
+    /** From here bits take at most four times the list's memory, and answer in half its time. */
     private static final int DOCS_A_POSTING_OF_BITS = 64;
 
-    private static final int LONG_STEP = 256;
     private static final int OVERHEAD_BYTES = 48;
-    private static final int[] NO_LIST = {};
+    private static final FixedBitSet NO_BITS = new FixedBitSet(0);
 
-    /** It ends with {@link DocIdSetIterator#NO_MORE_DOCS}. Empty if there are bits. */
-    private final int[] list;
+    private final @Nullable PostingList list;
 
-    private final @Nullable FixedBitSet bits;
+    /** Empty if there is a list. */
+    private final FixedBitSet bits;
 
-    private HeldDocs(int[] list, @Nullable FixedBitSet bits) {
+    private HeldDocs(@Nullable PostingList list, FixedBitSet bits) {
         this.list = list;
         this.bits = bits;
     }
 
     static HeldDocs of(FixedBitSet bits) {
-        return new HeldDocs(NO_LIST, bits);
+        return new HeldDocs(null, bits);
     }
 
     static HeldDocs read(PostingsEnum postings, int docFreq, int maxDoc) throws IOException {
-        if (isCommon(docFreq, maxDoc)) {
-            FixedBitSet bits = new FixedBitSet(maxDoc);
-            bits.or(postings);
-            return of(bits);
-        }
-        int[] list = new int[docFreq + 1];
-        for (int i = 0; i < docFreq; i++) list[i] = postings.nextDoc();
-        list[docFreq] = DocIdSetIterator.NO_MORE_DOCS;
-        return new HeldDocs(list, null);
+        if (!isCommon(docFreq, maxDoc)) return new HeldDocs(new PostingList(postings, docFreq, maxDoc), NO_BITS);
+        FixedBitSet bits = new FixedBitSet(maxDoc);
+        bits.or(postings);
+        return of(bits);
     }
 
     private static boolean isCommon(int docFreq, int maxDoc) {
@@ -52,88 +45,55 @@ public final class HeldDocs {
     }
 
     static long bytesFor(int docFreq, int maxDoc) {
-        return OVERHEAD_BYTES + (isCommon(docFreq, maxDoc) ? maxDoc / Byte.SIZE : (long) Integer.BYTES * docFreq);
+        return OVERHEAD_BYTES + (isCommon(docFreq, maxDoc) ? maxDoc / Byte.SIZE : PostingList.bytesFor(docFreq, maxDoc));
     }
 
     /** Null if it is a list. They must not be changed. */
     public @Nullable FixedBitSet bits() {
-        return bits;
+        return list == null ? bits : null;
     }
 
-    public Cursor cursor() {
-        return new Cursor();
+    @Nullable PostingList list() {
+        return list;
     }
 
-    /** Each call must be about documents that are not before those of the last. */
-    public final class Cursor {
-        private int at;
+    PostingList asList(int docFreq) throws IOException {
+ return list != null ? list : new PostingList(new BitSetIterator(bits, docFreq), docFreq, bits.length()); }
 
-        private Cursor() {}
-
-        /** The place in the list of this document, or of the first after it. */
-        int placeOf(int doc) {
-            at = seek(list, at, doc);
-            return at;
-        }
-
-        int docAt(int place) {
-            return list[place];
-        }
-
-        public boolean has(int doc) {
-            return bits != null ? bits.get(doc) : list[placeOf(doc)] == doc;
-        }
-
-        /** Keeps the ascending documents that have the term, or those that lack it, and returns how many they are. */
-        public int sift(int[] docs, int size, boolean wanted) {
-            return bits != null ? siftByBits(bits.getBits(), docs, size, wanted) : siftByList(docs, size, wanted);
-        }
-
-        private int siftByList(int[] docs, int size, boolean wanted) {
-            int[] own = list;
-            int place = at;
-            int kept = 0;
-            for (int i = 0; i < size; i++) {
-                int doc = docs[i];
-                place = seek(own, place, doc);
-                docs[kept] = doc;
-                kept += (own[place] == doc) == wanted ? 1 : 0;
-            }
-            at = place;
-            return kept;
-        }
-
-        /** Appends those from one document up to another. */
-        public void list(int from, int to, IntsRefBuilder out) {
-            if (bits != null) {
-                listBits(bits.getBits(), from, to, out);
-                return;
-            }
-            int first = placeOf(from);
-            int count = placeOf(to) - first;
-            out.grow(out.length() + count);
-            System.arraycopy(list, first, out.ints(), out.length(), count);
-            out.setLength(out.length() + count);
-        }
-
-        /** Adds them to a window that begins at {@code from}. Returns a document that is not after the next. */
-        public int addTo(FixedBitSet window, int from, int to) {
-            if (bits != null) {
-                FixedBitSet.orRange(bits, from, window, 0, to - from);
-                return to;
-            }
-            int place = placeOf(from);
-            for (; list[place] < to; place++) window.set(list[place] - from);
-            at = place;
-            return list[place];
-        }
+ public boolean has(int doc) {
+        return list == null ? bits.get(doc) : list.has(doc);
     }
 
-    private static int seek(int[] list, int from, int doc) {
-        if (list[from] >= doc) return from;
-        int place = from;
-        while (place + LONG_STEP < list.length && list[place + LONG_STEP] < doc) place += LONG_STEP;
-        return VectorUtil.findNextGEQ(list, doc, place, list.length);
+    /** Keeps the documents that have the term, or those that lack it, and returns how many they are. */
+    public int sift(int[] docs, int size, boolean wanted) {
+        if (list == null) return siftByBits(bits.getBits(), docs, size, wanted);
+        int[] places = Desk.ofThisThread().places;
+        int flip = wanted ? 1 : 0;
+        int kept = 0;
+        for (int from = 0; from < size; from += Desk.SIZE) {
+            int count = Math.min(Desk.SIZE, size - from);
+            list.find(docs, from, count, places);
+            for (int i = 0; i < count; i++) {
+                docs[kept] = docs[from + i];
+                kept += (places[i] >>> 31) ^ flip;
+            }
+        }
+        return kept;
+    }
+
+    /** Appends those from one document up to another. */
+    public void list(int from, int to, IntsRefBuilder out) {
+        if (list == null) listBits(bits.getBits(), from, to, out);
+        else list.list(list.placeOf(from), list.placeOf(to), out);
+    }
+
+    /** Adds them to a window that begins at {@code from}. Returns a document that is not after the next. */
+    public int addTo(FixedBitSet window, int from, int to) {
+        if (list == null) {
+            FixedBitSet.orRange(bits, from, window, 0, to - from);
+            return to;
+        }
+        return list.addTo(window, from, to);
     }
 
     /** No branch depends on a bit, so the cache misses overlap. */

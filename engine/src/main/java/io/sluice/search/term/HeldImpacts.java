@@ -1,11 +1,13 @@
 package io.sluice.search.term;
 
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.search.DocAndFloatFeatureBuffer;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.similarities.Similarity.SimScorer;
+import org.apache.lucene.search.similarities.Similarity.BulkSimScorer;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class HeldImpacts {
     static final int MAX_FREQ = 0xFF;
 
-    private static final int OVERHEAD_BYTES = 64;
+    private static final int OVERHEAD_BYTES = 192;
 
     private final HeldDocs docs;
     /** The frequency is the high byte. */
@@ -37,7 +39,7 @@ public final class HeldImpacts {
     /** Null if a document has the term more than {@link #MAX_FREQ} times. */
     static @Nullable HeldImpacts read(
             HeldDocs docs, PostingsEnum postings, int docFreq, @Nullable NumericDocValues lengths) throws IOException {
-        char[] impacts = new char[docFreq];
+        char[] impacts = new char[FixedBitSet.bits2words(docFreq) * Long.SIZE];
         DocAndFloatFeatureBuffer some = new DocAndFloatFeatureBuffer();
         long[] norms = {};
         postings.nextDoc();
@@ -61,34 +63,53 @@ public final class HeldImpacts {
                 + (bits == null ? 0 : (long) Integer.BYTES * bits.getBits().length);
     }
 
-    public HeldDocs.Cursor cursor() {
-        return docs.cursor();
-    }
-
-    /** Scores some ascending documents, and gives {@code absent} to those that lack the term. */
-    public void score(HeldDocs.Cursor cursor, SimScorer scoring, int[] wanted, int size, float[] scores, float absent) {
-        FixedBitSet bits = docs.bits();
-        // The impacts wait in the scores' places, so that their cache misses overlap. None is zero.
-        if (bits != null) gather(bits.getBits(), wanted, size, scores);
-        else gather(cursor, wanted, size, scores);
-        for (int i = 0; i < size; i++) {
-            int impact = (int) scores[i];
-            scores[i] = impact == 0 ? absent : scoring.score(impact >>> Byte.SIZE, (byte) impact);
+    /** Scores some documents, and gives {@code absent} to those that lack the term. */
+    public void score(BulkSimScorer scoring, int[] wanted, int size, float[] scores, float absent) {
+        Desk desk = Desk.ofThisThread();
+        int[] places = desk.places;
+        int[] owners = desk.owners;
+        Arrays.fill(scores, 0, size, absent);
+        for (int from = 0; from < size; from += Desk.SIZE) {
+            int asked = Math.min(Desk.SIZE, size - from);
+            find(wanted, from, asked, places);
+            int count = 0;
+            for (int i = 0; i < asked; i++) {
+                int place = places[i];
+                places[count] = place;
+                owners[count] = from + i;
+                count += ~place >>> 31;
+            }
+            unpack(places, count, desk.freqs, desk.norms);
+            scoring.score(count, desk.freqs, desk.norms, desk.freqs);
+            for (int i = 0; i < count; i++) scores[owners[i]] = desk.freqs[i];
         }
     }
 
-    private void gather(long[] words, int[] wanted, int size, float[] found) {
-        for (int i = 0; i < size; i++) {
-            int doc = wanted[i];
+    private void unpack(int[] places, int count, float[] freqs, long[] norms) {
+        for (int i = 0; i < count; i++) {
+            char impact = impacts[places[i]];
+            freqs[i] = impact >>> Byte.SIZE;
+            norms[i] = (byte) impact;
+        }
+    }
+
+    /** As {@link PostingList#find}. */
+    void find(int[] wanted, int from, int count, int[] places) {
+        PostingList list = docs.list();
+        if (list != null) {
+            list.find(wanted, from, count, places);
+            return;
+        }
+        long[] words = Objects.requireNonNull(docs.bits()).getBits();
+        for (int i = 0; i < count; i++) {
+            int doc = wanted[from + i];
             long through = words[doc >>> 6] << ~doc;
-            found[i] = through < 0 ? impacts[before[doc >>> 6] + Long.bitCount(through) - 1] : 0;
+            places[i] = (before[doc >>> 6] + Long.bitCount(through) - 1) | (int) (~through >> 63);
         }
     }
 
-    private void gather(HeldDocs.Cursor cursor, int[] wanted, int size, float[] found) {
-        for (int i = 0; i < size; i++) {
-            int place = cursor.placeOf(wanted[i]);
-            found[i] = cursor.docAt(place) == wanted[i] ? impacts[place] : 0;
-        }
+    /** Makes a bit for each place in so many words of them, which is clear if its score is below the bar. */
+    public void markReaching(ImpactBar bar, int firstWord, int words, long[] marks) {
+        PostingLanes.markReaching(impacts, firstWord, words, bar.highestNorms, ImpactBar.LAST_FREQ, marks);
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the terms of one shard that a fuzzy word stands for: the same that Lucene would, with the same boosts. */
 final class Neighbours {
     /** Running a fuzzy word's automaton on a segment costs about as much as reading one in so many of its terms. */
-    private static final int TERMS_A_TERM_READ = 8;
+    private static final int TERMS_A_TERM_READ = 16;
 
     private static final int TERMS_AN_AUTOMATON = 4_096;
 
@@ -51,25 +51,29 @@ final class Neighbours {
     }
 
     private boolean search(ShardField field) throws IOException {
-        boolean complete = true;
+        boolean nearCodes = Vocabulary.digitsOf(query.getTerm().bytes()) + word.maxEdits >= Vocabulary.LEAST_DIGITS_OF_A_CODE;
+ boolean complete = true;
         for (LeafReaderContext segment : field.all.segments) {
             Vocabularies.Slot slot = field.vocabulary(segment);
             if (slot == null) return false;
-            Vocabulary vocabulary = slot.held;
-            if (vocabulary == null) {
-                Terms terms = segment.reader().terms(query.getField());
-                if (terms == null) continue;
-                vocabulary = slot.after(TERMS_AN_AUTOMATON + terms.size() / TERMS_A_TERM_READ, terms);
-            }
-            complete &= vocabulary != null;
-            if (vocabulary != null && complete)
-                vocabulary.findNeighbours(
-                        word,
-                        (term, edits) -> found.computeIfAbsent(term, _ -> new Found(term, word.likeness(term, edits)))
-                                .segments
-                                .set(segment.ord));
+            if (segment.ord == 0) slot.keepReady(segment.reader());
+            complete = search(slot, segment, complete);
+            if (nearCodes) complete = search(slot.ofCodes(segment.reader()), segment, complete);
         }
         return complete;
+    }
+
+    /** Returns whether the search is still complete. One that is not only counts toward holding the vocabulary. */
+    private boolean search(Vocabularies.Slot slot, LeafReaderContext segment, boolean complete) throws IOException {
+        Vocabulary vocabulary = slot.held;
+        if (vocabulary == null) {
+            Terms terms = segment.reader().terms(query.getField());
+            if (terms == null) return complete;
+            vocabulary = slot.after(TERMS_AN_AUTOMATON + terms.size() / TERMS_A_TERM_READ, segment.reader());
+        }
+        if (vocabulary == null || !complete) return false;
+        vocabulary.findNeighbours(word, (term, edits) -> found.computeIfAbsent(term, _ -> new Found(term, word.likeness(term, edits))).segments.set(segment.ord));
+        return true;
     }
 
     private List<KnownTerms.Neighbour> nearest(int most, Lexicon lexicon) throws IOException {

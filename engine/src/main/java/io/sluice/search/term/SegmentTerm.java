@@ -15,6 +15,7 @@ final class SegmentTerm {
 
     volatile @Nullable HeldDocs docs;
     volatile @Nullable HeldImpacts impacts;
+ volatile @Nullable PostingNotes notes;
     /** What searches have spent on reading each from the file, in postings decoded. Counts that race may be lost. */
     long spentOnDocs;
 
@@ -32,7 +33,8 @@ final class SegmentTerm {
     }
 
     long heldBytes() {
-        return heldBytes;
+        PostingNotes noted = notes;
+ return heldBytes + (noted == null ? 0 : noted.bytes());
     }
 
     synchronized void hold(HeldDocs read, long bytes) {

@@ -67,7 +67,7 @@ final class ShardField {
         Vocabularies.Slot known = slots[segment.ord];
         if (known != null || all.vocabularies == null) return known;
         if (LiveSegment.of(segment.reader()).position().amends(name)) return null;
-        known = all.vocabularies.of(all.keys[segment.ord], name);
+        known = all.vocabularies.of(LiveSegment.of(segment.reader()), name);
         slots[segment.ord] = known;
         return known;
     }

@@ -17,6 +17,7 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A term in one checkpoint of a shard. It looks in a segment only when asked about it. Any thread may call it. */
@@ -92,7 +93,7 @@ public final class ShardTerm {
         if (vocabulary != null) return vocabulary.mayHave(hash) ? find(segment) : seats[segment.ord].absent;
         SegmentTerm known = find(segment);
         if (slot != null && known.docFreq == 0)
-            slot.after(TERMS_A_LOOK_UP, Terms.getTerms(segment.reader(), term.field()));
+            slot.after(TERMS_A_LOOK_UP, segment.reader());
         return known;
     }
 
@@ -233,6 +234,38 @@ public final class ShardTerm {
                 segment.reader().getNormValues(term.field()));
         here.tooFrequent = read == null;
         return read;
+    }
+
+    /** Null unless its postings are in memory. */
+    public @Nullable PostingNotes notes(LeafReaderContext segment) throws IOException {
+        SegmentTerm here = in(segment);
+        PostingNotes known = here.notes;
+        if (known != null || entry == null || !isNeverAmended()) return known;
+        HeldDocs docs = docs(segment, 0);
+        if (docs == null) return null;
+        long bytes = docs.list() != null ? 0 : PostingList.bytesFor(here.docFreq, segment.reader().maxDoc());
+        PostingList list = entry.read(bytes, () -> docs.asList(here.docFreq));
+        if (list == null) return null;
+        PostingNotes made = new PostingNotes(list, bytes);
+ here.notes = made;
+ onNoted(made.bytes());
+ return made;
+    }
+
+    /** For a large note. Null if there is no room for so many bytes. */
+    public <T> @Nullable T inRoomFor(long bytes, IOSupplier<@Nullable T> maker) throws IOException {
+        return entry == null ? null : entry.read(bytes, maker);
+    }
+
+    public void onNoted(long bytes) {
+        if (entry != null) entry.onGrown(Math.clamp(bytes, 0, Integer.MAX_VALUE));
+    }
+
+    /** As {@link PostingNotes#touchedAt}, before a note is made that a change can outdate. */
+    public @Nullable Touched followChanges(LeafReaderContext segment, PostingNotes notes) {
+        LiveSegment view = LiveSegment.of(segment.reader());
+        ChangedDocs changes = kept == null ? null : kept.changes.of(view);
+        return changes == null ? null : notes.follow(view.position(), changes);
     }
 
     /** For a Lucene query of the term, which then looks in no dictionary. */

@@ -1,5 +1,7 @@
 package io.sluice.search.term;
 
+import org.apache.lucene.util.IntsRefBuilder;
+import org.apache.lucene.index.Terms;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
@@ -11,17 +13,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * The terms of one field of one segment, in memory. It tells at once of most terms that the segment lacks them, and finds the
  * neighbours of a misspelled word with no automaton. Immutable.
+ *
+ * <p>Most terms of a large catalog are <i>codes</i> with many digits, which are too far from any word to be its neighbours. So a
+ * vocabulary has either those or the others.
  */
 final class Vocabulary {
-    private static final int BYTES_A_TERM = 14;
-    private static final int GUESSED_TEXT_BYTES = 12;
+    /** An edit adds one at most. */
+    static final int LEAST_DIGITS_OF_A_CODE = 3;
+
+    /** A dictionary with more has most of the terms that are searched for. */
+    private static final int MOST_TERMS_FILTERED = 1 << 19;
+
+    private static final int BYTES_A_TERM = 2 * Integer.BYTES;
+    private static final int GUESSED_TEXT_BYTES = 18;
 
     private final byte[] text;
     /** Of each term in order, and then the end of the last. */
     private final int[] starts;
     /** Each term's {@link Spelling#outline}. */
     private final int[] outlines;
-    /** A Bloom filter, in which a term has three bits of one word. */
+    /** A Bloom filter of words and codes alike, in which a term has three bits of one word. */
     private final long[] filter;
 
     private Vocabulary(byte[] text, int[] starts, int[] outlines, long[] filter) {
@@ -31,22 +42,33 @@ final class Vocabulary {
         this.filter = filter;
     }
 
-    /** Null if the texts take more than so many bytes. */
-    static @Nullable Vocabulary read(TermsEnum dictionary, int count, long maxBytes) throws IOException {
+    /** Null if it takes more than so many bytes. */
+    static @Nullable Vocabulary read(Terms terms, boolean ofCodes, long maxBytes) throws IOException {
         BytesRefBuilder text = new BytesRefBuilder();
-        int[] starts = new int[count + 1];
-        int[] outlines = new int[count];
-        long[] filter = new long[Integer.highestOneBit(count / 2 + 1)];
-        for (int i = 0; i < count; i++) {
-            BytesRef term = dictionary.next();
-            if (text.length() + term.length > maxBytes) return null;
-            text.append(term);
-            starts[i + 1] = text.length();
-            outlines[i] = Spelling.outline(term);
-            long hash = hash(term);
+        IntsRefBuilder starts = new IntsRefBuilder();
+        IntsRefBuilder outlines = new IntsRefBuilder();
+        boolean filtered = terms.size() <= MOST_TERMS_FILTERED;
+        long[] filter = filtered ? new long[Integer.highestOneBit((int) terms.size() / 2 + 1)] : new long[] {-1};
+        TermsEnum dictionary = terms.iterator();
+        starts.append(0);
+        for (BytesRef term = dictionary.next(); term != null; term = dictionary.next()) {
+            long hash = filtered ? hash(term) : 0;
             filter[wordOf(hash, filter)] |= bitsOf(hash);
+            if ((digitsOf(term) >= LEAST_DIGITS_OF_A_CODE) != ofCodes) continue;
+            if (text.length() + term.length + (long) BYTES_A_TERM * starts.length() > maxBytes) return null;
+            text.append(term);
+            starts.append(text.length());
+            outlines.append(Spelling.outline(term));
         }
-        return new Vocabulary(Arrays.copyOf(text.bytes(), text.length()), starts, outlines, filter);
+        return new Vocabulary(
+                Arrays.copyOf(text.bytes(), text.length()), starts.toIntsRef().ints, outlines.toIntsRef().ints, filter);
+    }
+
+    static int digitsOf(BytesRef term) {
+        int digits = 0;
+        for (int i = term.offset; i < term.offset + term.length; i++)
+            digits += term.bytes[i] >= '0' && term.bytes[i] <= '9' ? 1 : 0;
+        return digits;
     }
 
     static long guessBytes(long terms) {
@@ -54,7 +76,7 @@ final class Vocabulary {
     }
 
     long bytes() {
-        return text.length + (long) BYTES_A_TERM * outlines.length;
+        return text.length + (long) BYTES_A_TERM * outlines.length + (long) Long.BYTES * filter.length;
     }
 
     static long hash(BytesRef term) {

@@ -35,7 +35,7 @@ record Signature(int shard, List<Object> parts) {
             case Condition.Everything everything -> parts.add(everything);
             case Condition.Other other ->
                 isPhrase(other) && parts.add(other.weight().getQuery());
-            case Condition.Listed _ -> false;
+            case Condition.Listed _, Condition.Hinted _ -> false;
             case Condition.HasChild(String level, String path, Condition child) ->
                 parts.add(List.of(level, path)) && add(child, parts);
             case Condition.Any any -> parts.add(Group.ANY) && addAll(any.members(), parts);

@@ -27,8 +27,8 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 
 class NeighboursTest {
-    /** Few, so that most words have many neighbours, and of every length in UTF-8. */
-    private static final int[] LETTERS = "abc{é語😀".codePoints().toArray();
+    /** Few, so that most words have many neighbours, and of every length in UTF-8. With the digit, some words are codes. */
+    private static final int[] LETTERS = "a1c{é語😀".codePoints().toArray();
 
     private final Random random = new Random(1);
 

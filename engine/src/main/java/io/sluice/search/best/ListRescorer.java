@@ -1,0 +1,100 @@
+package io.sluice.search.best;
+
+import io.sluice.query.score.FunctionLimits;
+import io.sluice.query.score.FunctionScoreQuery;
+import io.sluice.query.score.Rescoring;
+import io.sluice.query.score.ScoreBound;
+import io.sluice.search.column.Thresholds;
+import io.sluice.search.match.Condition;
+import io.sluice.search.match.Conditions;
+import io.sluice.search.match.Hint;
+import io.sluice.search.match.NumberRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the functions of a {@code function_score} to another scorer's scores, unless they could not lift one to the bar. */
+final class ListRescorer implements ListScorer {
+    /** Bounding the functions in a segment costs about as much as applying them to so many documents. */
+    private static final int DOCS_A_BOUND = 16;
+
+    private final ListScorer words;
+    private final FunctionScoreQuery query;
+    private final Conditions shard;
+    private final Rescoring functions;
+    private @Nullable FunctionLimits limits;
+    private long docsBeforeBounding;
+    private float least;
+    private float leastOfWords = Float.NEGATIVE_INFINITY;
+    private float[] scores = {};
+    private int[] hopeful = {};
+
+    ListRescorer(ListScorer words, FunctionScoreQuery query, Conditions shard) throws IOException {
+        this.words = words;
+        this.query = query;
+        this.shard = shard;
+        this.functions = query.functions(shard.searcher());
+        this.docsBeforeBounding = Thresholds.size(DOCS_A_BOUND * shard.searcher().getLeafContexts().size(), 0);
+    }
+
+    private FunctionLimits limits() throws IOException {
+        if (limits == null) limits = query.limits(shard.searcher().getIndexReader());
+        return limits;
+    }
+
+    @Override
+    public void raiseBar(float bar) throws IOException {
+        ScoreBound bound = limits == null && docsBeforeBounding > 0 ? null : limits().bound();
+        if (bound == null || mayOverflow(bound)) return;
+        least = bar;
+        leastOfWords = bound.leastFor(bar);
+        words.raiseBar(leastOfWords);
+    }
+
+    /** If so, every match is scored, so that the search fails as Lucene's would. */
+    private boolean mayOverflow(ScoreBound bound) throws IOException {
+        return !(words instanceof FormulaScorer terms && bound.most(terms.most()) < Float.MAX_VALUE);
+    }
+
+    @Override
+    public @Nullable Condition contenders() throws IOException {
+        if (!(words instanceof FormulaScorer terms)) return null;
+        Condition byWords = terms.contenders();
+        FunctionLimits.Floor floor = byWords == null || least == 0 ? null : limits().floorFor(least, terms.most());
+        if (byWords == null || floor == null) return byWords;
+        NumberRange range = new NumberRange(floor.field(), floor.docValue(), Long.MAX_VALUE);
+        return new Condition.Hinted(byWords, new Hint.Values(range, shard.columns()));
+    }
+
+    @Override
+    public boolean hasFewContenders() throws IOException {
+        return words instanceof FormulaScorer && limits().bound() != null && limits().risesWithAField();
+    }
+
+    @Override
+    public Cursor open(LeafReaderContext segment) throws IOException {
+        Cursor inner = words.open(segment);
+        List<ListedNumbers> fields = new ArrayList<>(1);
+        Rescoring.Cursor outer = functions.open(segment, field -> {
+            fields.add(new ListedNumbers(segment.reader(), field, shard.columns()));
+            return fields.getLast();
+        });
+        return (docs, size) -> {
+            float[] ofWords = inner.score(docs, size);
+            scores = ArrayUtil.grow(scores, size);
+            hopeful = ArrayUtil.growNoCopy(hopeful, size);
+            int count = 0;
+            for (int i = 0; i < size; i++) {
+                hopeful[count] = docs[i];
+                count += ofWords[i] < leastOfWords ? 0 : 1;
+            }
+            for (ListedNumbers field : fields) field.load(hopeful, count);
+            for (int i = 0; i < size; i++)
+                scores[i] = ofWords[i] < leastOfWords ? Formula.ABSENT : outer.score(docs[i], ofWords[i]);
+            return scores;
+        };
+    }
+}

@@ -1,0 +1,53 @@
+package io.sluice.search.best;
+
+import io.sluice.query.score.ScoreFunction;
+import io.sluice.search.column.PackedNumbers;
+import io.sluice.search.column.SegmentColumns;
+import java.io.IOException;
+import java.util.Objects;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
+
+/** A field's values for a list of documents. If its column is in memory they are read together, so that their cache misses overlap. */
+final class ListedNumbers implements ScoreFunction.Numbers {
+    private final LeafReader segment;
+    private final String field;
+    private final SegmentColumns columns;
+    private @Nullable PackedNumbers column;
+    private ScoreFunction.@Nullable Numbers file;
+    private int[] docs = {};
+    private long[] codes = {};
+    private int at;
+
+    ListedNumbers(LeafReader segment, String field, SegmentColumns columns) {
+        this.segment = segment;
+        this.field = field;
+        this.columns = columns;
+    }
+
+    /** It will next be asked about some of these ascending documents. */
+    void load(int[] listed, int size) throws IOException {
+        if (column == null) column = columns.numbers(segment, field, size);
+        if (column == null) return;
+        docs = listed;
+        at = 0;
+        codes = ArrayUtil.growNoCopy(codes, size);
+        for (int i = 0; i < size; i++) codes[i] = column.codeOf(listed[i]);
+    }
+
+    @Override
+    public int moveTo(int doc) throws IOException {
+        if (column == null) {
+            if (file == null) file = ScoreFunction.Numbers.inFile(segment, field);
+            return file.moveTo(doc);
+        }
+        while (docs[at] != doc) at++;
+        return codes[at] == PackedNumbers.NO_CODE ? 0 : 1;
+    }
+
+    @Override
+    public long next() throws IOException {
+        return column != null ? column.docValue(codes[at]) : Objects.requireNonNull(file).next();
+    }
+}

@@ -1,0 +1,158 @@
+package io.sluice.search.lucene;
+
+import io.sluice.search.best.ListScorer;
+import io.sluice.search.column.Thresholds;
+import io.sluice.search.match.Condition;
+import io.sluice.search.match.Conditions;
+import io.sluice.search.match.Hint;
+import io.sluice.search.match.Listing;
+import io.sluice.search.match.NumberRange;
+import io.sluice.search.match.Scan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a sink the matches of one shard, scored if the search needs that. Once the sink has a page, only <i>contenders</i> can still
+ * get onto it. They are a condition like any other, which is made anew as the bar rises, and scanned in the query's place.
+ */
+final class Ranking {
+    /** Each word of the query needs a score for each. */
+    private static final int DOCS_AT_ONCE = 512;
+
+    /** Starting a scan costs about as much as ranking so many matches. */
+    private static final int MATCHES_A_SCAN = 192;
+
+    /** And going through so many postings as much as ranking one, if their clauses have no notes yet. */
+    static final int POSTINGS_A_MATCH = 8;
+
+    private static final int FIRST_STEP = 512;
+
+    private final ShardScanner shard;
+    private final Conjunction query;
+    private final MatchSink sink;
+    private final @Nullable ListScorer scorer;
+    private final int matchesAScan = Thresholds.size(MATCHES_A_SCAN, 4);
+    private ListScorer.@Nullable Cursor scores;
+    private Condition.@Nullable All filters;
+    private int[] some = {};
+    private int step = FIRST_STEP;
+    private float leastScore;
+    private @Nullable Condition contenders;
+
+    /** Since the contenders were last worked out. */
+    private long given;
+
+    private boolean skipped;
+
+    Ranking(ShardScanner shard, Conjunction query, MatchSink sink) throws IOException {
+        this.shard = shard;
+        this.query = query;
+        this.sink = sink;
+        this.scorer = query.scoring && query.scored != null ? ListScorer.of(query.scored, shard.conditions()) : null;
+    }
+
+    /**
+     * Returns whether it gave the sink every match.
+     *
+     * @param listed the matches, if they are known
+     * @param base the number of the shard's first document in its group
+     */
+    boolean run(@Nullable Listing listed, int base) throws IOException {
+        for (LeafReaderContext segment : shard.getLeafContexts()) {
+            int[] known = listed == null ? null : listed.in(segment);
+            if (known != null ? known.length == 0 : shard.conditionOf(query).rulesOut(segment)) continue;
+            shard.pulse.beat();
+            scores = scorer == null ? null : scorer.open(segment);
+            sink.open(segment, base + segment.docBase);
+            if (known == null) scan(segment, 0);
+            else if (isWorthScanningAgain(segment, known.length)) scanWithAHeadStart(segment, known);
+            else give(known, 0, known.length);
+        }
+        return !skipped;
+    }
+
+    private boolean isWorthScanningAgain(LeafReaderContext segment, int matches) throws IOException {
+        if (matches < matchesAScan) return false;
+        if (!(sink.ranksByScore() ? scorer != null && scorer.hasFewContenders() : sink.ranksByValue())) return false;
+        return (long) matches * POSTINGS_A_MATCH >= Listing.bound(shard.conditionOf(query), segment);
+    }
+
+    /** The matches that are known serve until they have set a bar. */
+    private void scanWithAHeadStart(LeafReaderContext segment, int[] known) throws IOException {
+        int next = 0;
+        while (next < known.length && contenders() == null) {
+            int end = Math.min(known.length, next + matchesAScan);
+            while (end < known.length && known[end] / Long.SIZE == known[end - 1] / Long.SIZE) end++;
+            give(known, next, end);
+            next = end;
+        }
+        if (known.length - next < matchesAScan) give(known, next, known.length);
+        else scan(segment, next == 0 ? 0 : known[next] & -Long.SIZE);
+    }
+
+    private void scan(LeafReaderContext segment, int first) throws IOException {
+        int end = segment.reader().maxDoc();
+        for (int from = first; from < end; ) {
+            Condition few = contenders();
+            skipped |= few != null;
+            Scan scan = new Scan(few != null ? few : shard.conditionOf(query), segment, from, end, shard.pulse::beat);
+            while (scan.reached() < end && isStillCurrent(few)) {
+                IntsRef found = scan.step(step);
+                give(found.ints, 0, found.length);
+                step = Math.min(2 * step, Scan.LONG_STEP);
+            }
+            from = scan.reached();
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isStillCurrent(@Nullable Condition scanned) throws IOException {
+        return contenders() == scanned;
+    }
+
+    /** Null if any match may be one. */
+    private @Nullable Condition contenders() throws IOException {
+        // A clause that is costly to open must not be opened for each new bar.
+ if (given < matchesAScan || !sink.hasRaisedBar() || !Shortlist.opensCheaply(shard.conditionOf(query))) return contenders;
+        given = 0;
+        NumberRange values = sink.valuesOfInterest();
+        Condition scoring = scorer != null && leastScore > 0 ? scorer.contenders() : null;
+        if (values != null)
+            contenders = new Condition.Hinted(shard.conditionOf(query), new Hint.Values(values, shard.columns));
+        else if (scoring != null) contenders = filters().and(scoring);
+        return contenders;
+    }
+
+    private Condition.All filters() throws IOException {
+        if (filters != null) return filters;
+        Conditions conditions = shard.conditions();
+        List<Condition> required = new ArrayList<>(List.of(new Condition.Everything()));
+        List<Condition> excluded = new ArrayList<>();
+        for (Query filter : query.filters) required.add(conditions.of(filter));
+        for (Query exclusion : query.exclusions) excluded.add(conditions.of(exclusion));
+        filters = new Condition.All(required, excluded);
+        return filters;
+    }
+
+    private void give(int[] docs, int from, int to) throws IOException {
+        for (int first = from; first < to; first += DOCS_AT_ONCE) {
+            int size = Math.min(DOCS_AT_ONCE, to - first);
+            if (first > 0) {
+                shard.pulse.beat();
+                if (some.length == 0) some = new int[DOCS_AT_ONCE];
+                System.arraycopy(docs, first, some, 0, size);
+            }
+            int[] batch = first == 0 ? docs : some;
+            sink.take(batch, scores == null ? null : scores.score(batch, size), size);
+            given += size;
+            if (scorer == null || !(sink.leastScore() > leastScore)) continue;
+            leastScore = sink.leastScore();
+            scorer.raiseBar(leastScore);
+        }
+    }
+}

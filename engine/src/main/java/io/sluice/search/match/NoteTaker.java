@@ -1,0 +1,136 @@
+package io.sluice.search.match;
+
+import io.sluice.index.reader.Position;
+import io.sluice.search.column.PackedNumbers;
+import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.term.Grades;
+import io.sluice.search.term.PostingList;
+import io.sluice.search.term.PostingNotes;
+import io.sluice.search.term.ShardTerm;
+import io.sluice.search.term.Touched;
+import java.io.IOException;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** One scan's use of a term's notes: it finds them, makes those that are due, and counts what it spends for want of the others. */
+final class NoteTaker {
+    private static final Object LIVE = "live";
+    private static final int POSTINGS_AT_ONCE = 2_048;
+
+    private record GradesOf(String field) {}
+
+    @FunctionalInterface
+    private interface Sifter {
+        int keep(int[] docs, int size) throws IOException;
+    }
+
+    final ShardTerm term;
+    final PostingList docs;
+    final LeafReaderContext segment;
+    final Position position;
+
+    private final PostingNotes notes;
+    private @Nullable Touched touched;
+
+    // A bit for each slot whose note was wanted in vain.
+    private int lackedVerdicts;
+    private int lackedGrades;
+
+    NoteTaker(ShardTerm term, PostingNotes notes, LeafReaderContext segment, Position position) {
+        this.term = term;
+        this.notes = notes;
+        this.docs = notes.docs();
+        this.segment = segment;
+        this.position = position;
+        this.touched = notes.touchedAt(position);
+    }
+
+    /** Where the notes that it has given may be out of date, if any can be. */
+    @Nullable Touched touched() {
+        return touched;
+    }
+
+    /** A bit for each posting whose document meets the condition, if that is noted. */
+    long @Nullable [] verdicts(Condition condition, Question question) throws IOException {
+        Object name = question.name;
+        if (name == null) return null;
+        int slot = notes.slotOf(name);
+        if (notes.answers(slot, name, touched) instanceof long[] known) return known;
+        if (!isDue(slot, question.isAmendable())) return null;
+        long[] made = judge(condition.open(segment, POSTINGS_AT_ONCE)::keep);
+        return keep(slot, name, made, question.isAmendable(), question.bytes() + (long) Long.BYTES * made.length);
+    }
+
+    long @Nullable [] live() throws IOException {
+        int slot = notes.slotOf(LIVE);
+        if (notes.answers(slot, LIVE, touched) instanceof long[] known) return known;
+        if (!isDue(slot, true)) return null;
+        long[] made = judge((some, size) -> DocLists.keepLive(position, some, 0, size));
+        return keep(slot, LIVE, made, true, Long.SIZE + (long) Long.BYTES * made.length);
+    }
+
+    private boolean isDue(int slot, boolean amendable) { if (notes.takeIfDue(slot) && (!amendable || followsChanges())) return true;
+        lackedVerdicts |= 1 << slot;
+        return false;
+    }
+
+    @Nullable Grades grades(String field, SegmentColumns columns) throws IOException {
+        Object name = new GradesOf(field);
+        int slot = notes.slotOf(name);
+        if (notes.answers(slot, name, touched) instanceof Grades known) return known;
+        PackedNumbers column = notes.takeIfDue(slot) ? columns.numbers(segment.reader(), field, 0) : null;
+        long bytes = Grades.bytesFor(docs.size());
+        Grades made = column != null && followsChanges() ? term.inRoomFor(bytes, () -> new Grades(docs, column)) : null;
+        if (made != null) return keep(slot, name, made, true, bytes);
+        lackedGrades |= 1 << slot;
+        return null;
+    }
+
+    private boolean followsChanges() {
+        if (touched == null) touched = term.followChanges(segment, notes);
+        return touched != null;
+    }
+
+    private <T> T keep(int slot, Object name, T answers, boolean amendable, long bytes) {
+        notes.keep(slot, name, answers, amendable ? touched : null, bytes);
+        term.onNoted(bytes);
+        return answers;
+    }
+
+    private long[] judge(Sifter sifter) throws IOException {
+        long[] verdicts = new long[FixedBitSet.bits2words(docs.size())];
+        IntsRefBuilder all = new IntsRefBuilder();
+        int[] passed = new int[Math.min(POSTINGS_AT_ONCE, docs.size()) + 1];
+        for (int first = 0; first < docs.size(); first += POSTINGS_AT_ONCE) {
+            all.clear();
+            docs.list(first, Math.min(docs.size(), first + POSTINGS_AT_ONCE), all);
+            System.arraycopy(all.ints(), 0, passed, 0, all.length());
+            passed[sifter.keep(passed, all.length())] = -1;
+            mark(all.ints(), all.length(), passed, verdicts, first / Long.SIZE);
+        }
+        return verdicts;
+    }
+
+    /** Those that passed are some of all, and end with -1. */
+    private static void mark(int[] all, int size, int[] passed, long[] verdicts, int firstWord) {
+        for (int from = 0, next = 0; from < size; from += Long.SIZE) {
+            long word = 0;
+            for (int i = from; i < Math.min(size, from + Long.SIZE); i++) {
+                long same = (Integer.toUnsignedLong(all[i] ^ passed[next]) - 1) >>> 63;
+                word |= same << i;
+                next += (int) same;
+            }
+            verdicts[firstWord + from / Long.SIZE] = word;
+        }
+    }
+
+    /** The later a clause comes, the fewer documents it meets, and the further apart they lie. Values are read last. */
+    void onSifted(int listed, int left) {
+        for (int slots = lackedVerdicts; slots != 0; slots &= slots - 1)
+            notes.spend(Integer.numberOfTrailingZeros(slots), listed + left);
+        for (int slots = lackedGrades; slots != 0; slots &= slots - 1)
+            notes.spend(Integer.numberOfTrailingZeros(slots), 2 * left);
+    }
+}

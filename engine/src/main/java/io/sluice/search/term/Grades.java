@@ -1,0 +1,116 @@
+package io.sluice.search.term;
+
+import io.sluice.search.column.PackedNumbers;
+import java.util.Arrays;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/**
+ * A number of each of a term's documents, coarsened to a byte. A range or a sort then reads 64 postings from a cache line, where each
+ * value in the column is on a line of its own. Grades are narrowest at both ends, where pages of hits begin. Immutable.
+ */
+public final class Grades {
+    /** Zero is for a document without a value. */
+    private static final int HIGHEST = 0xFF;
+
+    private static final int POSTINGS_A_SAMPLE = 16;
+    private static final int MOST_SAMPLES = 4_096;
+    private static final int OVERHEAD_BYTES = 160;
+
+    private final byte[] grades;
+
+    /** The least doc value of each grade, from the first on. */
+    private final long[] floors;
+
+    /**
+     * The grades that meet a range, and those of them that lie wholly inside it. Both ends are included.
+     */
+    public record Cut(int first, int last, int firstSure, int lastSure) {
+        public boolean isClean() {
+            return first == firstSure && last == lastSure;
+        }
+    }
+
+    public Grades(PostingList docs, PackedNumbers column) {
+        this.floors = floors(sample(docs, column));
+        this.grades = new byte[FixedBitSet.bits2words(docs.size()) * Long.SIZE];
+        IntsRefBuilder some = new IntsRefBuilder();
+        long[] codes = new long[Math.min(Desk.SIZE, docs.size())];
+        for (int first = 0; first < docs.size(); first += codes.length) {
+            some.clear();
+            docs.list(first, Math.min(docs.size(), first + codes.length), some);
+            int[] each = some.ints();
+            // Apart from the rest, so that the cache misses overlap.
+            for (int i = 0; i < some.length(); i++) codes[i] = column.codeOf(each[i]);
+            grade(column, codes, some.length(), first);
+        }
+    }
+
+    /** All take each step of the bisection together, so that none waits for its last. */
+    private void grade(PackedNumbers column, long[] codes, int count, int first) {
+        long[] values = Desk.ofThisThread().norms;
+        int[] below = Desk.ofThisThread().places;
+        for (int i = 0; i < count; i++) values[i] = column.docValue(codes[i]);
+        Arrays.fill(below, 0, count, 0);
+        for (int left = floors.length; left > 1; left -= left >>> 1) {
+            int half = left >>> 1;
+            for (int i = 0; i < count; i++) below[i] += half & ~signIfLess(values[i], floors[below[i] + half]);
+        }
+        for (int i = 0; i < count; i++) grades[first + i] = (byte) (codes[i] == PackedNumbers.NO_CODE ? 0 : below[i] + 1);
+    }
+
+    /** All ones or all zeros, with no branch to mispredict, and right where the difference overflows. */
+    private static int signIfLess(long one, long other) {
+        long difference = one - other;
+        return (int) ((difference ^ ((one ^ other) & (difference ^ one))) >> 63);
+    }
+
+    private static long[] sample(PostingList docs, PackedNumbers column) {
+        int stride = Math.max(POSTINGS_A_SAMPLE, docs.size() / MOST_SAMPLES);
+        long[] sample = new long[docs.size() / stride];
+        for (int i = 0; i < sample.length; i++) sample[i] = docs.docAt((long) i * stride);
+        for (int i = 0; i < sample.length; i++) sample[i] = column.codeOf((int) sample[i]);
+        int count = 0;
+        for (long code : sample) {
+            if (code != PackedNumbers.NO_CODE) sample[count++] = column.docValue(code);
+        }
+        Arrays.sort(sample, 0, count);
+        return Arrays.copyOf(sample, count);
+    }
+
+    private static long[] floors(long[] sample) {
+        long[] floors = new long[HIGHEST];
+        floors[0] = Long.MIN_VALUE;
+        int count = 1;
+        for (int i = 1; i < HIGHEST && sample.length > 0; i++) {
+            double before = (double) i * i * i;
+            double after = (double) (HIGHEST - i) * (HIGHEST - i) * (HIGHEST - i);
+            long floor = sample[(int) (sample.length * before / (before + after))];
+            if (floor > floors[count - 1]) floors[count++] = floor;
+        }
+        return Arrays.copyOf(floors, count);
+    }
+
+    public static long bytesFor(int postings) {
+        return (long) OVERHEAD_BYTES + postings + (long) Long.BYTES * Math.min(HIGHEST, postings / POSTINGS_A_SAMPLE);
+    }
+
+    /** For doc values, both ends included. */
+    public Cut cut(long least, long most) {
+        int first = least == Long.MIN_VALUE ? 1 : gradeOf(least);
+        int last = most == Long.MAX_VALUE ? floors.length : gradeOf(most);
+        boolean wholeLast = last == floors.length ? most == Long.MAX_VALUE : most == floors[last] - 1;
+        return new Cut(first, last, least == floors[first - 1] ? first : first + 1, wholeLast ? last : last - 1);
+    }
+
+    private int gradeOf(long value) {
+        int found = Arrays.binarySearch(floors, value);
+        return found < 0 ? ~found : found + 1;
+    }
+
+    /** Makes a bit for each place in so many words of them, which is set if it has one of these grades. */
+    public void mark(int firstGrade, int lastGrade, int firstWord, int words, long[] marks) {
+        if (firstGrade > lastGrade) Arrays.fill(marks, 0, words, 0);
+        else PostingLanes.markWithin(grades, firstWord, words, firstGrade, lastGrade - firstGrade, marks);
+    }
+}

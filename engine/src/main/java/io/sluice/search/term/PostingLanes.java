@@ -1,0 +1,104 @@
+package io.sluice.search.term;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+import org.apache.lucene.util.Constants;
+
+/** The loops over postings that take a vector at a time. Each is a method of its own, since a vector that leaves one becomes an object. */
+final class PostingLanes {
+    private static final VectorShape SHAPE =
+            VectorShape.forBitSize(Math.clamp(IntVector.SPECIES_PREFERRED.vectorBitSize(), 128, 512));
+
+    private static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
+    private static final VectorSpecies<Short> SHORTS = SHAPE.withLanes(short.class);
+    private static final VectorSpecies<Byte> BYTES = SHAPE.withLanes(byte.class);
+
+    private static final VectorSpecies<Short> A_SHORT_AN_INT =
+            VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(short.class);
+
+    /** How far it may read past the last posting. */
+    static final int PADDING = SHORTS.length();
+
+    /** If not, the processor has no instruction for it, and {@link #compress} must not be called. */
+    static final boolean COMPRESSES = Constants.HAS_FAST_COMPRESS_MASK_CAST && INTS.length() >= 16;
+
+    private PostingLanes() {}
+
+    /** See {@link PostingList#find}. */
+    static void find(char[] lows, int[] buckets, int shift, int[] docs, int from, int count, int[] places) {
+        for (int i = 0; i < count; i++) {
+            int doc = docs[from + i];
+            int place = buckets[doc >>> shift];
+            int end = buckets[(doc >>> shift) + 1];
+            for (int left = end - place; left > PADDING; left -= left >>> 1)
+                place += (left >>> 1) & ((lows[place + (left >>> 1)] - (char) doc - 1) >> 31);
+            int lane = ShortVector.fromCharArray(SHORTS, lows, place)
+                    .compare(VectorOperators.EQ, (short) doc)
+                    .firstTrue();
+            place += lane;
+            places[i] = place | (((end - 1 - place) | (PADDING - 1 - lane)) >> 31);
+        }
+    }
+
+    /** Writes whole documents, each so far from its place. It may write a vector's length past the last. */
+    static void widen(char[] lows, int first, int end, int high, int[] docs, int offset) {
+        for (int place = first; place < end; place += INTS.length()) {
+            ((IntVector) ShortVector.fromCharArray(A_SHORT_AN_INT, lows, place)
+                            .convertShape(VectorOperators.S2I, INTS, 0))
+                    .and(Character.MAX_VALUE)
+                    .or(high)
+                    .intoArray(docs, offset + place);
+        }
+    }
+
+    /** Closes up the documents whose bits are set. */
+    static void compress(int[] docs, int at, long[] mask, int words) {
+        int end = at;
+        for (int bit = 0; bit < words * Long.SIZE; bit += INTS.length()) {
+            long wanted = (mask[bit >>> 6] >>> bit) & (-1L >>> -INTS.length());
+            IntVector.fromArray(INTS, docs, at + bit)
+                    .compress(VectorMask.fromLong(INTS, wanted))
+                    .intoArray(docs, end);
+            end += Long.bitCount(wanted);
+        }
+    }
+
+    /** Makes a bit for each unsigned byte, which is set if that is from {@code least} to {@code least + span}. */
+    static void markWithin(byte[] grades, int firstWord, int words, int least, int span, long[] marks) {
+        for (int i = 0, at = firstWord * Long.SIZE; i < words; i++, at += Long.SIZE) {
+            long inside = 0;
+            for (int bit = 0; bit < Long.SIZE; bit += BYTES.length()) {
+                inside |= ByteVector.fromArray(BYTES, grades, at + bit)
+                                .sub((byte) least)
+                                .compare(VectorOperators.ULE, (byte) span)
+                                .toLong()
+                        << bit;
+            }
+            marks[i] = inside;
+        }
+    }
+
+    /** Makes a bit for each of some {@link HeldImpacts}, which is set if its norm is no higher than a table has for its frequency. */
+    static void markReaching(char[] impacts, int firstWord, int words, short[] highestNorms, int last, long[] marks) {
+        ShortVector table = ShortVector.fromArray(SHORTS, highestNorms, 0);
+        for (int i = 0, at = firstWord * Long.SIZE; i < words; i++, at += Long.SIZE) {
+            long reaching = 0;
+            for (int bit = 0; bit < Long.SIZE; bit += SHORTS.length()) {
+                ShortVector some = ShortVector.fromCharArray(SHORTS, impacts, at + bit);
+                ShortVector highest = some.lanewise(VectorOperators.LSHR, Byte.SIZE)
+                        .min((short) last)
+                        .selectFrom(table);
+                reaching |= some.and((short) 0xFF)
+                                .compare(VectorOperators.LE, highest)
+                                .toLong()
+                        << bit;
+            }
+            marks[i] = reaching;
+        }
+    }
+}

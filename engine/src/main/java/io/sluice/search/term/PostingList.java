@@ -1,0 +1,145 @@
+package io.sluice.search.term;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
+
+/**
+ * Some documents of a segment in two bytes each. A document's <i>place</i> is how many come before it. A directory gives the place
+ * at which each <i>bucket</i> of documents begins, so finding one never waits for the last, and their cache misses overlap. Immutable.
+ */
+public final class PostingList {
+    /** The documents of a <i>chunk</i> differ only in the bits that are kept. */
+    private static final int CHUNK_SHIFT = Character.SIZE;
+
+    /** At most, on average. One vector then nearly always holds a bucket. */
+    private static final int POSTINGS_A_BUCKET = 12;
+
+    /** Unpacking so many postings costs as much as picking one out. */
+    private static final int POSTINGS_A_PICK = 48;
+
+    private static final int OVERHEAD_BYTES = 160;
+
+    private final char[] lows;
+    private final int size;
+    private final int maxDoc;
+    private final int shift;
+
+    // Where each begins, and then where the last ends.
+    private final int[] buckets;
+    private final int[] chunks;
+
+    /** The iterator has just so many. */
+    PostingList(DocIdSetIterator docs, int size, int maxDoc) throws IOException {
+        this.size = size;
+        this.maxDoc = maxDoc;
+        this.shift = shiftFor(size, maxDoc);
+        this.lows = new char[size + PostingLanes.PADDING];
+        this.buckets = new int[(maxDoc >>> shift) + 2];
+        for (int place = 0; place < size; place++) {
+            int doc = docs.nextDoc();
+            lows[place] = (char) doc;
+            buckets[(doc >>> shift) + 1] = place + 1;
+        }
+        for (int i = 1; i < buckets.length; i++) buckets[i] = Math.max(buckets[i], buckets[i - 1]);
+        this.chunks = shift == CHUNK_SHIFT ? buckets : new int[(maxDoc >>> CHUNK_SHIFT) + 2];
+        for (int i = 0; i < chunks.length; i++)
+            chunks[i] = buckets[Math.min(buckets.length - 1, i << (CHUNK_SHIFT - shift))];
+    }
+
+    private static int shiftFor(int size, int maxDoc) {
+        long docs = (long) POSTINGS_A_BUCKET * maxDoc / size;
+        return Math.min(CHUNK_SHIFT, Long.numberOfTrailingZeros(Long.highestOneBit(docs)));
+    }
+
+    static long bytesFor(int size, int maxDoc) {
+        long entries = (long) (maxDoc >>> shiftFor(size, maxDoc)) + (maxDoc >>> CHUNK_SHIFT);
+        return OVERHEAD_BYTES + (long) Character.BYTES * size + Integer.BYTES * entries;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** That of this document, or of the first after it. */
+    public int placeOf(int doc) {
+        if (doc == 0 || doc >= maxDoc) return doc == 0 ? 0 : size;
+        int place = search(doc);
+        return place < 0 ? ~place : place;
+    }
+
+    boolean has(int doc) {
+        return search(doc) >= 0;
+    }
+
+    private int search(int doc) {
+        return Arrays.binarySearch(lows, buckets[doc >>> shift], buckets[(doc >>> shift) + 1], (char) doc);
+    }
+
+    /** Adds them to a window that begins at {@code from}, and is no longer than a chunk. Returns the next document. */
+    int addTo(FixedBitSet window, int from, int to) {
+        int end = placeOf(to);
+        for (int place = placeOf(from); place < end; place++) window.set((char) (lows[place] - from));
+        return docAt(end);
+    }
+
+    /** Past the last, the end of the segment. */
+    public int docAt(long place) {
+        return place >= size ? maxDoc : (chunkOf((int) place) << CHUNK_SHIFT) | lows[(int) place];
+    }
+
+    private int chunkOf(int place) {
+        int chunk = 0;
+        for (int left = chunks.length - 1; left > 1; left -= left >>> 1)
+            chunk += chunks[chunk + (left >>> 1)] <= place ? left >>> 1 : 0;
+        return chunk;
+    }
+
+    /** Gives the place of each of so many documents, which may be in any order, or -1 if it is not here. */
+    void find(int[] docs, int from, int count, int[] places) {
+        PostingLanes.find(lows, buckets, shift, docs, from, count, places);
+    }
+
+    /** Appends the documents from one place up to another. */
+    public void list(int first, int end, IntsRefBuilder out) {
+        if (first == end) return;
+        int offset = out.length() - first;
+        out.grow(offset + end + 2 * Long.SIZE);
+        for (int chunk = chunkOf(first), place = first; place < end; chunk++) {
+            int next = Math.min(end, chunks[chunk + 1]);
+            if (next > place) PostingLanes.widen(lows, place, next, chunk << CHUNK_SHIFT, out.ints(), offset);
+            place = next;
+        }
+        out.setLength(offset + end);
+    }
+
+    /** Appends the documents whose places are set in so many words of a mask, which begins at a whole word of places. */
+    public void list(int firstWord, int words, long[] mask, IntsRefBuilder out) {
+        int count = 0;
+        for (int i = 0; i < words; i++) count += Long.bitCount(mask[i]);
+        if (count == 0) return;
+        int at = out.length();
+        int first = firstWord * Long.SIZE;
+        if (PostingLanes.COMPRESSES && count * POSTINGS_A_PICK > words * Long.SIZE) {
+            list(first, Math.min(size, first + words * Long.SIZE), out);
+            PostingLanes.compress(out.ints(), at, mask, words);
+        } else {
+            out.grow(at + count);
+            pick(first, words, mask, out.ints(), at);
+        }
+        out.setLength(at + count);
+    }
+
+    private void pick(int first, int words, long[] mask, int[] docs, int at) {
+        int chunk = chunkOf(first);
+        for (int i = 0; i < words; i++) {
+            for (long rest = mask[i]; rest != 0; rest &= rest - 1) {
+                int place = first + i * Long.SIZE + Long.numberOfTrailingZeros(rest);
+                while (chunks[chunk + 1] <= place) chunk++;
+                docs[at++] = (chunk << CHUNK_SHIFT) | lows[place];
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package io.sluice.search.term;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BitSetIterator;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRefBuilder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The seeded searches have segments of one chunk. These have many, with some empty and some full. */
+class PostingListTest {
+    private final Random random = new Random(1);
+
+    @ParameterizedTest
+    @CsvSource({"1,1,1", "65536,40,1", "65537,3,900", "400000,5,1", "400000,9000,1", "393216,60,200", "900000,3,70000"})
+    void itAnswersAsAnArrayDoes(int maxDoc, int runs, int longestRun) throws IOException {
+        FixedBitSet bits = new FixedBitSet(maxDoc);
+        for (int start : random.ints(runs, 0, maxDoc).toArray())
+            bits.set(start, Math.min(maxDoc, start + 1 + random.nextInt(longestRun)));
+        bits.set(maxDoc - 1);
+        int[] docs = IntStream.range(0, maxDoc).filter(bits::get).toArray();
+        PostingList list = new PostingList(new BitSetIterator(bits, docs.length), docs.length, maxDoc);
+        int[] places = new int[maxDoc];
+        list.find(IntStream.range(0, maxDoc).toArray(), 0, maxDoc, places);
+        int[] expected = new int[maxDoc];
+        Arrays.setAll(expected, doc -> Math.max(-1, Arrays.binarySearch(docs, doc)));
+        assertThat(Arrays.mismatch(places, expected)).isEqualTo(-1);
+        for (int i = 0; i < 100; i++) {
+            int place = random.nextInt(docs.length + 1);
+            assertThat(list.docAt(place)).isEqualTo(place == docs.length ? maxDoc : docs[place]);
+            int from = random.nextInt(maxDoc);
+            checkRange(list, docs, from, Math.min(maxDoc, from + 1 + random.nextInt(1 << 16)));
+            checkMask(list, docs, 1 << random.nextInt(9));
+        }
+    }
+
+    private static void checkRange(PostingList list, int[] docs, int from, int to) {
+        int[] within = IntStream.of(docs).filter(doc -> doc >= from && doc < to).toArray();
+        IntsRefBuilder out = new IntsRefBuilder();
+        list.list(list.placeOf(from), list.placeOf(to), out);
+        assertThat(out.toIntsRef().ints).isEqualTo(within);
+        FixedBitSet window = new FixedBitSet(to - from);
+        list.addTo(window, from, to);
+        assertThat(window.cardinality()).isEqualTo(within.length);
+        assertThat(IntStream.of(within).allMatch(doc -> window.get(doc - from))).isTrue();
+    }
+
+    private void checkMask(PostingList list, int[] docs, int placesABit) {
+        int firstWord = random.nextInt(docs.length) / Long.SIZE;
+        int first = firstWord * Long.SIZE;
+        int[] places = IntStream.range(first, Math.min(docs.length, first + 4_096))
+                .filter(_ -> random.nextInt(placesABit) == 0)
+                .toArray();
+        FixedBitSet mask = new FixedBitSet(Math.min(4_096, docs.length - first));
+        for (int place : places) mask.set(place - first);
+        IntsRefBuilder out = new IntsRefBuilder();
+        out.append(-1);
+        list.list(firstWord, mask.getBits().length, mask.getBits(), out);
+        assertThat(out.toIntsRef().ints)
+                .isEqualTo(IntStream.concat(IntStream.of(-1), IntStream.of(places).map(place -> docs[place])).toArray());
+    }
+}
