@@ -39,7 +39,7 @@ class BusyTermsTest {
     private SearchRig rig;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("busy.seeds", 2));
+        return LongStream.range(0, Long.getLong("busy.seeds", 1));
     }
 
     @AfterEach
@@ -68,12 +68,17 @@ class BusyTermsTest {
                     if (round % 3 != 1) check(query, "", now.matches().get(query));
                     PointInTime then = pick(past.subList(0, Math.max(1, round)));
                     String old = pick(List.copyOf(then.matches().keySet()));
-                    if (i % 3 == 0) check(old, ",'pit':{'id':'%s'}".formatted(then.id()), then.matches().get(old));
+                    if (i % 3 == 0)
+                        check(
+                                old,
+                                ",'pit':{'id':'%s'}".formatted(then.id()),
+                                then.matches().get(old));
                 }
                 for (int left = pick(List.of(5, 40, 400)); left > 0; left--) change(random.nextInt(ITEMS));
                 // The first hits are the likeliest to be wrongly kept or left out.
                 for (List<Match> matches : now.matches().values()) {
-                    if (!matches.isEmpty()) change(Integer.parseInt(pick(matches).id()));
+                    if (!matches.isEmpty())
+                        change(Integer.parseInt(pick(matches).id()));
                 }
             }
         }

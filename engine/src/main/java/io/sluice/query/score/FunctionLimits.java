@@ -42,7 +42,8 @@ public final class FunctionLimits {
     public @Nullable Floor floorFor(float least, float mostOfQuery) {
         if (bound == null || rising < 0) return null;
         var function = (ScoreFunction.FieldValue) scoring.parts().get(rising).function();
-        if (!Double.isNaN(function.missing()) && mayReach(function, function.missing(), least, mostOfQuery)) return null;
+        if (!Double.isNaN(function.missing()) && mayReach(function, function.missing(), least, mostOfQuery))
+            return null;
         long below = Long.MIN_VALUE;
         for (long step = Long.MIN_VALUE; step != 0; step >>>= 1) {
             long tried = below + step;

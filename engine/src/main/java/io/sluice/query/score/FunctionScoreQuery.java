@@ -92,10 +92,13 @@ public final class FunctionScoreQuery extends Query {
 
     /** Null if every match must be scored. */
     public @Nullable ScoreBound bound(IndexReader shard) throws IOException {
-        return keepsEveryMatch() ? limits(shard).bound() : null; }
+        return keepsEveryMatch() ? limits(shard).bound() : null;
+    }
 
- /** It must keep every match. */
- public FunctionLimits limits(IndexReader shard) throws IOException { return new FunctionLimits(scoring, shard); }
+    /** It must keep every match. */
+    public FunctionLimits limits(IndexReader shard) throws IOException {
+        return new FunctionLimits(scoring, shard);
+    }
 
     @Override
     public Query rewrite(IndexSearcher searcher) throws IOException {

@@ -1,12 +1,12 @@
 package io.sluice.query.score;
 
-import org.apache.lucene.util.IOFunction;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of a {@link FunctionScoreQuery} in one shard. If they have a {@link ScoreBound}, a higher score from its query never gives a lower result. */
@@ -30,9 +30,10 @@ public final class Rescoring {
     }
 
     public Cursor open(LeafReaderContext segment) throws IOException {
- return open(segment, field -> ScoreFunction.Numbers.inFile(segment.reader(), field)); }
+        return open(segment, field -> ScoreFunction.Numbers.inFile(segment.reader(), field));
+    }
 
- public Cursor open(LeafReaderContext segment, IOFunction<String, ScoreFunction.Numbers> fields) throws IOException {
+    public Cursor open(LeafReaderContext segment, IOFunction<String, ScoreFunction.Numbers> fields) throws IOException {
         ScoreFunction.Values[] values = new ScoreFunction.Values[filters.length];
         @Nullable Probe[] applying = new Probe[filters.length];
         for (int i = 0; i < values.length; i++) {

@@ -1,7 +1,5 @@
 package io.sluice.query.score;
 
-import java.io.IOException;
-import org.apache.lucene.index.IndexReader;
 import org.jspecify.annotations.Nullable;
 
 /** The most that the functions of a {@link FunctionScoreQuery} can make of a score in one shard: so many times it, plus so much. */
@@ -11,8 +9,9 @@ public record ScoreBound(double times, double plus) {
 
     /** Null if a low score could not be ruled out by it, or if some document might make the search fail. */
     static @Nullable ScoreBound of(Scoring scoring, double[] mostOfEachFunction) {
-        double factor =
-                scoring.parts().isEmpty() ? Double.NaN : Math.min(mostFactor(scoring, mostOfEachFunction), scoring.maxFactor());
+        double factor = scoring.parts().isEmpty()
+                ? Double.NaN
+                : Math.min(mostFactor(scoring, mostOfEachFunction), scoring.maxFactor());
         if (!(factor > 0 && factor < Float.MAX_VALUE)) return null;
         return switch (scoring.blend()) {
             case MULTIPLY -> new ScoreBound(factor, 0);
@@ -27,8 +26,8 @@ public record ScoreBound(double times, double plus) {
         double folded = scoring.fold() == Scoring.Fold.MULTIPLY ? 1 : 0;
         boolean oneApplies = false;
         for (int i = 0; i < mosts.length; i++) {
- Scoring.Part part = scoring.parts().get(i);
- double most = mosts[i];
+            Scoring.Part part = scoring.parts().get(i);
+            double most = mosts[i];
             double weighted = most * part.weight();
             oneApplies |= part.filter() == null && part.weight() > 0;
             folded = switch (scoring.fold()) {

@@ -1,6 +1,5 @@
 package io.sluice.query.score;
 
-import org.apache.lucene.util.IOFunction;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.query.limit.RequestWork;
@@ -15,6 +14,7 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PointValues;
 import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.util.IOFunction;
 
 /** A number for each document, which {@code function_score} folds into its score. */
 public sealed interface ScoreFunction {
@@ -35,10 +35,14 @@ public sealed interface ScoreFunction {
             SortedNumericDocValues values = DocValues.getSortedNumeric(segment, field);
             return new Numbers() {
                 @Override
-                public int moveTo(int doc) throws IOException { return values.advanceExact(doc) ? values.docValueCount() : 0; }
+                public int moveTo(int doc) throws IOException {
+                    return values.advanceExact(doc) ? values.docValueCount() : 0;
+                }
 
                 @Override
-                public long next() throws IOException { return values.nextValue(); }
+                public long next() throws IOException {
+                    return values.nextValue();
+                }
             };
         }
     }
@@ -129,9 +133,11 @@ public sealed interface ScoreFunction {
             return most;
         }
 
-        boolean rises() { return factor > 0 && modifier != Modifier.RECIPROCAL; }
+        boolean rises() {
+            return factor > 0 && modifier != Modifier.RECIPROCAL;
+        }
 
- /** From zero up, every modifier only rises or only falls, so its values at the ends bound the rest. */
+        /** From zero up, every modifier only rises or only falls, so its values at the ends bound the rest. */
         private double at(double value) {
             return valid(modifier.apply(valid(value * factor)));
         }
@@ -174,7 +180,7 @@ public sealed interface ScoreFunction {
             double logDecay = Math.log(decay);
             return (doc, _) -> {
                 int count = values.moveTo(doc);
- if (count == 0) return 1;
+                if (count == 0) return 1;
                 double nearest = Double.POSITIVE_INFINITY;
                 for (int i = count; i > 0; i--)
                     nearest = Math.min(nearest, Math.abs(field.decode(values.next()) - origin));

@@ -31,12 +31,15 @@ final class Contenders {
     }
 
     /** Null unless conditions can say what the formula matches. */
-    @Nullable Condition of(Node root, float least) throws IOException {
+    @Nullable
+    Condition of(Node root, float least) throws IOException {
         return isPlain(root) ? reaching(root, least) : null;
     }
 
     private static boolean isPlain(Node node) {
-        if (node instanceof Sum sum && sum.least() != 1 && sum.least() != sum.parts().size()) return false;
+        if (node instanceof Sum sum
+                && sum.least() != 1
+                && sum.least() != sum.parts().size()) return false;
         for (Node part : node.parts()) {
             if (!isPlain(part)) return false;
         }

@@ -1,9 +1,9 @@
 package io.sluice.search.best;
 
-import java.util.BitSet;
 import io.sluice.search.term.ShardTerm;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import org.apache.lucene.search.BooleanClause;
@@ -144,7 +144,6 @@ record Formula(List<Word> words, Node root) {
         return parts;
     }
 
-
     /** Room for one node's arithmetic, and inside it for that of its parts. */
     static final class Sheet {
         private double[] sums = {};
@@ -184,10 +183,14 @@ record Formula(List<Word> words, Node root) {
         }
 
         @Override
-        public List<Node> parts() { return List.of(); }
+        public List<Node> parts() {
+            return List.of();
+        }
 
         @Override
-        public void addWordsTo(BitSet words) { words.set(word); }
+        public void addWordsTo(BitSet words) {
+            words.set(word);
+        }
     }
 
     record Sum(List<Node> parts, int least) implements Node {
@@ -241,6 +244,8 @@ record Formula(List<Word> words, Node root) {
         }
 
         @Override
-        public List<Node> parts() { return List.of(required, optional); }
+        public List<Node> parts() {
+            return List.of(required, optional);
+        }
     }
 }

@@ -31,7 +31,8 @@ final class FormulaScorer implements ListScorer {
 
     FormulaScorer(Formula formula, Conditions shard) {
         for (Formula.Word word : formula.words())
-            words.add(new TermWord((TermQuery) word.query(), word.boost(), shard.searcher().getSimilarity(), shard.lexicon()));
+            words.add(new TermWord(
+                    (TermQuery) word.query(), word.boost(), shard.searcher().getSimilarity(), shard.lexicon()));
         this.root = formula.root();
         this.contenders = new Contenders(words);
         this.scores = new float[words.size()][];
@@ -73,7 +74,8 @@ final class FormulaScorer implements ListScorer {
             }
             Arrays.fill(each, absent);
             for (int i = wordsInUse.nextSetBit(0); i >= 0; i = wordsInUse.nextSetBit(i + 1)) {
-                if (cursors[i] == null && words.get(i).isIn(segment)) cursors[i] = words.get(i).open(segment, scratch);
+                if (cursors[i] == null && words.get(i).isIn(segment))
+                    cursors[i] = words.get(i).open(segment, scratch);
                 ShardWord.Cursor cursor = cursors[i];
                 if (cursor == null) continue;
                 if (scores[i].length < size) scores[i] = new float[absent.length];

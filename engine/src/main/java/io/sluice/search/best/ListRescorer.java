@@ -37,7 +37,8 @@ final class ListRescorer implements ListScorer {
         this.query = query;
         this.shard = shard;
         this.functions = query.functions(shard.searcher());
-        this.docsBeforeBounding = Thresholds.size(DOCS_A_BOUND * shard.searcher().getLeafContexts().size(), 0);
+        this.docsBeforeBounding = Thresholds.size(
+                DOCS_A_BOUND * shard.searcher().getLeafContexts().size(), 0);
     }
 
     private FunctionLimits limits() throws IOException {

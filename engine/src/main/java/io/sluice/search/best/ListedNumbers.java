@@ -48,6 +48,8 @@ final class ListedNumbers implements ScoreFunction.Numbers {
 
     @Override
     public long next() throws IOException {
-        return column != null ? column.docValue(codes[at]) : Objects.requireNonNull(file).next();
+        return column != null
+                ? column.docValue(codes[at])
+                : Objects.requireNonNull(file).next();
     }
 }

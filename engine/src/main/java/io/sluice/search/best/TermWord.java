@@ -1,13 +1,11 @@
 package io.sluice.search.best;
 
-import org.apache.lucene.search.similarities.Similarity.BulkSimScorer;
-import io.sluice.search.term.ImpactBar;
-import io.sluice.search.match.Hint;
-import io.sluice.search.match.Condition;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
-import io.sluice.search.term.HeldDocs;
+import io.sluice.search.match.Condition;
+import io.sluice.search.match.Hint;
 import io.sluice.search.term.HeldImpacts;
+import io.sluice.search.term.ImpactBar;
 import io.sluice.search.term.Lexicon;
 import io.sluice.search.term.ShardTerm;
 import java.io.IOException;
@@ -26,6 +24,7 @@ import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.similarities.Similarity;
+import org.apache.lucene.search.similarities.Similarity.BulkSimScorer;
 import org.apache.lucene.search.similarities.Similarity.SimScorer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +44,7 @@ final class TermWord implements ShardWord {
     private long docFreq = -1;
     private @Nullable SimScorer scoring;
     private @Nullable BulkSimScorer bulk;
- private float most = Formula.ABSENT;
+    private float most = Formula.ABSENT;
 
     TermWord(TermQuery query, float boost, Similarity similarity, Lexicon lexicon) {
         this.term = lexicon.find(query.getTerm());

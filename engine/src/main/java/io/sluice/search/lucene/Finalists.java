@@ -1,7 +1,7 @@
 package io.sluice.search.lucene;
 
-import io.sluice.search.match.NumberRange;
 import io.sluice.search.column.Thresholds;
+import io.sluice.search.match.NumberRange;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
@@ -34,7 +34,7 @@ final class Finalists implements MatchSink {
     private long bar = Long.MAX_VALUE;
 
     private long barWhenAsked = Long.MAX_VALUE;
- private int base;
+    private int base;
     private long[] batchKeys = {};
     private long[] keys = {};
     private int[] docs = {};
@@ -77,10 +77,14 @@ final class Finalists implements MatchSink {
     }
 
     @Override
-    public boolean ranksByScore() { return firstKey instanceof FirstKey.Score; }
+    public boolean ranksByScore() {
+        return firstKey instanceof FirstKey.Score;
+    }
 
     @Override
-    public boolean ranksByValue() { return firstKey instanceof FirstKey.Value; }
+    public boolean ranksByValue() {
+        return firstKey instanceof FirstKey.Value;
+    }
 
     @Override
     public boolean hasRaisedBar() {

@@ -1,8 +1,8 @@
 package io.sluice.search.lucene;
 
-import io.sluice.search.match.NumberRange;
 import io.sluice.search.column.PackedNumbers;
 import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.match.NumberRange;
 import java.io.IOException;
 import java.util.Objects;
 import org.apache.lucene.index.DocValues;
@@ -38,9 +38,11 @@ sealed interface FirstKey {
             return keyOf((Float) value);
         }
 
-        static float scoreOf(long key) { return NumericUtils.sortableIntToFloat((int) ~key); }
+        static float scoreOf(long key) {
+            return NumericUtils.sortableIntToFloat((int) ~key);
+        }
 
- private static long keyOf(float score) {
+        private static long keyOf(float score) {
             return ~NumericUtils.floatToSortableInt(score);
         }
 
@@ -96,9 +98,12 @@ sealed interface FirstKey {
         }
 
         /** The values with these keys, both included. Null if a document without a value has one of them. */
-        @Nullable NumberRange between(long first, long last) {
+        @Nullable
+        NumberRange between(long first, long last) {
             if (first <= (missing ^ flip) && (missing ^ flip) <= last) return null;
-            return flip == 0 ? new NumberRange(by.getField(), first, last) : new NumberRange(by.getField(), ~last, ~first);
+            return flip == 0
+                    ? new NumberRange(by.getField(), first, last)
+                    : new NumberRange(by.getField(), ~last, ~first);
         }
 
         /** The codes are read first, so that their cache misses overlap. */

@@ -89,7 +89,7 @@ final class HitFinder {
             return counted(countLimit, hits(collector.topDocs().scoreDocs));
         }
         if (ranksInOnePass()) return listed(countLimit);
- ScoreDoc[] best = best(countLimit);
+        ScoreDoc[] best = best(countLimit);
         if (best != null)
             // A page that is not full has every match.
             return best.length < request.window() && pageEnd == null
@@ -116,7 +116,8 @@ final class HitFinder {
     private boolean ranksInOnePass() throws IOException {
         if (use() != Shortlist.Use.RANKING) return false;
         if (group.isShortlisted(plan.hitQuery, use())) return true;
-        if (!plan.sort.isEmpty() && FirstKey.of(plan.sort.getFirst().field(), group.shards.getFirst().columns) == null) return false;
+        if (!plan.sort.isEmpty() && FirstKey.of(plan.sort.getFirst().field(), group.shards.getFirst().columns) == null)
+            return false;
         for (ShardScanner shard : group.shards) {
             if (!shard.ranksByNotes(plan.hitQuery)) return false;
         }
@@ -134,7 +135,7 @@ final class HitFinder {
         boolean sawAll = group.list(plan.hitQuery, finalists);
         finalists.finish();
         List<Hit> hits = hits(collector.topDocs().scoreDocs);
- return sawAll ? matches(finalists.seen(), false, hits) : counted(countLimit, hits);
+        return sawAll ? matches(finalists.seen(), false, hits) : counted(countLimit, hits);
     }
 
     private Matches counted(int countLimit, List<Hit> hits) throws IOException {

@@ -118,7 +118,8 @@ final class Ranking {
     /** Null if any match may be one. */
     private @Nullable Condition contenders() throws IOException {
         // A clause that is costly to open must not be opened for each new bar.
- if (given < matchesAScan || !sink.hasRaisedBar() || !Shortlist.opensCheaply(shard.conditionOf(query))) return contenders;
+        if (given < matchesAScan || !sink.hasRaisedBar() || !Shortlist.opensCheaply(shard.conditionOf(query)))
+            return contenders;
         given = 0;
         NumberRange values = sink.valuesOfInterest();
         Condition scoring = scorer != null && leastScore > 0 ? scorer.contenders() : null;

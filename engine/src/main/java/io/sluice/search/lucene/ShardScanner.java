@@ -1,6 +1,5 @@
 package io.sluice.search.lucene;
 
-import org.apache.lucene.util.IntsRef;
 import io.sluice.error.SluiceException;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.clause.KnownTerms;
@@ -8,7 +7,6 @@ import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.pattern.Expansions;
 import io.sluice.search.best.ListScorer;
 import io.sluice.search.best.Sieve;
-import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
@@ -36,6 +34,7 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Searches one shard for one search, and can be stopped between and within segments. */
@@ -43,11 +42,10 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     private static final int LARGE_SEGMENT_DOCS = 100_000;
     private static final double MAX_SHARE_TO_LIST = 0.25;
     private static final double MAX_SHARE_TO_SCORE = 0.125;
-    
 
     private static final int FIRST_POSTINGS = 1_024;
 
- final int rank;
+    final int rank;
     final Lexicon lexicon;
     final Kept kept;
     final SegmentColumns columns;
@@ -144,9 +142,9 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
             if (found == wanted) break;
             Scan scan = new Scan(matching, segment, 0, segment.reader().maxDoc(), pulse::beat);
             while (found < wanted && scan.reached() < segment.reader().maxDoc()) {
- IntsRef some = scan.step(FIRST_POSTINGS);
- for (int i = 0; i < some.length && found < wanted; i++) docs[found++] = segment.docBase + some.ints[i];
- }
+                IntsRef some = scan.step(FIRST_POSTINGS);
+                for (int i = 0; i < some.length && found < wanted; i++) docs[found++] = segment.docBase + some.ints[i];
+            }
         }
         return Arrays.copyOf(docs, found);
     }
@@ -158,7 +156,8 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         LeafReaderContext largest = lexicon.largest();
         double share = query.scoring ? MAX_SHARE_TO_SCORE : MAX_SHARE_TO_LIST;
         // The terms alone mostly tell, and spare estimating a range.
-        return Listing.bound(conditionOf(query), largest) <= share * largest.reader().maxDoc()
+        return Listing.bound(conditionOf(query), largest)
+                        <= share * largest.reader().maxDoc()
                 || conditionOf(query).shareOf(largest) <= share;
     }
 

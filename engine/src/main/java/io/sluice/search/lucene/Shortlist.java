@@ -19,9 +19,9 @@ final class Shortlist {
     /** And skipping through so many documents as much as ranking one. */
     private static final int DOCS_A_MATCH = 256;
     /** A total usually counts so many anyway. More are listed only if they are a small part of the postings that lead. */
- private static final int FEW_TO_RANK = 12_288;
+    private static final int FEW_TO_RANK = 12_288;
 
- /** Facets must visit every match anyway, unless their counts are kept. */
+    /** Facets must visit every match anyway, unless their counts are kept. */
     private static final int MORE_FOR_FACETS = 2;
     /** With a clause that is costly to open, a list is begun only if a term leaves so few that it will be finished. */
     private static final int SURELY_FEW = 16_384;

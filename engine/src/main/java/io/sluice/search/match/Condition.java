@@ -150,10 +150,14 @@ public sealed interface Condition {
     /** Another condition, of whose matches a {@link Scan} may leave out those that the hint has no use for. */
     record Hinted(Condition condition, Hint hint) implements Condition {
         @Override
-        public boolean rulesOut(LeafReaderContext segment) throws IOException { return condition.rulesOut(segment); }
+        public boolean rulesOut(LeafReaderContext segment) throws IOException {
+            return condition.rulesOut(segment);
+        }
 
         @Override
-        public Matcher open(LeafReaderContext segment) throws IOException { return condition.open(segment); }
+        public Matcher open(LeafReaderContext segment) throws IOException {
+            return condition.open(segment);
+        }
     }
 
     /** The live matches of another condition, which are already found. It is for a {@link Scan} alone. */

@@ -1,8 +1,8 @@
 package io.sluice.search.match;
 
-import java.util.List;
 import io.sluice.index.reader.Position;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.util.VectorUtil;
 
 /** Documents in the first places of an array. */

@@ -40,6 +40,8 @@ final class EveryMatcher extends Matcher {
         for (int doc = from; doc < to; doc++) out.append(doc);
     }
 
-@Override
- int sift(int[] docs, int size, boolean wanted) { return wanted ? size : 0; }
+    @Override
+    int sift(int[] docs, int size, boolean wanted) {
+        return wanted ? size : 0;
+    }
 }

@@ -78,7 +78,8 @@ final class Leads {
     private void add(Condition clause, Others others) throws IOException {
         switch (clause) {
             case Condition.HasTerm has -> {
-                PostingNotes notes = mayLuceneLead(others, has) ? null : has.term().notes(segment);
+                PostingNotes notes =
+                        mayLuceneLead(others, has) ? null : has.term().notes(segment);
                 if (notes == null) addUnnoted(clause, others);
                 else found.add(new NotedLead(new NoteTaker(has.term(), notes, segment, position), others));
             }

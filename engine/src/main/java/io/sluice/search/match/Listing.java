@@ -1,14 +1,12 @@
 package io.sluice.search.match;
 
-import org.apache.lucene.util.IntsRef;
-import java.util.ArrayList;
-import io.sluice.search.column.MatchBatch;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Every live match of a condition in one shard. Immutable. */
@@ -42,7 +40,7 @@ public final class Listing {
         int[][] bySegment = new int[segments.size()][];
         Arrays.fill(bySegment, NONE);
         List<int[]> steps = new ArrayList<>();
- int postings = 2 * SAMPLE;
+        int postings = 2 * SAMPLE;
         long earlier = 0;
         for (LeafReaderContext segment : segments) {
             if (condition.rulesOut(segment)) continue;
@@ -55,16 +53,16 @@ public final class Listing {
             Scan scan = new Scan(condition, segment, 0, segment.reader().maxDoc(), pulse);
             int size = 0;
             steps.clear();
- while (scan.reached() < segment.reader().maxDoc()) {
- IntsRef some = scan.step(postings);
- postings = Math.min(2 * postings, Scan.LONG_STEP);
- long found = earlier + size + some.length;
+            while (scan.reached() < segment.reader().maxDoc()) {
+                IntsRef some = scan.step(postings);
+                postings = Math.min(2 * postings, Scan.LONG_STEP);
+                long found = earlier + size + some.length;
                 double expected =
                         (double) found * segment.parent.reader().maxDoc() / (segment.docBase + scan.reached());
                 if (found > most || (found >= SAMPLE && expected > most && bound(condition, segments) > most))
                     return null;
                 if (some.length > 0) steps.add(Arrays.copyOf(some.ints, some.length));
- size += some.length;
+                size += some.length;
             }
             if (size > 0) bySegment[segment.ord] = DocLists.joined(steps, size);
             earlier += size;
@@ -91,8 +89,8 @@ public final class Listing {
                 for (Condition member : any.members()) docs += bound(member, segment);
             }
             case Condition.HasChild nested -> docs = bound(nested.child(), segment);
- case Condition.Hinted hinted -> docs = bound(hinted.condition(), segment);
- default -> {}
+            case Condition.Hinted hinted -> docs = bound(hinted.condition(), segment);
+            default -> {}
         }
         return docs;
     }

@@ -4,11 +4,13 @@ import io.sluice.index.reader.Position;
 import io.sluice.search.column.PackedNumbers;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.term.Grades;
+import io.sluice.search.term.HeldDocs;
 import io.sluice.search.term.PostingList;
 import io.sluice.search.term.PostingNotes;
 import io.sluice.search.term.ShardTerm;
 import io.sluice.search.term.Touched;
 import java.io.IOException;
+import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRefBuilder;
@@ -22,8 +24,9 @@ final class NoteTaker {
     private record GradesOf(String field) {}
 
     @FunctionalInterface
-    private interface Sifter {
-        int keep(int[] docs, int size) throws IOException;
+    private interface Judge {
+        /** Makes a bit for each of so many ascending documents. */
+        void mark(int[] docs, int size, long[] verdicts, int firstWord) throws IOException;
     }
 
     final ShardTerm term;
@@ -48,7 +51,8 @@ final class NoteTaker {
     }
 
     /** Where the notes that it has given may be out of date, if any can be. */
-    @Nullable Touched touched() {
+    @Nullable
+    Touched touched() {
         return touched;
     }
 
@@ -59,7 +63,7 @@ final class NoteTaker {
         int slot = notes.slotOf(name);
         if (notes.answers(slot, name, touched) instanceof long[] known) return known;
         if (!isDue(slot, question.isAmendable())) return null;
-        long[] made = judge(condition.open(segment, POSTINGS_AT_ONCE)::keep);
+        long[] made = judge(judgeOf(condition));
         return keep(slot, name, made, question.isAmendable(), question.bytes() + (long) Long.BYTES * made.length);
     }
 
@@ -67,16 +71,18 @@ final class NoteTaker {
         int slot = notes.slotOf(LIVE);
         if (notes.answers(slot, LIVE, touched) instanceof long[] known) return known;
         if (!isDue(slot, true)) return null;
-        long[] made = judge((some, size) -> DocLists.keepLive(position, some, 0, size));
+        long[] made = judge(this::markLive);
         return keep(slot, LIVE, made, true, Long.SIZE + (long) Long.BYTES * made.length);
     }
 
-    private boolean isDue(int slot, boolean amendable) { if (notes.takeIfDue(slot) && (!amendable || followsChanges())) return true;
+    private boolean isDue(int slot, boolean amendable) {
+        if (notes.takeIfDue(slot) && (!amendable || followsChanges())) return true;
         lackedVerdicts |= 1 << slot;
         return false;
     }
 
-    @Nullable Grades grades(String field, SegmentColumns columns) throws IOException {
+    @Nullable
+    Grades grades(String field, SegmentColumns columns) throws IOException {
         Object name = new GradesOf(field);
         int slot = notes.slotOf(name);
         if (notes.answers(slot, name, touched) instanceof Grades known) return known;
@@ -99,18 +105,47 @@ final class NoteTaker {
         return answers;
     }
 
-    private long[] judge(Sifter sifter) throws IOException {
+    private long[] judge(Judge judge) throws IOException {
         long[] verdicts = new long[FixedBitSet.bits2words(docs.size())];
-        IntsRefBuilder all = new IntsRefBuilder();
-        int[] passed = new int[Math.min(POSTINGS_AT_ONCE, docs.size()) + 1];
+        IntsRefBuilder some = Workbench.ofThisThread().sifted;
         for (int first = 0; first < docs.size(); first += POSTINGS_AT_ONCE) {
-            all.clear();
-            docs.list(first, Math.min(docs.size(), first + POSTINGS_AT_ONCE), all);
-            System.arraycopy(all.ints(), 0, passed, 0, all.length());
-            passed[sifter.keep(passed, all.length())] = -1;
-            mark(all.ints(), all.length(), passed, verdicts, first / Long.SIZE);
+            some.clear();
+            docs.list(first, Math.min(docs.size(), first + POSTINGS_AT_ONCE), some);
+            judge.mark(some.ints(), some.length(), verdicts, first / Long.SIZE);
         }
         return verdicts;
+    }
+
+    private Judge judgeOf(Condition condition) throws IOException {
+        HeldDocs held = condition instanceof Condition.HasTerm has && !has.rulesOut(segment)
+                ? has.term().docs(segment, 0)
+                : null;
+        FixedBitSet bits = held == null ? null : held.bits();
+        if (bits != null)
+            return (some, size, verdicts, firstWord) -> markSet(bits.getBits(), some, size, verdicts, firstWord);
+        Matcher matcher = condition.open(segment, POSTINGS_AT_ONCE);
+        return (some, size, verdicts, firstWord) -> {
+            int[] passed = Workbench.ofThisThread().spare(size + 1);
+            System.arraycopy(some, 0, passed, 0, size);
+            passed[matcher.keep(passed, size)] = -1;
+            mark(some, size, passed, verdicts, firstWord);
+        };
+    }
+
+    private static void markSet(long[] bits, int[] some, int size, long[] verdicts, int firstWord) {
+        for (int from = 0; from < size; from += Long.SIZE) {
+            long word = 0;
+            for (int i = from; i < Math.min(size, from + Long.SIZE); i++)
+                word |= ((bits[some[i] >>> 6] >>> some[i]) & 1) << i;
+            verdicts[firstWord + from / Long.SIZE] = word;
+        }
+    }
+
+    private void markLive(int[] some, int size, long[] verdicts, int firstWord) {
+        Arrays.fill(verdicts, firstWord, firstWord + FixedBitSet.bits2words(size), -1);
+        for (int i = 0; i < size; i++) {
+            if (!position.isLive(some[i])) verdicts[firstWord + i / Long.SIZE] ^= 1L << i;
+        }
     }
 
     /** Those that passed are some of all, and end with -1. */
@@ -131,6 +166,6 @@ final class NoteTaker {
         for (int slots = lackedVerdicts; slots != 0; slots &= slots - 1)
             notes.spend(Integer.numberOfTrailingZeros(slots), listed + left);
         for (int slots = lackedGrades; slots != 0; slots &= slots - 1)
-            notes.spend(Integer.numberOfTrailingZeros(slots), 2 * left);
+            notes.spend(Integer.numberOfTrailingZeros(slots), left);
     }
 }

@@ -48,9 +48,11 @@ final class Question {
                 Object excluded = namesOf("none", all.excluded());
                 yield excluded == null ? null : namesOf(excluded, all.required());
             }
-            case Condition.HasChild nested -> namesOf(List.of("in", nested.level(), nested.path()), List.of(nested.child()));
+            case Condition.HasChild nested ->
+                namesOf(List.of("in", nested.level(), nested.path()), List.of(nested.child()));
             case Condition.Everything everything -> everything;
-            case Condition.Other other when other.weight().getQuery() instanceof PhraseQuery phrase -> {
+            case Condition.Other other
+            when other.weight().getQuery() instanceof PhraseQuery phrase -> {
                 for (Term term : phrase.getTerms()) bytes += BYTES_A_PART + term.bytes().length;
                 yield phrase;
             }

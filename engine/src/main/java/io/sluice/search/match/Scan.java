@@ -52,7 +52,13 @@ public final class Scan {
         next = from;
         leads = Leads.of(condition, segment);
         if (leads.isEmpty())
- windows = new WindowScan(condition instanceof Condition.Hinted hinted ? hinted.condition() : condition, segment, from, to, pulse); }
+            windows = new WindowScan(
+                    condition instanceof Condition.Hinted hinted ? hinted.condition() : condition,
+                    segment,
+                    from,
+                    to,
+                    pulse);
+    }
 
     /** Whether a term that leads the condition there has its postings in memory, and room for notes beside them. */
     public static boolean readsNotes(Condition condition, LeafReaderContext segment) throws IOException {
@@ -79,7 +85,7 @@ public final class Scan {
     /** Counts the matches, and may stop once they are more than the limit. */
     public long count(long limit, MatchBatch batch) throws IOException {
         if (windows != null) return windows.count(limit, batch);
-        long count = endOfWaiting - nextWaiting;
+        long count = (long) endOfWaiting - nextWaiting;
         nextWaiting = endOfWaiting;
         while (count <= limit && next < end) count += step(SHORT_STEP).length;
         return count;
@@ -104,7 +110,8 @@ public final class Scan {
         }
         pulse.run();
         long reach = end;
-        for (Lead lead : leads) reach = Math.min(reach, lead.reach(next, Thresholds.size(postings, 1 + postings / 100)));
+        for (Lead lead : leads)
+            reach = Math.min(reach, lead.reach(next, Thresholds.size(postings, 1 + postings / 100)));
         int to = (int) Math.min(end, (reach | (Long.SIZE - 1)) + 1);
         Workbench bench = Workbench.ofThisThread();
         IntsRefBuilder found = bench.found();
@@ -123,8 +130,9 @@ public final class Scan {
         return place < 0 ? ~place : place;
     }
 
-private static int fill(MatchBatch batch, int[] docs, int from, int to) {
- int end = from;
- while (end < to && !batch.isFull()) batch.add(docs[end++]);
- return end - from; }
+    private static int fill(MatchBatch batch, int[] docs, int from, int to) {
+        int end = from;
+        while (end < to && !batch.isFull()) batch.add(docs[end++]);
+        return end - from;
+    }
 }

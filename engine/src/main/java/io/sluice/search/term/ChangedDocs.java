@@ -42,7 +42,8 @@ final class ChangedDocs {
         if (!mark.isAfter(latest)) return;
         long end = written;
         for (int doc : position.changedSince(deletes, List.of())) ring[(int) (end++ % ring.length)] = doc;
-        for (int doc : position.amendments().docsAfter(latest.amendedThrough())) ring[(int) (end++ % ring.length)] = doc;
+        for (int doc : position.amendments().docsAfter(latest.amendedThrough()))
+            ring[(int) (end++ % ring.length)] = doc;
         deletes = position.withoutAmendments();
         written = end;
         latest = mark;

@@ -56,7 +56,8 @@ public final class Grades {
             int half = left >>> 1;
             for (int i = 0; i < count; i++) below[i] += half & ~signIfLess(values[i], floors[below[i] + half]);
         }
-        for (int i = 0; i < count; i++) grades[first + i] = (byte) (codes[i] == PackedNumbers.NO_CODE ? 0 : below[i] + 1);
+        for (int i = 0; i < count; i++)
+            grades[first + i] = (byte) (codes[i] == PackedNumbers.NO_CODE ? 0 : below[i] + 1);
     }
 
     /** All ones or all zeros, with no branch to mispredict, and right where the difference overflows. */

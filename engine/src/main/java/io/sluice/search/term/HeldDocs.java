@@ -1,9 +1,9 @@
 package io.sluice.search.term;
 
-import org.apache.lucene.util.BitSetIterator;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,8 @@ public final class HeldDocs {
     }
 
     static long bytesFor(int docFreq, int maxDoc) {
-        return OVERHEAD_BYTES + (isCommon(docFreq, maxDoc) ? maxDoc / Byte.SIZE : PostingList.bytesFor(docFreq, maxDoc));
+        return OVERHEAD_BYTES
+                + (isCommon(docFreq, maxDoc) ? maxDoc / Byte.SIZE : PostingList.bytesFor(docFreq, maxDoc));
     }
 
     /** Null if it is a list. They must not be changed. */
@@ -53,18 +54,20 @@ public final class HeldDocs {
         return list == null ? bits : null;
     }
 
-    @Nullable PostingList list() {
+    @Nullable
+    PostingList list() {
         return list;
     }
 
     PostingList asList(int docFreq) throws IOException {
- return list != null ? list : new PostingList(new BitSetIterator(bits, docFreq), docFreq, bits.length()); }
+        return list != null ? list : new PostingList(new BitSetIterator(bits, docFreq), docFreq, bits.length());
+    }
 
- public boolean has(int doc) {
+    public boolean has(int doc) {
         return list == null ? bits.get(doc) : list.has(doc);
     }
 
-    /** Keeps the documents that have the term, or those that lack it, and returns how many they are. */
+    /** Keeps the ascending documents that have the term, or those that lack it, and returns how many they are. */
     public int sift(int[] docs, int size, boolean wanted) {
         if (list == null) return siftByBits(bits.getBits(), docs, size, wanted);
         int[] places = Desk.ofThisThread().places;
@@ -72,7 +75,7 @@ public final class HeldDocs {
         int kept = 0;
         for (int from = 0; from < size; from += Desk.SIZE) {
             int count = Math.min(Desk.SIZE, size - from);
-            list.find(docs, from, count, places);
+            list.findAscending(docs, from, count, places);
             for (int i = 0; i < count; i++) {
                 docs[kept] = docs[from + i];
                 kept += (places[i] >>> 31) ^ flip;

@@ -27,6 +27,24 @@ public final class HeldImpacts {
     /** If the documents are bits, how many come before each word of them. */
     private final int[] before;
 
+    /** Those of the term's field. */
+    @FunctionalInterface
+    interface Norms {
+        /** The documents are ascending, and later than the last. */
+        void read(int[] docs, int size, long[] norms) throws IOException;
+
+        static Norms in(byte[] all) {
+            return (docs, size, norms) -> {
+                for (int i = 0; i < size; i++) norms[i] = all[docs[i]];
+            };
+        }
+
+        static Norms in(@Nullable NumericDocValues file) {
+            if (file == null) return (_, size, norms) -> Arrays.fill(norms, 0, size, 1);
+            return (docs, size, norms) -> file.longValues(size, docs, norms, 1);
+        }
+    }
+
     private HeldImpacts(HeldDocs docs, char[] impacts) {
         this.docs = docs;
         this.impacts = impacts;
@@ -37,8 +55,8 @@ public final class HeldImpacts {
     }
 
     /** Null if a document has the term more than {@link #MAX_FREQ} times. */
-    static @Nullable HeldImpacts read(
-            HeldDocs docs, PostingsEnum postings, int docFreq, @Nullable NumericDocValues lengths) throws IOException {
+    static @Nullable HeldImpacts read(HeldDocs docs, PostingsEnum postings, int docFreq, Norms lengths)
+            throws IOException {
         char[] impacts = new char[FixedBitSet.bits2words(docFreq) * Long.SIZE];
         DocAndFloatFeatureBuffer some = new DocAndFloatFeatureBuffer();
         long[] norms = {};
@@ -46,11 +64,11 @@ public final class HeldImpacts {
         for (int count = 0; count < docFreq; count += some.size) {
             postings.nextPostings(DocIdSetIterator.NO_MORE_DOCS, some);
             norms = ArrayUtil.growNoCopy(norms, some.size);
-            if (lengths != null) lengths.longValues(some.size, some.docs, norms, 1);
+            lengths.read(some.docs, some.size, norms);
             for (int i = 0; i < some.size; i++) {
                 int freq = (int) some.features[i];
                 if (freq > MAX_FREQ) return null;
-                impacts[count + i] = (char) ((freq << Byte.SIZE) | (lengths == null ? 1 : (int) norms[i] & 0xFF));
+                impacts[count + i] = (char) ((freq << Byte.SIZE) | ((int) norms[i] & 0xFF));
             }
         }
         return new HeldImpacts(docs, impacts);
@@ -63,7 +81,7 @@ public final class HeldImpacts {
                 + (bits == null ? 0 : (long) Integer.BYTES * bits.getBits().length);
     }
 
-    /** Scores some documents, and gives {@code absent} to those that lack the term. */
+    /** Scores some ascending documents, and gives {@code absent} to those that lack the term. */
     public void score(BulkSimScorer scoring, int[] wanted, int size, float[] scores, float absent) {
         Desk desk = Desk.ofThisThread();
         int[] places = desk.places;
@@ -94,10 +112,10 @@ public final class HeldImpacts {
     }
 
     /** As {@link PostingList#find}. */
-    void find(int[] wanted, int from, int count, int[] places) {
+    private void find(int[] wanted, int from, int count, int[] places) {
         PostingList list = docs.list();
         if (list != null) {
-            list.find(wanted, from, count, places);
+            list.findAscending(wanted, from, count, places);
             return;
         }
         long[] words = Objects.requireNonNull(docs.bits()).getBits();

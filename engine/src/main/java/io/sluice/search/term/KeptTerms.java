@@ -73,7 +73,8 @@ public final class KeptTerms {
 
     private final HeapCache<Key, Entry> terms;
     private final Vocabularies vocabularies;
- final SegmentChanges changes;
+    final SegmentChanges changes;
+    final HeldNorms norms;
     private final Cache<CacheKey, Map<String, Integer>> leastNorms =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
@@ -90,7 +91,8 @@ public final class KeptTerms {
 
     public KeptTerms(MemoryLedger memory) {
         this.vocabularies = new Vocabularies(memory);
- this.changes = new SegmentChanges(memory);
+        this.norms = new HeldNorms(memory);
+        this.changes = new SegmentChanges(memory);
         this.terms = memory.cache("terms", memory.heapBytes() / 3, (_, entry) -> entry.weight);
     }
 

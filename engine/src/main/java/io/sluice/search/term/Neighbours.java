@@ -51,20 +51,26 @@ final class Neighbours {
     }
 
     private boolean search(ShardField field) throws IOException {
-        boolean nearCodes = Vocabulary.digitsOf(query.getTerm().bytes()) + word.maxEdits >= Vocabulary.LEAST_DIGITS_OF_A_CODE;
- boolean complete = true;
+        boolean nearCodes =
+                Vocabulary.digitsOf(query.getTerm().bytes()) + word.maxEdits >= Vocabulary.LEAST_DIGITS_OF_A_CODE;
+        boolean complete = true;
+        if (field.all.segments.isEmpty()) return true;
+        Vocabularies.Slot ofLargest = field.vocabulary(field.all.segments.get(field.all.largest));
+        Vocabulary common = ofLargest == null ? null : ofLargest.held;
         for (LeafReaderContext segment : field.all.segments) {
             Vocabularies.Slot slot = field.vocabulary(segment);
             if (slot == null) return false;
             if (segment.ord == 0) slot.keepReady(segment.reader());
-            complete = search(slot, segment, complete);
-            if (nearCodes) complete = search(slot.ofCodes(segment.reader()), segment, complete);
+            complete = search(slot, segment, segment.ord == field.all.largest ? null : common, complete);
+            if (nearCodes) complete = search(slot.ofCodes(segment.reader()), segment, null, complete);
         }
         return complete;
     }
 
     /** Returns whether the search is still complete. One that is not only counts toward holding the vocabulary. */
-    private boolean search(Vocabularies.Slot slot, LeafReaderContext segment, boolean complete) throws IOException {
+    private boolean search(
+            Vocabularies.Slot slot, LeafReaderContext segment, @Nullable Vocabulary searchedApart, boolean complete)
+            throws IOException {
         Vocabulary vocabulary = slot.held;
         if (vocabulary == null) {
             Terms terms = segment.reader().terms(query.getField());
@@ -72,7 +78,12 @@ final class Neighbours {
             vocabulary = slot.after(TERMS_AN_AUTOMATON + terms.size() / TERMS_A_TERM_READ, segment.reader());
         }
         if (vocabulary == null || !complete) return false;
-        vocabulary.findNeighbours(word, (term, edits) -> found.computeIfAbsent(term, _ -> new Found(term, word.likeness(term, edits))).segments.set(segment.ord));
+        if (searchedApart != null) vocabulary = slot.beyond(vocabulary, searchedApart);
+        vocabulary.findNeighbours(
+                word,
+                (term, edits) -> found.computeIfAbsent(term, _ -> new Found(term, word.likeness(term, edits)))
+                        .segments
+                        .set(segment.ord));
         return true;
     }
 
@@ -86,7 +97,8 @@ final class Neighbours {
         List<KnownTerms.Neighbour> nearest = new ArrayList<>(all.size());
         for (Found one : all) {
             ShardTerm term = lexicon.find(new Term(query.getField(), one.text));
-            term.isOnlyIn(one.segments);
+            // The others may not have been asked about the largest's words.
+            if (!one.segments.get(lexicon.largest().ord)) term.isOnlyIn(one.segments);
             nearest.add(new KnownTerms.Neighbour(term.term(), Math.max(0, one.likeness), term.states()));
         }
         return nearest;

@@ -20,6 +20,9 @@ public final class PostingList {
     /** Unpacking so many postings costs as much as picking one out. */
     private static final int POSTINGS_A_PICK = 48;
 
+    /** Finding so many documents by the directory costs as much as one bisection. */
+    private static final int DOCS_A_SEARCH = 16;
+
     private static final int OVERHEAD_BYTES = 160;
 
     private final char[] lows;
@@ -100,6 +103,24 @@ public final class PostingList {
     /** Gives the place of each of so many documents, which may be in any order, or -1 if it is not here. */
     void find(int[] docs, int from, int count, int[] places) {
         PostingLanes.find(lows, buckets, shift, docs, from, count, places);
+    }
+
+    /** The same for ascending ones. If it has far fewer among them, as most spellings of a word do, it looks for its own there. */
+    void findAscending(int[] docs, int from, int count, int[] places) {
+        int last = docs[from + count - 1];
+        if ((long) size * (last - docs[from]) / maxDoc * DOCS_A_SEARCH + DOCS_A_SEARCH < count) {
+            int first = placeOf(docs[from]);
+            int end = placeOf(last + 1);
+            if (end - first < count / DOCS_A_SEARCH) {
+                Arrays.fill(places, 0, count, -1);
+                for (int place = first; place < end; place++) {
+                    int found = Arrays.binarySearch(docs, from, from + count, docAt(place));
+                    if (found >= 0) places[found - from] = place;
+                }
+                return;
+            }
+        }
+        find(docs, from, count, places);
     }
 
     /** Appends the documents from one place up to another. */

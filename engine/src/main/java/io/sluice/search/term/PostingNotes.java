@@ -19,11 +19,12 @@ public final class PostingNotes {
     private static final int OVERHEAD_BYTES = 560;
 
     /** @param touched says where it may be out of date, or is null if it never is */
-    private record Note(Object question, Object answers, @Nullable Touched touched, long bytes) {}
+    private record Note(
+            Object question, Object answers, @Nullable Touched touched, long bytes) {}
 
     private final PostingList docs;
     private final long ownBytes;
- private volatile long noteBytes;
+    private volatile long noteBytes;
 
     /** For each slot the hash of its question, and then for each what searches have spent on it, in postings. */
     private final int[] asked = new int[2 * SLOTS];
@@ -60,7 +61,8 @@ public final class PostingNotes {
     }
 
     /** The same, but it begins to follow changes if it does not yet. */
-    @Nullable Touched follow(Position position, ChangedDocs changes) {
+    @Nullable
+    Touched follow(Position position, ChangedDocs changes) {
         synchronized (this) {
             if (touched == null) touched = Touched.from(position, docs, changes);
         }

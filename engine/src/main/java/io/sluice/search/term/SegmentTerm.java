@@ -15,7 +15,7 @@ final class SegmentTerm {
 
     volatile @Nullable HeldDocs docs;
     volatile @Nullable HeldImpacts impacts;
- volatile @Nullable PostingNotes notes;
+    volatile @Nullable PostingNotes notes;
     /** What searches have spent on reading each from the file, in postings decoded. Counts that race may be lost. */
     long spentOnDocs;
 
@@ -34,7 +34,7 @@ final class SegmentTerm {
 
     long heldBytes() {
         PostingNotes noted = notes;
- return heldBytes + (noted == null ? 0 : noted.bytes());
+        return heldBytes + (noted == null ? 0 : noted.bytes());
     }
 
     synchronized void hold(HeldDocs read, long bytes) {

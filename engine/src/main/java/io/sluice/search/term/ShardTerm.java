@@ -12,7 +12,6 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermStates;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.TermStatistics;
@@ -24,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardTerm {
     /** Opening postings costs about as much as decoding this many. */
     private static final int POSTINGS_AN_OPENING = 512;
+
+    /** A search that a term leads goes through at least so many of its postings, if it has them. */
+    private static final int POSTINGS_A_LEAD_READS = 16_384;
 
     /** Looking a term up costs about as much as reading this many in order. */
     private static final int TERMS_A_LOOK_UP = 64;
@@ -92,8 +94,7 @@ public final class ShardTerm {
         Vocabulary vocabulary = slot == null ? null : slot.held;
         if (vocabulary != null) return vocabulary.mayHave(hash) ? find(segment) : seats[segment.ord].absent;
         SegmentTerm known = find(segment);
-        if (slot != null && known.docFreq == 0)
-            slot.after(TERMS_A_LOOK_UP, segment.reader());
+        if (slot != null && known.docFreq == 0) slot.after(TERMS_A_LOOK_UP, segment.reader());
         return known;
     }
 
@@ -227,11 +228,14 @@ public final class ShardTerm {
 
     private @Nullable HeldImpacts readImpacts(LeafReaderContext segment, SegmentTerm here, HeldDocs docs)
             throws IOException {
+        byte[] norms = kept == null ? null : kept.norms.of(segment.reader(), term.field(), here.docFreq);
         HeldImpacts read = HeldImpacts.read(
                 docs,
                 postings(segment, PostingsEnum.FREQS),
                 here.docFreq,
-                segment.reader().getNormValues(term.field()));
+                norms != null
+                        ? HeldImpacts.Norms.in(norms)
+                        : HeldImpacts.Norms.in(segment.reader().getNormValues(term.field())));
         here.tooFrequent = read == null;
         return read;
     }
@@ -241,15 +245,17 @@ public final class ShardTerm {
         SegmentTerm here = in(segment);
         PostingNotes known = here.notes;
         if (known != null || entry == null || !isNeverAmended()) return known;
-        HeldDocs docs = docs(segment, 0);
+        HeldDocs docs = docs(segment, here.docFreq <= Thresholds.size(POSTINGS_A_LEAD_READS, 100) ? here.docFreq : 0);
         if (docs == null) return null;
-        long bytes = docs.list() != null ? 0 : PostingList.bytesFor(here.docFreq, segment.reader().maxDoc());
+        long bytes = docs.list() != null
+                ? 0
+                : PostingList.bytesFor(here.docFreq, segment.reader().maxDoc());
         PostingList list = entry.read(bytes, () -> docs.asList(here.docFreq));
         if (list == null) return null;
         PostingNotes made = new PostingNotes(list, bytes);
- here.notes = made;
- onNoted(made.bytes());
- return made;
+        here.notes = made;
+        onNoted(made.bytes());
+        return made;
     }
 
     /** For a large note. Null if there is no room for so many bytes. */

@@ -1,5 +1,6 @@
 package io.sluice.search.term;
 
+import io.sluice.capacity.Builders;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
@@ -21,6 +22,9 @@ final class Vocabularies {
     /** A search reads so many terms itself, in about a millisecond. */
     private static final int MOST_TERMS_READ_AT_ONCE = 16_384;
 
+    /** A vocabulary that is so many times smaller than another is not worth going through that for. */
+    private static final int TERMS_A_TERM_OF_A_REMAINDER = 64;
+
     /** Equal keys are one listener. */
     private record Key(Vocabularies all, CacheKey segment, String field, boolean ofCodes) implements ClosedListener {
         @Override
@@ -31,11 +35,14 @@ final class Vocabularies {
 
     private record WordsOf(String field) {}
 
+    private record Remainder(Object other, Vocabulary terms) {}
+
     /** The words, or the codes, of one field of one segment. */
     final class Slot {
         private final Key key;
         private final AtomicBoolean reading = new AtomicBoolean();
         volatile @Nullable Vocabulary held;
+        private volatile @Nullable Remainder remainder;
 
         /** What searches have spent on the file, in terms read. Counts that race may be lost. */
         private long spent;
@@ -49,7 +56,8 @@ final class Vocabularies {
         }
 
         /** It is read once searches have spent as much as that takes. Null until then, and if it has no room. */
-        @Nullable Vocabulary after(long work, LeafReader segment) throws IOException {
+        @Nullable
+        Vocabulary after(long work, LeafReader segment) throws IOException {
             long count = Terms.getTerms(segment, key.field).size();
             spent += work;
             if (held != null || count < 0 || spent < count || !reading.compareAndSet(false, true)) return held;
@@ -73,6 +81,22 @@ final class Vocabularies {
             }
         }
 
+        /** At least those of its own terms that the other lacks. Segments have mostly the same words. */
+        Vocabulary beyond(Vocabulary own, Vocabulary other) {
+            Remainder known = remainder;
+            if (known != null && known.other.equals(other.identity)) return known.terms;
+            if (own.size() < other.size() / TERMS_A_TERM_OF_A_REMAINDER || !reading.compareAndSet(false, true))
+                return own;
+            Runnable subtraction = () -> {
+                remainder = new Remainder(other.identity, own.without(other));
+                slots.asMap().replace(key, this, this);
+                reading.set(false);
+            };
+            if (own.size() + other.size() <= MOST_TERMS_READ_AT_ONCE) subtraction.run();
+            else Builders.SHARED.execute(subtraction);
+            return own;
+        }
+
         /** A merged segment is to arrive with the words of this field. */
         void keepReady(LeafReader segment) {
             keepWordsReady(LiveSegment.of(segment), key.field);
@@ -80,7 +104,8 @@ final class Vocabularies {
 
         private long bytes() {
             Vocabulary known = held;
-            return BYTES_AN_ENTRY + (known == null ? 0 : known.bytes());
+            Remainder rest = remainder;
+            return BYTES_AN_ENTRY + (known == null ? 0 : known.bytes()) + (rest == null ? 0 : rest.terms.bytes());
         }
     }
 

@@ -1,13 +1,13 @@
 package io.sluice.search.term;
 
-import org.apache.lucene.util.IntsRefBuilder;
-import org.apache.lucene.index.Terms;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
+import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +27,9 @@ final class Vocabulary {
     private static final int BYTES_A_TERM = 2 * Integer.BYTES;
     private static final int GUESSED_TEXT_BYTES = 18;
 
+    /** Others name it by this, so that they do not keep it alive. */
+    final Object identity = new Object();
+
     private final byte[] text;
     /** Of each term in order, and then the end of the last. */
     private final int[] starts;
@@ -44,24 +47,40 @@ final class Vocabulary {
 
     /** Null if it takes more than so many bytes. */
     static @Nullable Vocabulary read(Terms terms, boolean ofCodes, long maxBytes) throws IOException {
-        BytesRefBuilder text = new BytesRefBuilder();
-        IntsRefBuilder starts = new IntsRefBuilder();
-        IntsRefBuilder outlines = new IntsRefBuilder();
+        Builder all = new Builder();
         boolean filtered = terms.size() <= MOST_TERMS_FILTERED;
         long[] filter = filtered ? new long[Integer.highestOneBit((int) terms.size() / 2 + 1)] : new long[] {-1};
         TermsEnum dictionary = terms.iterator();
-        starts.append(0);
+
         for (BytesRef term = dictionary.next(); term != null; term = dictionary.next()) {
             long hash = filtered ? hash(term) : 0;
             filter[wordOf(hash, filter)] |= bitsOf(hash);
             if ((digitsOf(term) >= LEAST_DIGITS_OF_A_CODE) != ofCodes) continue;
-            if (text.length() + term.length + (long) BYTES_A_TERM * starts.length() > maxBytes) return null;
-            text.append(term);
+            all.add(term);
+            if (all.text.length() + (long) BYTES_A_TERM * all.starts.length() > maxBytes) return null;
+        }
+        return all.build(filter);
+    }
+
+    private static final class Builder {
+        private final BytesRefBuilder text = new BytesRefBuilder();
+        private final IntsRefBuilder starts = new IntsRefBuilder();
+        private final IntsRefBuilder outlines = new IntsRefBuilder();
+
+        void add(BytesRef term) {
             starts.append(text.length());
+            text.append(term);
             outlines.append(Spelling.outline(term));
         }
-        return new Vocabulary(
-                Arrays.copyOf(text.bytes(), text.length()), starts.toIntsRef().ints, outlines.toIntsRef().ints, filter);
+
+        Vocabulary build(long[] filter) {
+            starts.append(text.length());
+            return new Vocabulary(
+                    Arrays.copyOf(text.bytes(), text.length()),
+                    starts.toIntsRef().ints,
+                    outlines.toIntsRef().ints,
+                    filter);
+        }
     }
 
     static int digitsOf(BytesRef term) {
@@ -96,12 +115,31 @@ final class Vocabulary {
         return (bitsOf(hash) & ~filter[wordOf(hash, filter)]) == 0;
     }
 
+    /** Those of its terms that the other lacks. It filters nothing. */
+    Vocabulary without(Vocabulary other) {
+        Builder rest = new Builder();
+        for (int i = 0, next = 0; i < outlines.length; i++) {
+            BytesRef term = term(i);
+            while (next < other.outlines.length && other.term(next).compareTo(term) < 0) next++;
+            if (next == other.outlines.length || !other.term(next).bytesEquals(term)) rest.add(term);
+        }
+        return rest.build(new long[] {-1});
+    }
+
+    int size() {
+        return outlines.length;
+    }
+
+    private BytesRef term(int place) {
+        return new BytesRef(text, starts[place], starts[place + 1] - starts[place]);
+    }
+
     /** Tells of each term that is near enough to the word. The bytes are not to be changed, and last. */
     void findNeighbours(Spelling word, ObjIntConsumer<BytesRef> termAndEdits) {
         int end = firstPast(word.prefix, 0);
         for (int i = firstPast(word.prefix, -1); i < end; i++) {
             if (!word.mayBeNear(outlines[i])) continue;
-            BytesRef term = new BytesRef(text, starts[i], starts[i + 1] - starts[i]);
+            BytesRef term = term(i);
             int edits = word.editsTo(term);
             if (edits <= word.maxEdits) termAndEdits.accept(term, edits);
         }

@@ -62,6 +62,8 @@ class PostingListTest {
         out.append(-1);
         list.list(firstWord, mask.getBits().length, mask.getBits(), out);
         assertThat(out.toIntsRef().ints)
-                .isEqualTo(IntStream.concat(IntStream.of(-1), IntStream.of(places).map(place -> docs[place])).toArray());
+                .isEqualTo(
+                        IntStream.concat(IntStream.of(-1), IntStream.of(places).map(place -> docs[place]))
+                                .toArray());
     }
 }
