@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * One node's load: the waits in its two search queues, and what its shards cost. Thread-safe.
+ * One node's load: how long searches wait, and what its shards cost. Thread-safe.
  *
  * <p>A node with a {@link Duty} quotes at least the wait that it would have if searches had only their share of its processors.
  * So it takes a burst at once, and turns away a load that would last.
@@ -22,6 +22,7 @@ public final class LoadMeter {
 
     private static final double SEARCHED_SHARE = 0.02;
 
+    private final SearchScheduler scheduler;
     private final int processors;
     private final LongSupplier nanos;
     private final Quoted cheap;
@@ -35,29 +36,30 @@ public final class LoadMeter {
     private long sampledWorkNanos;
     private long sampledAtNanos;
 
-    public LoadMeter(int processors, QueueMeter cheap, QueueMeter costly, LongSupplier nanos) {
-        this.processors = processors;
+    public LoadMeter(SearchScheduler scheduler, LongSupplier nanos) {
+        this.scheduler = scheduler;
+        this.processors = scheduler.threads();
         this.nanos = nanos;
         this.settledAtNanos = nanos.getAsLong();
         this.sampledAtNanos = settledAtNanos;
-        this.cheap = new Quoted(cheap, settledAtNanos);
-        this.costly = new Quoted(costly, settledAtNanos);
+        this.cheap = new Quoted(settledAtNanos);
+        this.costly = new Quoted(settledAtNanos);
         this.shards = new ShardMeter(settledAtNanos);
     }
 
     /** For a search that has just come. */
-    public synchronized Quote quote(boolean isCostly) {
+    public synchronized Quote quote(boolean isCostly, Caller caller) {
         long now = nanos.getAsLong();
         settle(now);
         Quoted lane = isCostly ? costly : cheap;
-        long wait = Math.max(lane.queue.waitNanos(now), (long) owedNanos);
+        long wait = Math.max(scheduler.waitNanos(JobKind.ofSearch(isCostly), caller), (long) owedNanos);
         return new Quote(wait + duty.addedWaitNanos, lane.usualAfter(wait, now) + duty.addedWaitNanos);
     }
 
     /** How hard searches are pressed: what a cheap one would wait now, or a part of what a costly one would, if that is more. */
     public long strainNanos() {
-        long now = nanos.getAsLong();
-        return Math.max(cheap.queue.waitNanos(now), costly.queue.waitNanos(now) / COSTLY_PATIENCE);
+        return Math.max(
+                scheduler.longestWaitNanos(JobKind.ROUTED), scheduler.longestWaitNanos(JobKind.WIDE) / COSTLY_PATIENCE);
     }
 
     /** Whether searches have been taking a part of its processors that is worth protecting. A client's polling does not. */
@@ -65,7 +67,7 @@ public final class LoadMeter {
         long now = nanos.getAsLong();
         double elapsed = (double) (now - sampledAtNanos);
         if (elapsed >= USUAL_OVER_NANOS) {
-            long worked = cheap.queue.workedNanos() + costly.queue.workedNanos();
+            long worked = scheduler.workedNanos();
             searched = (double) (worked - sampledWorkNanos) >= SEARCHED_SHARE * processors * elapsed;
             sampledWorkNanos = worked;
             sampledAtNanos = now;
@@ -80,8 +82,6 @@ public final class LoadMeter {
     public synchronized void setDuty(Duty next) {
         settle(nanos.getAsLong());
         duty = next;
-        // Clients take cheap searches to the replica that is left, so this node need keep no processor free for them.
-        costly.queue.widenTo(next == Duty.STANDING_IN ? processors : 0);
     }
 
     /**
@@ -94,7 +94,7 @@ public final class LoadMeter {
     }
 
     private void settle(long now) {
-        long worked = cheap.queue.workedNanos() + costly.queue.workedNanos();
+        long worked = scheduler.workedNanos();
         double added = (double) (worked - workedNanos) / (duty.share * processors);
         owedNanos = duty == Duty.NONE
                 ? 0
@@ -105,13 +105,12 @@ public final class LoadMeter {
 
     /** A queue, and the mean of its quotes. That fades when no search comes. */
     private static final class Quoted {
-        final QueueMeter queue;
+
         private double sumNanos;
         private double count;
         private long quotedAtNanos;
 
-        Quoted(QueueMeter queue, long now) {
-            this.queue = queue;
+        Quoted(long now) {
             this.quotedAtNanos = now;
         }
 

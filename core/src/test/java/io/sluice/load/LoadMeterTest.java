@@ -5,55 +5,52 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A node of two processors, with one thread for costly searches. */
+/** A node of two processors. */
 class LoadMeterTest {
     private static final long MILLI = 1_000_000;
 
     private long now;
-    private final QueueMeter cheap = new QueueMeter(2, () -> now);
-    private final QueueMeter costly = new QueueMeter(1, () -> now);
-    private final LoadMeter meter = new LoadMeter(2, cheap, costly, () -> now);
+    private final SearchScheduler scheduler = new SearchScheduler(2, () -> now, () -> false);
+    private final LoadMeter meter = new LoadMeter(scheduler, () -> now);
 
     @Test
     void aQuoteCountsTheJobsAheadAndHowLongTheFirstHasRun() {
-        work(1_000, 10, costly);
-        assertThat(meter.quote(true).nowNanos()).isZero();
-        for (int i = 0; i < 4; i++) costly.onQueued();
-        assertThat(meter.quote(true).nowNanos()).isBetween(39 * MILLI, 40 * MILLI);
+        work(1_000, 10, JobKind.WIDE);
+        assertThat(meter.quote(true, Caller.NONE).nowNanos()).isZero();
+        for (int i = 0; i < 9; i++) start(JobKind.WIDE);
+        assertThat(meter.quote(true, Caller.NONE).nowNanos()).isBetween(39 * MILLI, 40 * MILLI);
         now += 300 * MILLI;
-        assertThat(meter.quote(true).nowNanos()).isBetween(339 * MILLI, 340 * MILLI);
-        assertThat(meter.quote(false).nowNanos()).isZero();
+        assertThat(meter.quote(true, Caller.NONE).nowNanos()).isBetween(339 * MILLI, 340 * MILLI);
+        assertThat(meter.quote(false, Caller.NONE).nowNanos()).isZero();
     }
 
     @Test
     void aWriterQuotesWaitsOnceSearchesTakeOverHalfItsProcessors() {
         meter.setDuty(Duty.WRITING);
-        work(100, 10, costly);
-        assertThat(meter.quote(false).nowNanos()).isZero();
-        work(50, 10, costly, cheap);
-        assertThat(meter.quote(false).nowNanos()).isEqualTo(500 * MILLI);
+        work(100, 10, JobKind.WIDE);
+        assertThat(meter.quote(false, Caller.NONE).nowNanos()).isZero();
+        work(50, 10, JobKind.WIDE, JobKind.ROUTED);
+        assertThat(meter.quote(false, Caller.NONE).nowNanos()).isEqualTo(500 * MILLI);
         now += 500 * MILLI;
-        assertThat(meter.quote(false).nowNanos()).isZero();
+        assertThat(meter.quote(false, Caller.NONE).nowNanos()).isZero();
     }
 
     @Test
     void aWriterThatStandsInGivesCostlySearchesEveryProcessor() {
         meter.setDuty(Duty.STANDING_IN);
-        assertThat(costly.threads()).isEqualTo(2);
-        work(100, 10, costly, costly);
-        assertThat(meter.quote(true).nowNanos()).isZero();
-        meter.setDuty(Duty.WRITING);
-        assertThat(costly.threads()).isOne();
+        work(100, 10, JobKind.WIDE, JobKind.WIDE);
+        assertThat(meter.quote(true, Caller.NONE).nowNanos()).isZero();
     }
 
     @Test
     void aNodeCountsAsSearchedOnlyWhileSearchesAreRealWork() {
-        work(20, 1, cheap);
+        work(20, 1, JobKind.ROUTED);
         now += 1_000 * MILLI;
         assertThat(meter.isSearched()).isFalse();
-        work(200, 1, cheap);
+        work(200, 1, JobKind.ROUTED);
         now += 1_000 * MILLI;
         assertThat(meter.isSearched()).isTrue();
         now += 1_000 * MILLI;
@@ -63,7 +60,7 @@ class LoadMeterTest {
     @Test
     void aNodeThatTakesOfficeTurnsSearchesAwayWhileIdle() {
         meter.setDuty(Duty.TAKING_OFFICE);
-        assertThat(meter.quote(false).nowNanos()).isGreaterThan(10 * Quote.NOTICEABLE_NANOS);
+        assertThat(meter.quote(false, Caller.NONE).nowNanos()).isGreaterThan(10 * Quote.NOTICEABLE_NANOS);
     }
 
     @Test
@@ -80,11 +77,36 @@ class LoadMeterTest {
                 .isEqualTo(Map.of(shard, new ShardCost(200, 600)));
     }
 
-    private void work(int jobs, long millis, QueueMeter... queues) {
+    private void work(int jobs, long millis, JobKind... kinds) {
         for (int i = 0; i < jobs; i++) {
-            for (QueueMeter queue : queues) queue.onQueued();
+            List<QueuedJob> started = Stream.of(kinds).map(this::start).toList();
             now += millis * MILLI;
-            for (QueueMeter queue : queues) queue.onEnded(millis * MILLI);
+            started.forEach(scheduler::end);
         }
+    }
+
+    private QueuedJob start(JobKind kind) {
+        QueuedJob job = new QueuedJob(kind, Caller.NONE) {
+            @Override
+            protected void onTurn() {}
+
+            @Override
+            protected void onPause() {}
+
+            @Override
+            protected void onEvicted() {}
+
+            @Override
+            protected void onRefused(String reason) {
+                throw new AssertionError(reason);
+            }
+
+            @Override
+            protected long cpuNanos() {
+                return 0;
+            }
+        };
+        scheduler.add(job);
+        return job;
     }
 }

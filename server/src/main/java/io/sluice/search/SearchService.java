@@ -1,13 +1,13 @@
 package io.sluice.search;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
-import io.sluice.json.Json;
+import io.sluice.load.Caller;
+import io.sluice.load.JobKind;
 import io.sluice.load.LoadMeter;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
@@ -20,18 +20,21 @@ import io.sluice.search.gather.Peers;
 import io.sluice.search.gather.Reception;
 import io.sluice.search.gather.Relay;
 import io.sluice.search.gather.RemoteSearcher;
+import io.sluice.search.gather.Search;
 import io.sluice.search.insight.CostRanking;
+import io.sluice.search.insight.SchedulerMetrics;
 import io.sluice.search.insight.SearchCounts;
 import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.SearchBodies;
+import io.sluice.search.message.ShardRef;
 import io.sluice.search.serve.Billing;
-import io.sluice.search.serve.Lane;
-import io.sluice.search.serve.Lanes;
 import io.sluice.search.serve.LocalSearcher;
+import io.sluice.search.serve.SearchThreads;
 import io.sluice.search.view.FixedViews;
 import io.sluice.search.view.OrphanedLeases;
 import io.sluice.transport.Transport;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -50,7 +53,9 @@ public final class SearchService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SearchService.class);
     private static final Duration SWEEP = Duration.ofMillis(250);
 
-    private final Lanes lanes;
+    private final LocalCopies copies;
+    private final SearchThreads threads;
+    private final LoadMeter load;
 
     private final ScheduledExecutorService sweeper = timer("search-sweeper");
 
@@ -75,17 +80,19 @@ public final class SearchService implements AutoCloseable {
             MeterRegistry meters,
             MemoryLedger memory) {
         MemoryBudget budget = memory.requests();
-        this.lanes = Lanes.forProcessors(Runtime.getRuntime().availableProcessors(), budget);
+        this.copies = copies;
+        this.threads = new SearchThreads(Runtime.getRuntime().availableProcessors(), budget);
+        this.load = new LoadMeter(threads.queue(), System::nanoTime);
         this.bodies = new SearchBodies(memory);
-        this.billing = new Billing(lanes.load(), new SearchCounts(), new CostRanking());
-        this.local = new LocalSearcher(copies, catalog, schemas, lanes, billing, memory, meters);
-        this.reception = new Reception(local, lanes.load());
+        this.billing = new Billing(load, new SearchCounts(), new CostRanking());
+        this.local = new LocalSearcher(copies, catalog, schemas, threads, billing, memory, meters);
+        this.reception = new Reception(local, load);
         this.peers =
                 new Peers(cluster, transport, reception, this::afterOneTick, System::nanoTime, Clock.SYSTEM, meters);
         CopyChooser chooser = new CopyChooser(
                 cluster, copies, peers, () -> ThreadLocalRandom.current().nextLong());
         this.schemas = schemas;
-        this.answers = new Answers(new Gatherer(chooser, peers, catalog), catalog, schemas, lanes.costly());
+        this.answers = new Answers(new Gatherer(chooser, peers, catalog), catalog, schemas, threads);
         this.fixedViews = new FixedViews(cluster, transport, answers, peers, catalog, schemas, memory);
         RemoteSearcher.offer(reception, transport, bodies);
         new Relay(chooser, peers, bodies, budget).offer(transport);
@@ -95,18 +102,7 @@ public final class SearchService implements AutoCloseable {
         repeat(() -> counts().forget(shard -> catalog.current().byUuid(shard.indexUuid()) == null));
         OrphanedLeases orphans = new OrphanedLeases(cluster, transport, fixedViews::livesHere, local::release);
         repeat(OrphanedLeases.INTERVAL, () -> orphans.review(local.heldLeases()));
-        Gauge.builder("sluice.search.queued", lanes.cheap()::queued)
-                .tag("lane", "cheap")
-                .register(meters);
-        Gauge.builder("sluice.search.queued", lanes.costly()::queued)
-                .tag("lane", "costly")
-                .register(meters);
-        FunctionCounter.builder("sluice.search.rejected", lanes.cheap(), Lane::rejected)
-                .tag("lane", "cheap")
-                .register(meters);
-        FunctionCounter.builder("sluice.search.rejected", lanes.costly(), Lane::rejected)
-                .tag("lane", "costly")
-                .register(meters);
+        SchedulerMetrics.register(threads.queue(), meters);
         Gauge.builder("sluice.search.fixed.views", fixedViews::openHere).register(meters);
     }
 
@@ -136,9 +132,15 @@ public final class SearchService implements AutoCloseable {
         }
     }
 
-    /** Whether this node has room for one more search. It is cheap to ask. */
-    public boolean admits() {
-        return lanes.cheap().admits();
+    /** Whether this node refuses some searches for want of processors. It is cheap to ask. */
+    public boolean sheds() {
+        return threads.queue().sheds();
+    }
+
+    /** False if this node would refuse its own part of such a search. Its queue is that long only when other copies' are too. */
+    public boolean admits(List<ShardRef> shards, Caller caller) {
+        return shards.stream().allMatch(shard -> copies.freshness(shard.id()) == null)
+                || threads.queue().admits(JobKind.ofSearch(shards.size() > Search.MAX_NARROW_SHARDS), caller);
     }
 
     /** See {@link Peers#callsOthers}. */
@@ -147,7 +149,7 @@ public final class SearchService implements AutoCloseable {
     }
 
     public LoadMeter load() {
-        return lanes.load();
+        return load;
     }
 
     public SearchCounts counts() {
@@ -160,10 +162,7 @@ public final class SearchService implements AutoCloseable {
 
     /** In the shape of one of OpenSearch's thread pools. */
     public ObjectNode threadFigures() {
-        return Json.object()
-                .put("threads", Runtime.getRuntime().availableProcessors())
-                .put("queue", lanes.cheap().queued() + lanes.costly().queued())
-                .put("rejected", lanes.cheap().rejected() + lanes.costly().rejected());
+        return SchedulerMetrics.asThreadPool(threads.queue());
     }
 
     /** See {@link Reception#onAnswered}. */
@@ -191,7 +190,7 @@ public final class SearchService implements AutoCloseable {
     public void close() {
         sweeper.shutdown();
         callWatcher.shutdown();
-        lanes.close();
+        threads.close();
         local.closeAllViews();
     }
 }

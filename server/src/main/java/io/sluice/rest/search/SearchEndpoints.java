@@ -62,7 +62,8 @@ public final class SearchEndpoints {
                 .params("max_concurrent_searches")
                 .body()
                 .failsByItem()
-                .shedUnless(searches::hasRoomFor)
+                // Only its body says what it searches.
+                .shedUnless(_ -> true)
                 .to(request -> MultiSearch.run(searches, request)));
         return routes;
     }

@@ -50,7 +50,16 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
 
     /** For a request whose body has not been read. */
     boolean hasRoomFor(RestRequest head) {
-        return service.admits();
+        if (!service.sheds() || !head.has("index")) return true;
+        try {
+            Preference preference = Preference.parse(head.param("preference"));
+            List<IndexTarget> targets = IndexExpression.of(head).targets(resolver.cached());
+            return !preference.nodes().isEmpty()
+                    || service.admits(shards(targets, head.routingKeys(), preference, Token.EMPTY), head.caller());
+        } catch (SluiceException _) {
+            // Reading the request will say what is wrong with it.
+            return true;
+        }
     }
 
     SearchBody body(SearchParameters parameters, boolean countAll) {

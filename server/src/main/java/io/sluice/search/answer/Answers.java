@@ -5,6 +5,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
+import io.sluice.load.JobKind;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
 import io.sluice.search.gather.Gathered;
@@ -13,7 +14,7 @@ import io.sluice.search.gather.Renewal;
 import io.sluice.search.gather.Search;
 import io.sluice.search.insight.RunningSearches;
 import io.sluice.search.message.IndexRef;
-import io.sluice.search.serve.Lane;
+import io.sluice.search.serve.SearchThreads;
 import io.sluice.shard.Freshness;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,14 +33,14 @@ public final class Answers {
     private final Gatherer gatherer;
     private final CatalogService catalog;
     private final Schemas schemas;
-    private final Lane costly;
+    private final SearchThreads threads;
     private final RunningSearches running = new RunningSearches();
 
-    public Answers(Gatherer gatherer, CatalogService catalog, Schemas schemas, Lane costly) {
+    public Answers(Gatherer gatherer, CatalogService catalog, Schemas schemas, SearchThreads threads) {
         this.gatherer = gatherer;
         this.catalog = catalog;
         this.schemas = schemas;
-        this.costly = costly;
+        this.threads = threads;
     }
 
     /** It never throws, so a caller may leave its tidying to the future. Cancelling that stops the search. */
@@ -65,12 +66,16 @@ public final class Answers {
             if (lacksAMappingOf(gathered))
                 return Cancellable.then(
                         after(catalog.refresh(), search, gathered),
-                        shown -> costly.submit(_ -> made.apply(shown), () -> {}));
+                        shown -> onASearchThread(search, _ -> made.apply(shown)));
             Answer answer = made.apply(gathered);
             return gathered.sizeBytes() <= MAX_INLINE_BYTES
                     ? CompletableFuture.completedFuture(answer)
-                    : costly.submit(_ -> answer, () -> {});
+                    : onASearchThread(search, _ -> answer);
         });
+    }
+
+    private CompletableFuture<Answer> onASearchThread(Search search, SearchThreads.Work<Answer> work) {
+        return threads.submit(JobKind.FOLLOW_UP, search.task().caller(), work, () -> {});
     }
 
     private CompletableFuture<Gathered> gather(Search search, AnswerStyle style) {

@@ -32,7 +32,7 @@ public final class Reception implements SearchHost {
 
     @Override
     public CompletableFuture<Reply> query(NodeQuery query, long longestWaitNanos) {
-        Quote quote = load.quote(query.task().wide());
+        Quote quote = load.quote(query.task().wide(), query.task().caller());
         if (quote.nowNanos() > longestWaitNanos) return CompletableFuture.completedFuture(new Reply(quote, null));
         for (ShardRef shard : query.shards())
             load.onSearched(shard.id(), CALL_NANOS / query.shards().size());

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public record Billing(LoadMeter load, SearchCounts counts, CostRanking ranking) {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    <T> Lane.Work<T> of(Lane.Work<T> work, Task task, TakenViews taken) {
+    <T> SearchThreads.Work<T> of(SearchThreads.Work<T> work, Task task, TakenViews taken) {
         long queuedNanos = System.nanoTime();
         return pulse -> {
             Bill bill = new Bill(this, pulse, task, taken, queuedNanos);

@@ -12,6 +12,7 @@ import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
 import io.sluice.index.folder.Damage;
+import io.sluice.load.JobKind;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.RequestWork;
@@ -57,7 +58,6 @@ import org.slf4j.LoggerFactory;
 public final class LocalSearcher implements ShardSearcher {
     private static final Logger LOG = LoggerFactory.getLogger(LocalSearcher.class);
     private static final long TOKEN_WAIT_MILLIS = 2_000;
-    private static final int COSTLY_WINDOW = 500;
 
     /** What a scroll, a point in time or a fetch has in place of a proof: its view was judged when it was first taken. */
     private static final Freshness FIXED = () -> 0;
@@ -65,7 +65,7 @@ public final class LocalSearcher implements ShardSearcher {
     private final LocalCopies copies;
     private final CatalogService catalog;
     private final Schemas schemas;
-    private final Lanes lanes;
+    private final SearchThreads threads;
     private final Billing billing;
     private final LuceneSearch lucene;
     private final Results results;
@@ -76,14 +76,14 @@ public final class LocalSearcher implements ShardSearcher {
             LocalCopies copies,
             CatalogService catalog,
             Schemas schemas,
-            Lanes lanes,
+            SearchThreads threads,
             Billing billing,
             MemoryLedger memory,
             MeterRegistry meters) {
         this.copies = copies;
         this.catalog = catalog;
         this.schemas = schemas;
-        this.lanes = lanes;
+        this.threads = threads;
         this.billing = billing;
         this.held = new HeldViews(
                 memory.account("scrolls.views", memory.heapBytes() / 64), MemoryMappings.ofThisProcess()::areScarce);
@@ -259,9 +259,9 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     private CompletableFuture<Findings> find(Task task, TakenViews taken, Share share, int countLimit) {
-        Lane lane = task.wide() || task.body().request().window() > COSTLY_WINDOW ? lanes.costly() : lanes.cheap();
+        JobKind kind = JobKind.ofSearch(task.wide());
         Supplier<CompletableFuture<LuceneSearch.Result>> search =
-                () -> submit(lane, task, taken, pulse -> lucene.search(task, taken.open, share, countLimit, pulse));
+                () -> submit(kind, task, taken, pulse -> lucene.search(task, taken.open, share, countLimit, pulse));
         if (task.after() != null
                 || task.mixedSort()
                 || !task.body().repeats()
@@ -284,9 +284,8 @@ public final class LocalSearcher implements ShardSearcher {
             fetch.shards().forEach(shard -> take(fetch.task(), shard, taken));
             // It came only to keep its views, and must not add to a queue that may be why its search waits.
             if (fetch.hits().isEmpty()) return CompletableFuture.completedFuture(List.of());
-            Lane lane = fetch.hits().size() > COSTLY_WINDOW ? lanes.costly() : lanes.cheap();
             return submit(
-                    lane,
+                    JobKind.FOLLOW_UP,
                     fetch.task(),
                     taken,
                     pulse -> lucene.fetch(fetch.task(), taken.open, fetch.hits(), pulse).stream()
@@ -298,10 +297,12 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     /** The work holds the views itself, since it can outlast the caller that started it. */
-    private <T> CompletableFuture<T> submit(Lane lane, Task task, TakenViews taken, Lane.Work<T> unbilled) {
-        Lane.Work<T> work = billing.of(unbilled, task, taken);
+    private <T> CompletableFuture<T> submit(JobKind kind, Task task, TakenViews taken, SearchThreads.Work<T> unbilled) {
+        SearchThreads.Work<T> work = billing.of(unbilled, task, taken);
         if (!taken.retain()) return CompletableFuture.failedFuture(new CancellationException());
-        return lane.submit(
+        return threads.submit(
+                kind,
+                task.caller(),
                 pulse -> {
                     try {
                         return RequestWork.reportingTo(pulse::beatAndHold, () -> work.run(pulse));

@@ -1,12 +1,14 @@
 package io.sluice.sim.load;
 
-import io.sluice.capacity.QueueGate;
 import io.sluice.error.SluiceException;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
+import io.sluice.load.Caller;
+import io.sluice.load.JobKind;
 import io.sluice.load.LoadMeter;
-import io.sluice.load.QueueMeter;
+import io.sluice.load.QueuedJob;
+import io.sluice.load.SearchScheduler;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.message.Findings;
@@ -17,34 +19,39 @@ import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.ShardSearcher;
 import io.sluice.shard.Freshness;
 import io.sluice.sim.World;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** A node's copies, which are always fresh, behind the two lanes that a small node has. */
+/** A node's copies, which are always fresh, behind the production scheduler. */
 final class Copies implements ShardSearcher, LocalCopies {
     private static final CheckpointId CHECKPOINT = new CheckpointId(1, 1);
     private static final byte[] SOURCE = {'{', '}'};
+    private static final double BEAT_MICROS = 1_000;
 
     private final World world;
     private final Workload workload;
     private final double speed;
-    private final Lane cheap;
-    private final Lane costly;
+    private final Processors processors;
+    private final SearchScheduler scheduler;
     private final LoadMeter load;
+    private boolean ticking;
 
     Copies(World world, Workload workload, Processors processors, double speed) {
         this.world = world;
         this.workload = workload;
         this.speed = speed;
-        this.cheap = new Lane(processors, processors.cores, 64, Duration.ofMillis(25));
-        this.costly = new Lane(processors, processors.cores * 3 / 4, 4, Duration.ofMillis(100));
-        this.load = new LoadMeter(processors.cores, cheap.meter, costly.meter, () -> world.now() * 1_000);
+        this.processors = processors;
+        this.scheduler = new SearchScheduler(processors.cores, () -> world.now() * 1_000, () -> false);
+        this.load = new LoadMeter(scheduler, () -> world.now() * 1_000);
     }
 
     boolean admits() {
-        return cheap.admits();
+        return admits(false);
+    }
+
+    boolean admits(boolean wide) {
+        return !scheduler.sheds() || scheduler.admits(JobKind.ofSearch(wide), Caller.NONE);
     }
 
     LoadMeter load() {
@@ -57,7 +64,7 @@ final class Copies implements ShardSearcher, LocalCopies {
         double micros = 0;
         for (ShardRef shard : query.shards())
             micros += workload.searchMicros(query.task().body(), wide, shard.number());
-        return (wide ? costly : cheap).submit(micros, () -> answer(query));
+        return submit(JobKind.ofSearch(wide), micros, () -> answer(query));
     }
 
     private NodeAnswer answer(NodeQuery query) {
@@ -72,8 +79,10 @@ final class Copies implements ShardSearcher, LocalCopies {
     @Override
     public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
         if (fetch.hits().isEmpty()) return CompletableFuture.completedFuture(List.of());
-        return cheap.submit(
-                Workload.FETCH, () -> fetch.hits().stream().map(_ -> SOURCE).toList());
+        return submit(
+                JobKind.FOLLOW_UP,
+                Workload.FETCH,
+                () -> fetch.hits().stream().map(_ -> SOURCE).toList());
     }
 
     @Override
@@ -94,32 +103,90 @@ final class Copies implements ShardSearcher, LocalCopies {
         throw new AssertionError("a simulated search has no token");
     }
 
-    private final class Lane {
-        final QueueMeter meter;
-        private final Pool pool;
-        private final int alwaysQueued;
-        private final QueueGate admission;
+    private <T> CompletableFuture<T> submit(JobKind kind, double micros, Supplier<T> answer) {
+        Job<T> job = new Job<>(kind, micros / speed, answer);
+        scheduler.add(job);
+        if (!ticking) tickIf(scheduler.hasWaiting());
+        var _ = job.result.whenComplete((_, _) -> job.onUnwanted());
+        return job.result;
+    }
 
-        Lane(Processors processors, int threads, int alwaysQueuedEach, Duration targetDelay) {
-            this.meter = new QueueMeter(threads, () -> world.now() * 1_000);
-            this.pool = new Pool(world, processors, meter::threads, Processors.LOW_WEIGHT);
-            this.alwaysQueued = threads * alwaysQueuedEach;
-            this.admission = new QueueGate(targetDelay, world.now() * 1_000);
+    private void tickIf(boolean jobsWait) {
+        ticking = jobsWait;
+        if (jobsWait) world.after(SearchScheduler.TICK.toNanos() / 1_000, () -> tickIf(scheduler.tick()));
+    }
+
+    /** Like a real one, it notices a pause or a cancellation only at its next beat. */
+    private final class Job<T> extends QueuedJob {
+        final CompletableFuture<T> result = new CompletableFuture<>();
+        private final double micros;
+        private final Supplier<T> answer;
+        private double doneMicros;
+        private boolean paused;
+        private boolean evicted;
+        private boolean working;
+        private boolean started;
+
+        Job(JobKind kind, double micros, Supplier<T> answer) {
+            super(kind, Caller.NONE);
+            this.micros = micros;
+            this.answer = answer;
         }
 
-        boolean admits() {
-            return admission.admits(pool.delayMicros() * 1_000, world.now() * 1_000) || pool.queued() < alwaysQueued;
+        @Override
+        protected void onTurn() {
+            paused = false;
+            started = true;
+            if (!working) work();
         }
 
-        <T> CompletableFuture<T> submit(double micros, Supplier<T> answer) {
-            if (!admits()) return CompletableFuture.failedFuture(SluiceException.rejected("too busy"));
-            CompletableFuture<T> result = new CompletableFuture<>();
-            meter.onQueued();
-            pool.submit(micros / speed, () -> !result.isDone(), ranMicros -> {
-                meter.onEnded(ranMicros * 1_000);
-                result.complete(answer.get());
+        @Override
+        protected void onPause() {
+            paused = true;
+        }
+
+        @Override
+        protected void onEvicted() {
+            evicted = true;
+        }
+
+        @Override
+        protected void onRefused(String reason) {
+            world.after(0, () -> result.completeExceptionally(SluiceException.rejected(reason)));
+        }
+
+        @Override
+        protected long cpuNanos() {
+            return (long) (doneMicros * 1_000);
+        }
+
+        void onUnwanted() {
+            if (!scheduler.withdraw(this) && started && !working) work();
+        }
+
+        private void work() {
+            working = true;
+            double step = result.isDone() ? 0 : Math.min(BEAT_MICROS, micros - doneMicros);
+            processors.run(step, Processors.LOW_WEIGHT, () -> {
+                doneMicros += step;
+                working = false;
+                beat();
             });
-            return result;
+        }
+
+        private void beat() {
+            if (result.isDone() || micros - doneMicros < 1) {
+                started = false;
+                scheduler.end(this);
+                result.complete(answer.get());
+            } else if (evicted) {
+                evicted = false;
+                started = false;
+                doneMicros = 0;
+                scheduler.startOver(this);
+            } else if (!paused) {
+                work();
+            }
         }
     }
 }

@@ -1,0 +1,127 @@
+package io.sluice.load;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** Jobs that share one part of the threads, and are served in order. It also judges whether it can take more. */
+final class Flow {
+    /** A burst or a pause may queue freely for this long. */
+    private static final long PATIENCE_NANOS = 1_000_000_000;
+    /** And a queue that has stopped growing for this long. */
+    private static final long DRAINING_NANOS = 5_000_000_000L;
+
+    private static final int CAPACITY = 4_096;
+    private static final int MAX_HALVINGS = 3;
+    private static final double KEPT_EACH_PERIOD = 0.75;
+    /** It counts as so many starts. */
+    private static final int WEIGHT_OF_A_GUESS = 8;
+
+    /** The caller is null in the flows of all who have few jobs waiting. */
+    record Key(@Nullable Caller caller, JobKind kind, int level) {}
+
+    final Key key;
+    /** Jobs that have not started. */
+    final SequencedSet<QueuedJob> fresh = new LinkedHashSet<>();
+
+    final Deque<QueuedJob> paused = new ArrayDeque<>();
+    /** The time that it has had, weighed against its share. */
+    long clock = Long.MIN_VALUE;
+    /** How many name it as their flow. */
+    int jobs;
+
+    private double recentStarts;
+    /** Of the same stretch as the starts, the time in which some job waited. */
+    private double recentNanos;
+
+    private long countedUntil;
+    private long movedAt;
+    private long lastShortAt;
+    private long sheddingUntil;
+    private int longest;
+
+    Flow(Key key, long now) {
+        this.key = key;
+        this.lastShortAt = now;
+        this.sheddingUntil = now;
+        this.movedAt = now;
+    }
+
+    /** Its share, and its lead, are those of a quick flow halved so often. */
+    int halvings() {
+        return Math.min(key.level(), MAX_HALVINGS);
+    }
+
+    void add(QueuedJob job, long now) {
+        count(now);
+        if (fresh.isEmpty()) {
+            movedAt = now;
+            lastShortAt = now;
+        }
+        fresh.add(job);
+    }
+
+    void remove(QueuedJob job, boolean starts, long now) {
+        count(now);
+        fresh.remove(job);
+        if (!starts) return;
+        recentStarts++;
+        movedAt = now;
+    }
+
+    private void count(long now) {
+        if (!fresh.isEmpty()) recentNanos += (double) (now - countedUntil);
+        countedUntil = now;
+    }
+
+    /**
+     * For a job that finds no free thread now. It goes by how fast the queue has been moving, which takes in the other flows' shares
+     * and a shortage of processors. A queue that has stood still is expected to do so as long again.
+     *
+     * @param guessNanos the time from one start to the next, for a queue that has only just formed
+     */
+    long waitNanos(double guessNanos, long now) {
+        count(now);
+        long stoodNanos = fresh.isEmpty() ? 0 : now - movedAt;
+        double movingNanos = Math.max(0, recentNanos - (double) stoodNanos);
+        double stepNanos = (movingNanos + WEIGHT_OF_A_GUESS * guessNanos) / (recentStarts + WEIGHT_OF_A_GUESS);
+        return (long) (stepNanos * (fresh.size() + 1)) + stoodNanos;
+    }
+
+    /** Call it once in each of the queue's periods. */
+    void review(double guessNanos, long now) {
+        boolean grew = fresh.size() > longest;
+        longest = Math.max(longest, fresh.size());
+        if (!isLong(guessNanos, now)) {
+            lastShortAt = now;
+            longest = 0;
+        } else if (now - lastShortAt > (grew ? PATIENCE_NANOS : DRAINING_NANOS)) {
+            keepShedding(now);
+        }
+        recentStarts *= KEPT_EACH_PERIOD;
+        recentNanos *= KEPT_EACH_PERIOD;
+    }
+
+    /** Refusing keeps the queue short. Without a memory of it, each such success would buy another second of queueing. */
+    void keepShedding(long now) {
+        sheddingUntil = now + PATIENCE_NANOS;
+    }
+
+    boolean sheds(long now) {
+        return now - sheddingUntil < 0;
+    }
+
+    boolean isLong(double guessNanos, long now) {
+        return !fresh.isEmpty() && waitNanos(guessNanos, now) > key.kind().targetNanos;
+    }
+
+    boolean isFull() {
+        return fresh.size() >= CAPACITY;
+    }
+
+    boolean isUnused(long now) {
+        return jobs == 0 && !sheds(now) && now - movedAt > PATIENCE_NANOS;
+    }
+}

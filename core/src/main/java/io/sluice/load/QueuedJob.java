@@ -1,0 +1,62 @@
+package io.sluice.load;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Work in a {@link SearchScheduler}, which calls these methods under its lock. They must be quick, and not call the queue. */
+public abstract class QueuedJob {
+    enum State {
+        WAITING,
+        RUNNING,
+        PAUSED,
+        STARTING_OVER,
+        ENDED
+    }
+
+    final JobKind kind;
+    final Caller caller;
+    State state = State.ENDED;
+
+    @Nullable
+    Flow flow;
+    /** How often it has outrun what was allowed it. */
+    int doublings;
+
+    boolean startedOver;
+    long allowedNanos;
+    /** By the clock, in its turns. */
+    long ranNanos;
+    /** Its processor time is dear to read, and cannot pass what is allowed before it has run this long. */
+    long checkAfterNanos;
+
+    long chargedUntilNanos;
+
+    protected QueuedJob(JobKind kind, Caller caller) {
+        this.kind = kind;
+        this.caller = caller;
+    }
+
+    /** Starts it, or lets it go on. It must come to {@link SearchScheduler#end} in the end. */
+    protected abstract void onTurn();
+
+    /** It is to stand still as soon as it can. It may end instead. */
+    protected abstract void onPause();
+
+    /** It is to give up its thread as soon as it can, and call {@link SearchScheduler#startOver}. It may end instead. */
+    protected abstract void onEvicted();
+
+    /** It will never run. */
+    protected abstract void onRefused(String reason);
+
+    /** The processor time that it has used since it started. */
+    protected abstract long cpuNanos();
+
+    /** 0 for a quick job. Each further level takes three doublings. */
+    final int level() {
+        return Math.ceilDiv(doublings, 3);
+    }
+
+    final Flow flow() {
+        return Objects.requireNonNull(flow);
+    }
+}

@@ -1,0 +1,148 @@
+package io.sluice.load;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** A {@link SearchScheduler} with two threads and its clients, in simulated time. */
+final class QueueRig {
+    static final long MILLI = 1_000_000;
+    static final int THREADS = 2;
+
+    private static final long STEP = MILLI / 20;
+
+    /** Sends searches at random times, or one after another on each of its connections. */
+    static final class Client {
+        double perSecond;
+        int refused;
+        Supplier<Caller> caller = () -> Caller.NONE;
+
+        private final JobKind kind;
+        private final double meanMillis;
+        private final List<Long> took = new ArrayList<>();
+        private int idleConnections;
+
+        private Client(JobKind kind, double meanMillis) {
+            this.kind = kind;
+            this.meanMillis = meanMillis;
+        }
+
+        Client sending(double rate) {
+            perSecond = rate;
+            return this;
+        }
+
+        Client on(int connections) {
+            idleConnections = connections;
+            return this;
+        }
+
+        int answered() {
+            return took.size();
+        }
+
+        long millis(int percentile) {
+            return took.stream().sorted().toList().get(took.size() * percentile / 100) / MILLI;
+        }
+    }
+
+    private final class Job extends QueuedJob {
+        final Client client;
+        final long sentAt = now;
+        final long cost;
+        long done;
+
+        Job(Client client) {
+            super(client.kind, client.caller.get());
+            this.client = client;
+            this.cost = (long) (client.meanMillis * MILLI * Math.exp(random.nextGaussian() - 0.5));
+        }
+
+        @Override
+        protected void onTurn() {
+            running.add(this);
+            started.add(this);
+        }
+
+        @Override
+        protected void onPause() {
+            running.remove(this);
+        }
+
+        @Override
+        protected void onEvicted() {
+            running.remove(this);
+            started.remove(this);
+            done = 0;
+            evicted.add(this);
+        }
+
+        @Override
+        protected void onRefused(String reason) {
+            client.refused++;
+            freeConnection();
+        }
+
+        @Override
+        protected long cpuNanos() {
+            return done;
+        }
+
+        void freeConnection() {
+            if (client.perSecond == 0) client.idleConnections++;
+        }
+    }
+
+    long now;
+    boolean shortOfMemory;
+    int mostStarted;
+    final SearchScheduler queue = new SearchScheduler(THREADS, () -> now, () -> shortOfMemory);
+
+    private final Random random = new Random(1);
+    private final List<Client> clients = new ArrayList<>();
+    private final List<Job> running = new ArrayList<>();
+    private final Set<Job> started = new HashSet<>();
+    private final Deque<Job> evicted = new ArrayDeque<>();
+
+    Client client(JobKind kind, double meanMillis) {
+        clients.add(new Client(kind, meanMillis));
+        return clients.getLast();
+    }
+
+    /** The clients' figures are then those of this stretch. */
+    void run(double seconds) {
+        for (Client client : clients) {
+            client.took.clear();
+            client.refused = 0;
+        }
+        for (long end = now + (long) (seconds * 1e9); now < end; ) step();
+    }
+
+    private void step() {
+        for (Client client : clients) {
+            if (client.idleConnections > 0) client.idleConnections--;
+            else if (random.nextDouble() >= client.perSecond * STEP / 1e9) continue;
+            queue.add(new Job(client));
+        }
+        if (now % SearchScheduler.TICK.toNanos() == 0) queue.tick();
+        while (!evicted.isEmpty()) queue.startOver(evicted.remove());
+        if (running.size() > THREADS || (running.size() < THREADS && queue.hasWaiting()))
+            throw new AssertionError(running.size() + " run, with " + queue.totals());
+        mostStarted = Math.max(mostStarted, started.size());
+        now += STEP;
+        for (Job job : List.copyOf(running)) {
+            job.done += STEP;
+            if (job.done < job.cost) continue;
+            running.remove(job);
+            started.remove(job);
+            job.client.took.add(now - job.sentAt);
+            job.freeConnection();
+            queue.end(job);
+        }
+    }
+}

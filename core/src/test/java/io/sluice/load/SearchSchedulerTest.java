@@ -1,0 +1,107 @@
+package io.sluice.load;
+
+import static io.sluice.load.JobKind.ROUTED;
+import static io.sluice.load.JobKind.WIDE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.load.QueueRig.Client;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rig also fails if a thread is ever idle while a job waits. */
+class SearchSchedulerTest {
+    private final QueueRig rig = new QueueRig();
+    private final Client routed = rig.client(ROUTED, 0.5);
+    private final Client wide = rig.client(WIDE, 4);
+
+    private void load(double busy, double routedShare) {
+        routed.sending(busy * routedShare * 3_800);
+        wide.sending(busy * (1 - routedShare) * 497);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.05, 0.3, 0.6, 0.9})
+    void threeTimesTooMuchLeavesEachKindItsPeakInGoodTime(double routedShare) {
+        load(0.6, routedShare);
+        rig.run(20);
+        load(3, routedShare);
+        rig.run(3);
+        rig.run(20);
+        for (Client client : List.of(routed, wide))
+            assertThat(client.answered() / 20.0).isGreaterThan(0.9 * client.perSecond / 3);
+        assertThat(routed.millis(99)).isLessThan(250);
+        assertThat(wide.millis(99)).isLessThan(600);
+        load(0.6, routedShare);
+        rig.run(2);
+        rig.run(5);
+        assertThat(routed.refused + wide.refused).isZero();
+    }
+
+    @Test
+    void nothingIsRefusedOnABusyNodeOrInAShortBurst() {
+        for (double[] busyAndSeconds : new double[][] {{0.85, 30}, {0.6, 1}, {3, 0.7}, {0.6, 10}}) {
+            load(busyAndSeconds[0], 0.3);
+            rig.run(busyAndSeconds[1]);
+            assertThat(routed.refused + wide.refused).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ROUTED, 500, 16", "WIDE, 500, 16", "ROUTED, 500, 64", "ROUTED, 60000, 4"})
+    void slowSearchesGiveWayThoughNothingTellsTheirCallerApart(JobKind kind, int millis, int connections) {
+        load(0.5, 0.3);
+        rig.run(5);
+        rig.client(kind, millis).on(connections);
+        rig.run(3);
+        rig.run(20);
+        assertThat(routed.refused + wide.refused).isZero();
+        assertThat(routed.millis(99)).isLessThan(25);
+        assertThat(wide.millis(99)).isLessThan(150);
+        assertThat(rig.mostStarted).isLessThan(30);
+    }
+
+    @Test
+    void slowSearchesAreNotStarved() {
+        load(3, 0.3);
+        Client slow = rig.client(ROUTED, 200).sending(2);
+        slow.caller = () -> new Caller("", "", "report");
+        rig.run(30);
+        assertThat(slow.answered()).isGreaterThan(15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyTheCallerWhoFloodsIsRefused(boolean newIdEachTime) {
+        load(0.3, 1);
+        routed.caller = () -> new Caller("shop", "proxy", "request " + rig.now);
+        Client flood = rig.client(ROUTED, 0.5).sending(12_000);
+        flood.caller = () ->
+                newIdEachTime ? new Caller("shop", "laptop", "flood " + rig.now) : new Caller("shop", "proxy", "flood");
+        rig.run(3);
+        rig.run(10);
+        assertThat(routed.refused).isZero();
+        assertThat(routed.millis(99)).isLessThan(25);
+        assertThat(flood.refused).isPositive();
+    }
+
+    @Test
+    void fewSlowSearchesAreUnderWayWhileMemoryIsShort() {
+        rig.shortOfMemory = true;
+        Client slow = rig.client(WIDE, 500).on(16);
+        rig.run(20);
+        assertThat(rig.mostStarted).isLessThanOrEqualTo(3 * QueueRig.THREADS);
+        assertThat(slow.answered()).isGreaterThan(50);
+    }
+
+    @Test
+    void aLaterStepOfASearchIsNotRefused() {
+        load(3, 0.3);
+        Client fetches = rig.client(JobKind.FOLLOW_UP, 0.2).sending(300);
+        rig.run(5);
+        assertThat(fetches.refused).isZero();
+        assertThat(fetches.millis(99)).isLessThan(10);
+    }
+}
