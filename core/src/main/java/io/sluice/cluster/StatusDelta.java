@@ -22,6 +22,8 @@ public final class StatusDelta {
     public static final NodeStatus NOTHING =
             new NodeStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), NodeLoad.UNKNOWN, List.of());
 
+    private static final List<NodeStatus.Problem> SLOW = List.of(NodeStatus.Problem.slowness(""));
+
     private StatusDelta() {}
 
     /** Blurs what changes with every refresh and means nothing to the controller, so that a healthy node has no news. */
@@ -46,7 +48,7 @@ public final class StatusDelta {
                                 List.of()))
                         .toList(),
                 status.load(),
-                List.of());
+                status.problems().stream().anyMatch(NodeStatus.Problem::slow) ? SLOW : List.of());
     }
 
     public static void write(NodeStatus base, NodeStatus status, Encoder out) {

@@ -40,6 +40,7 @@ import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestServer;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.AdminEndpoints;
+import io.sluice.rest.admin.cluster.StalenessSetting;
 import io.sluice.rest.admin.indices.WildcardDeletes;
 import io.sluice.rest.admin.task.SearchTasks;
 import io.sluice.rest.document.DocumentEndpoints;
@@ -88,6 +89,7 @@ final class Node {
     private final Participant cluster;
     private final Replication replication;
     private final AdminEndpoints admin;
+    private final StalenessSetting staleness;
     private final RestServer server;
     private final WarmUp warmUp;
     private final Duration stopNotice;
@@ -119,7 +121,9 @@ final class Node {
                 new DownloadBrake(Runtime.getRuntime().availableProcessors(), System::nanoTime, LockSupport::parkNanos);
         BlobStore background = new S3BlobStore(store, LowPriority.backgroundThreads("transfer-"), brake);
         // Two dozen streams at the usual priority would leave a request on a small node a twentieth of a core.
-        BlobStore loading = new S3BlobStore(store, LowPriority.backgroundThreads("loading-"), brake);
+        // A search-only node is added for want of capacity, and its searches have other copies to go to meanwhile.
+        BlobStore loading =
+                new S3BlobStore(store, LowPriority.backgroundThreads("loading-"), options.searchOnly ? _ -> {} : brake);
         Bucket bucket = new Bucket(
                 fibers,
                 priority -> new MeteredStore(
@@ -160,7 +164,12 @@ final class Node {
                 disk,
                 new Problems(bucket.health(), resources.room(), resources.segmentMemory(), catalog, schemas));
         var self = new Registration(
-                options.name, options.zone, httpUrl, options.advertisedTransport(), disk.newIncarnation());
+                options.name,
+                options.zone,
+                httpUrl,
+                options.advertisedTransport(),
+                disk.newIncarnation(),
+                options.searchOnly);
         Fibers memberFibers = new ThreadFibers();
         cluster = new Participant(
                 new MemberSettings(self, Roll.FIRST_LEVEL, Roll.FIRST_LEVEL, options.storeRps, options.replaceAfter),
@@ -193,6 +202,8 @@ final class Node {
         brake.watch(searches.load()::isSearched, searches::gathers, searches.load()::strainNanos);
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
         Snapshots snapshots = new Snapshots(fibers, bucket, catalog, transport, cluster);
+        staleness = new StalenessSetting(fibers, transport, cluster, disk.loadStaleness(), disk::saveStaleness);
+        fibers.start(staleness::run);
         admin = new AdminEndpoints(
                 catalog,
                 cluster,
@@ -207,6 +218,7 @@ final class Node {
                 new SlotWaivers(fibers, bucket, context.logBytes()),
                 searches,
                 List.of(new SearchTasks(cluster, transport, searches.answers().running())),
+                staleness,
                 options.wildcardDeletes ? WildcardDeletes.ALLOWED : WildcardDeletes.REFUSED);
         List<Route> routes = routes(schemas, writes, searches);
 
@@ -293,7 +305,7 @@ final class Node {
         return Stream.of(
                         admin.routes(),
                         documents.routes(),
-                        new SearchEndpoints(searches, resolver, documents::source).routes())
+                        new SearchEndpoints(searches, resolver, documents::source, staleness::limit).routes())
                 .flatMap(List::stream)
                 .toList();
     }

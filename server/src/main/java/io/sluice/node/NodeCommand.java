@@ -49,6 +49,9 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--zone", description = "Copies of a shard go to different zones.")
     String zone = "default";
 
+    @Option(names = "--search-only", description = "Hold one more replica of a group's shards, and never a primary.")
+    boolean searchOnly;
+
     @Option(
             names = "--store-rps",
             description = "The store's cap on requests a second, for the whole cluster. 0 for none.")

@@ -14,6 +14,8 @@ import io.sluice.rest.admin.cat.CatEndpoints;
 import io.sluice.rest.admin.cluster.HealthEndpoint;
 import io.sluice.rest.admin.cluster.NodeEndpoints;
 import io.sluice.rest.admin.cluster.PlacementEndpoints;
+import io.sluice.rest.admin.cluster.SettingsEndpoints;
+import io.sluice.rest.admin.cluster.StalenessSetting;
 import io.sluice.rest.admin.cluster.StatsEndpoint;
 import io.sluice.rest.admin.cluster.StatusEndpoints;
 import io.sluice.rest.admin.health.HealthWatch;
@@ -60,6 +62,7 @@ public final class AdminEndpoints {
             LogLoss logLoss,
             SearchService searches,
             List<TaskSource> taskSources,
+            StalenessSetting staleness,
             WildcardDeletes wildcards) {
         IndexResolver resolver = new IndexResolver(catalogs);
         CatalogEditor editor = new CatalogEditor(catalogs, writes);
@@ -77,7 +80,8 @@ public final class AdminEndpoints {
                         new StatsEndpoint(resolver, health, reports, writes).routes(),
                         new ForceMergeEndpoint(resolver, writes, health).routes(),
                         new OpenCloseEndpoints(editor, health).routes(),
-                        new HealthEndpoint(health).routes(),
+                        new HealthEndpoint(health, staleness).routes(),
+                        new SettingsEndpoints(staleness).routes(),
                         new StatusEndpoints(cluster, health, reports).routes(),
                         new PlacementEndpoints(resolver, cluster, admin, health, logLoss).routes(),
                         new NodeEndpoints(catalogs, cluster, reports).routes(),

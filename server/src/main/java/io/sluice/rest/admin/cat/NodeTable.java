@@ -59,8 +59,11 @@ final class NodeTable {
             .offer("file_desc.max fdm", "limit on open files", row -> row.number("/process/max_file_descriptors"))
             .show("cpu", "share of the machine's processors in use", row -> row.number("/os/cpu/percent"))
             .show("load_1m l", "load average over a minute", row -> row.number("/os/cpu/load_average/1m"))
-            .show("node.role r role", "every node holds data and can be the controller", _ -> "dm")
-            .show("node.roles rs", "the same in full", _ -> String.join(",", NodeEndpoints.ROLES))
+            .show(
+                    "node.role r role",
+                    "d for data or s for search-only; any node can be the controller",
+                    row -> row.member().searchOnly() ? "ms" : "dm")
+            .show("node.roles rs", "the same in full", row -> String.join(",", NodeEndpoints.rolesOf(row.member())))
             .show("cluster_manager cm master m", "* for the controller", row -> row.controller() ? "*" : "-")
             .show("name n", "its name", row -> row.member().name())
             .offer("zone", "its zone", row -> row.member().zone())

@@ -16,6 +16,7 @@ import io.sluice.rest.admin.health.WantedCopy;
 import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.security.Role;
 import io.sluice.source.Wildcards;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -30,8 +31,10 @@ public final class HealthEndpoint {
     private static final List<String> PRIORITIES = List.of("immediate", "urgent", "high", "normal", "low", "languid");
 
     private final HealthWatch watch;
+    private final StalenessSetting staleness;
 
-    public HealthEndpoint(HealthWatch watch) {
+    public HealthEndpoint(HealthWatch watch, StalenessSetting staleness) {
+        this.staleness = staleness;
         this.watch = watch;
     }
 
@@ -65,6 +68,8 @@ public final class HealthEndpoint {
         return Cancellable.map(watch.await(indices, wanted, CatalogEditor.timeout(request)), health -> {
             boolean timedOut = !wanted.test(health);
             ObjectNode json = describe(health, level).put("timed_out", timedOut);
+            Duration limit = staleness.limit();
+            if (limit != null) json.put(SettingsEndpoints.STALENESS, SettingsEndpoints.text(limit));
             if (!allExist.test(health)) json.put("status", Status.RED.toString());
             return RestResponse.json(timedOut ? 408 : 200, json);
         });

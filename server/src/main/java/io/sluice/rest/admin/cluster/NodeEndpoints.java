@@ -28,8 +28,6 @@ public final class NodeEndpoints {
     /** The release of OpenSearch whose API is followed. */
     public static final String API_VERSION = "3.8.0";
 
-    public static final List<String> ROLES = List.of("cluster_manager", "data");
-
     private static final List<String> INFO_SECTIONS = List.of("http", "transport");
 
     /** OpenSearch's other sections, which must be refused and not taken for the names of nodes. */
@@ -192,13 +190,17 @@ public final class NodeEndpoints {
     }
 
     /** Adds the member under its name. */
+    public static List<String> rolesOf(Layout.Member member) {
+        return List.of("cluster_manager", member.searchOnly() ? "search" : "data");
+    }
+
     public static ObjectNode identify(ObjectNode nodes, Layout.Member member) {
         ObjectNode node = nodes.putObject(member.name())
                 .put("name", member.name())
                 .put("transport_address", member.transportAddress())
                 .put("host", host(member))
                 .put("ip", host(member));
-        ROLES.forEach(node.putArray("roles")::add);
+        rolesOf(member).forEach(node.putArray("roles")::add);
         node.putObject("attributes").put("zone", member.zone());
         return node;
     }
