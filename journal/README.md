@@ -20,6 +20,8 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 ## The blob store
 
 - [Our own S3 store, and the client in front of it](blob-store.md): a store that is atomic, capped and faulty on demand.
+- [A store that is slow and not down](slow-store.md): learnt patience, and handing over from a slow writer.
+- [Stale answers, by the operator's choice](stale-by-choice.md): a setting that needs no store.
 - [Testing the store](testing-the-store.md): conditions that are not atomic, checksums, and a store that works in part.
 - [A failover under a cap below the need](retries-under-a-low-cap.md): pacing requests by their refusals, and cleanup that starved.
 - [Striped downloads](striped-downloads.md): fetching one large file over many requests.
@@ -85,6 +87,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 
 ## The cluster
 
+- [Search-only nodes](search-only-nodes.md): one more replica of one group.
 - [Placement and the controller](placement-and-control.md): groups, the coordinator and failure detection.
 - [Membership by the bucket alone](membership.md): an election without the coordinator, its models and figures, and the steps that are left.
 - [Balancing by load](balancing.md): moves and loans by bytes, searches and writes.
