@@ -96,6 +96,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Where a takeover's time goes](takeover-time.md): why a failover was slow on busy cores.
 - [A cold JVM on two cores](cold-start.md): the rehearsal, the compiler and the ahead-of-time cache.
 - [Starting slowly](slow-start.md): how a restarted node takes its searches back.
+- [Arriving warm](arriving-warm.md): what the first minute costs, and replaying real searches in place of those steps.
 - [Which garbage collector](collector.md): G1 or ZGC, by the size of the heap, and what made G1's pauses long.
 - [Growing to 300 and 1,000 nodes](growth.md): what a simulation of the full size showed.
 - [Runs on separate machines](many-machines.md): what broke on 12, 48 and 300 of them.
