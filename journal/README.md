@@ -52,6 +52,8 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 ## Searching
 
 - [Gathering a search](search-fan-out.md): one call for each node, with proofs, hedges and retries.
+- [One scheduler for searches](scheduling-searches.md): shares by measured cost, and admission by the expected wait.
+- [Seeing what searches cost](seeing-searches.md): tasks, the slow log and profiles.
 - [Choosing a copy by load](choosing-copies.md): quotes, lots and declines.
 - [Gathering in two levels](two-levels.md): relays, and what grows with the cluster.
 - [Losing a zone](lost-zone.md): how two nodes carry a group of four.

@@ -33,3 +33,19 @@ tests:
             exp_annotations:
               summary: The blob store throttles over 2% of requests
               runbook: docs/runbook.md#a-merge-wave
+  - name: slow searches alert once they are over one in a hundred
+    interval: 1m
+    input_series:
+      - series: sluice_http_requests_seconds_count{job="sluice", route="search", status="200"}
+        values: 0+1000x30
+      - series: sluice_http_requests_seconds_bucket{job="sluice", route="search", status="200", le="0.5"}
+        values: 0+995x15 15875+950x14
+    alert_rule_test:
+      - { alertname: SluiceSearchesSlow, eval_time: 15m }
+      - alertname: SluiceSearchesSlow
+        eval_time: 28m
+        exp_alerts:
+          - exp_labels: { job: sluice, severity: page }
+            exp_annotations:
+              summary: Over 1% of searches take more than 500 ms
+              runbook: docs/runbook.md#searches-are-slow

@@ -74,6 +74,15 @@ groups:
         annotations:
           summary: "The blob store throttles over 2% of requests"
           runbook: docs/runbook.md#a-merge-wave
+      - alert: SluiceSearchesSlow
+        expr: >-
+          sum by (job) (rate(sluice_http_requests_seconds_bucket{route=~"search|msearch|count",status="200",le="0.5"}[2m]))
+          / sum by (job) (rate(sluice_http_requests_seconds_count{route=~"search|msearch|count",status="200"}[2m])) < 0.99
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Over 1% of searches take more than 500 ms"
+          runbook: docs/runbook.md#searches-are-slow
       - alert: SluiceSearchesRejected
         expr: sum by (job) (rate(sluice_search_rejected_total[5m])) > 1
         for: 5m
