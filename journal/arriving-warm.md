@@ -67,7 +67,7 @@ The generator takes a few seconds to start, and the replay goes on until its fir
 | The worst of its return's first three spells | 100%; 45 | 100%; 64 |
 | The worst of the next three | **86.7%; 7,008** | **85.6%; 7,328** |
 
-**That is a miss.** The trouble began about 30 s after the nodes had joined, when `/_ready` stops waiting, and so let clients reach nodes that were still warming up.
+**That is a miss.** The trouble began about 30 s after the nodes had joined, when `/_ready` stopped waiting, and so let clients reach nodes that were still warming up. It now waits for the warm-up. The run was not repeated with that.
 Each had replayed only about 165 searches when its minute ran out. Probably the scratch rehearsal, whose writes have the usual priority, left little of that core to the replay and the compiler.
 
 ## What failed, and wrong guesses
@@ -85,4 +85,4 @@ Each had replayed only about 165 searches when its minute ran out. Probably the 
 
 1. A lone node's first minute has about 35 s of compiling whatever a search costs. So the ratio to warm gets *worse* as searches get cheaper. Only a whole cache, or less code on a search's path, changes that.
 2. Time real processes on 31M listings and on 32 small shards, and the minute after a large merge and after an idle spell. None of those was run.
-3. The port still opens before the node has joined, and `/_ready` stops waiting for a warm-up after 30 s.
+3. The port still opens before the node has joined. And the scratch rehearsal should give way to a replay.

@@ -253,10 +253,10 @@ final class Node {
                 routes,
                 meters,
                 () -> !stopping
-                        && !warmUp.holdsClientsOff()
                         && cluster.isMember()
                         && !cluster.leases().isContested()
-                        && readiness.isReady());
+                        && readiness.isReady()
+                        && !warmUp.holdsClientsOff());
         cluster.start();
         LOG.info("{} listens at {}", options.name, httpUrl);
     }

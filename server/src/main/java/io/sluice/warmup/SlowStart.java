@@ -93,6 +93,11 @@ public final class SlowStart {
         return copies.stream().anyMatch(copy -> shards.contains(copy.shard()) && !warmed.contains(copy.shard()));
     }
 
+    /** Whether the process is cold, and a warm node has the searches of a copy that could take them. The limit ends that. */
+    boolean isCarried() {
+        return !warm && copies.stream().anyMatch(copy -> copy.keepsUp() && copy.service() == Service.WAITING);
+    }
+
     boolean has(Service service) {
         return copies.stream().anyMatch(copy -> copy.service() == service);
     }

@@ -70,6 +70,7 @@ public final class WarmUp {
     private final Repertoire repertoire;
     private final RepertoireFile file;
     private volatile boolean replayAwaited;
+    private volatile boolean tookClients;
     private volatile boolean stopped;
 
     public WarmUp(Plan plan, SlowStart slowStart, MemoryLedger memory, @Nullable Security security) {
@@ -123,10 +124,13 @@ public final class WarmUp {
                 new RepertoireCalls(repertoire, transport, cluster)));
     }
 
-    /** Whether clients had better wait a little longer, even if no other node can serve them. It does not block. */
+    /** Whether clients had better wait. Ask once the node is otherwise ready, since a no is final. It does not block. */
     public boolean holdsClientsOff() {
-        return replayAwaited
-                && uptimeMillis() < SHARE_OF_LIMIT_UNREADY * slowStart.limit().toMillis();
+        if (tookClients) return false;
+        long longestMillis = (long) (SHARE_OF_LIMIT_UNREADY * slowStart.limit().toMillis());
+        if (slowStart.isCarried() || (replayAwaited && uptimeMillis() < longestMillis)) return true;
+        tookClients = true;
+        return false;
     }
 
     /** Ends any replay, and saves the sample for the next run. */

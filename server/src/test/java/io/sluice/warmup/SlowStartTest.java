@@ -41,6 +41,18 @@ final class SlowStartTest {
     }
 
     @Test
+    void aColdNodeIsCarriedOnlyWhileACopyThatKeepsUpWaits() {
+        observe(0, loading(FIRST));
+        assertThat(start.isCarried()).isFalse();
+        observe(1, waiting(FIRST));
+        assertThat(start.isCarried()).isTrue();
+        observe(2, new OwnCopy(FIRST, true, Service.REPLICA, 0));
+        assertThat(start.isCarried()).isFalse();
+        observe(61, waiting(FIRST));
+        assertThat(start.isCarried()).isFalse();
+    }
+
+    @Test
     void catchingUpComesFirstForAWhile() throws InterruptedException {
         observe(0, waiting(FIRST), loading(SECOND));
         assertThat(start.awaitDue(0)).isEmpty();
