@@ -161,7 +161,7 @@ class KeptBucketIT {
     @Test
     void aNewerFormatIsRefusedAndLeftAlone() throws Exception {
         KeptBucket newer = KeptBucket.load();
-        newer.objects().get(Keys.CATALOG)[3] = Formats.CURRENT + 1;
+        newer.objects().get(Keys.CATALOG)[3] = (byte) (Formats.CURRENT + 1);
         replaceBucket(newer);
         var node = cluster.launcher().launch("node-1");
         eventually(() -> assertThat(node.logTail(3))

@@ -13,7 +13,7 @@ public final class Decoder {
     private final byte[] buffer;
     private final int end;
     private int position;
-    private int format = Formats.CURRENT;
+    private int format = Formats.FIRST_WITH_LEVEL;
 
     public Decoder(byte[] buffer) {
         this(buffer, 0, buffer.length);

@@ -36,9 +36,9 @@ public final class Encoder {
         return this;
     }
 
-    /** Starts a stored record with the version that this release writes. */
+    /** Starts a stored record with the version of the cluster's feature level. */
     public Encoder format() {
-        return number(Formats.CURRENT);
+        return number(Formats.written());
     }
 
     /** Four bytes, highest first. */

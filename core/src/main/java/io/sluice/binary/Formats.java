@@ -1,19 +1,61 @@
 package io.sluice.binary;
 
-/** The versions of the stored formats, which all rise together. docs/stored-formats.md says how a cluster moves on. */
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The versions of the stored formats, which all rise together. Each <i>feature level</i> has one, and a process writes that of its
+ * cluster's level. docs/stored-formats.md says how a cluster moves on. Any thread may call it.
+ */
 public final class Formats {
     /** Of release 0.1.0, whose buckets still open. */
     public static final int OLDEST = 1;
 
-    /** The newest that this release reads, and the only one that it writes. */
-    public static final int CURRENT = 4;
+    /** Of feature level 1, and the oldest that this release writes. */
+    public static final int FIRST_WITH_LEVEL = 4;
+
+    /**
+     * The newest that this release reads. The property makes a stand-in for a later release, and is only for testing upgrades, since
+     * no real release may open what that writes. See journal/rolling-upgrades.md.
+     */
+    public static final int CURRENT = 4 + Integer.getInteger("sluice.test.extra.levels", 0);
+
+    /** It only rises, and a process belongs to one cluster. */
+    private static final AtomicInteger WRITTEN = new AtomicInteger(FIRST_WITH_LEVEL);
 
     private Formats() {}
+
+    /** The version to write, to the bucket and to other nodes. Every member of the cluster can read it. */
+    public static int written() {
+        return WRITTEN.get();
+    }
+
+    /** The cluster's feature level, or a lower one that it had. */
+    public static int knownLevel() {
+        return levelOf(written());
+    }
+
+    public static int highestLevel() {
+        return levelOf(CURRENT);
+    }
+
+    /** The cluster has reached that feature level. */
+    public static void learnOfLevel(int level) {
+        learnOfVersion(FIRST_WITH_LEVEL + level - 1);
+    }
+
+    /** The bucket has an object of that version, so the cluster has reached its level. */
+    public static void learnOfVersion(int version) {
+        if (version > written()) WRITTEN.accumulateAndGet(Math.min(version, CURRENT), Math::max);
+    }
 
     /** Returns the version if this release reads it. */
     public static int requireReadable(long found, String what) {
         if (found >= OLDEST && found <= CURRENT) return (int) found;
         throw new CorruptDataException("the " + what + " has format version " + found + ", and this release reads "
                 + OLDEST + " to " + CURRENT + ". If a newer release wrote it, upgrade this node.");
+    }
+
+    private static int levelOf(int version) {
+        return version - FIRST_WITH_LEVEL + 1;
     }
 }

@@ -180,7 +180,7 @@ public final class BucketCatalog {
         while (true) {
             Catalog old = latest.value().catalog();
             Catalog changed = fibers.call(() -> batch.applyTo(old));
-            if (changed.equals(old) && latest.value().format() == Formats.CURRENT)
+            if (changed.equals(old) && latest.value().format() >= Formats.written())
                 return CatalogDelta.between(old, old);
             CatalogObject next = latest.value().next(definitions.upload(changed), id);
             bucket.testConditions();

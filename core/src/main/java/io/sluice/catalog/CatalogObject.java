@@ -18,7 +18,7 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
     static final int CHANGES_KEPT = 64;
 
     public static CatalogObject first(Catalog catalog) {
-        return new CatalogObject(Formats.CURRENT, catalog, List.of());
+        return new CatalogObject(Formats.written(), catalog, List.of());
     }
 
     public CatalogObject next(Catalog changed, long changeId) {
@@ -26,7 +26,7 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
                         recentChanges.stream().skip(Math.max(0, recentChanges.size() + 1 - CHANGES_KEPT)),
                         Stream.of(changeId))
                 .toList();
-        return new CatalogObject(Formats.CURRENT, changed.withVersion(catalog.version() + 1), changes);
+        return new CatalogObject(Formats.written(), changed.withVersion(catalog.version() + 1), changes);
     }
 
     public byte[] encode() {

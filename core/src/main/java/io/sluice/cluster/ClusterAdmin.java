@@ -21,6 +21,14 @@ public interface ClusterAdmin {
     /** Starts or stops emptying a node, and completes as a move does. */
     CompletableFuture<Void> drain(String node, boolean draining, Origin origin);
 
+    CompletableFuture<FeatureLevels> featureLevels();
+
+    /** It cannot be undone. It fails with a 400 if a member, present or absent, lacks that level. */
+    CompletableFuture<Void> raiseFeatureLevel(int level, Origin origin);
+
+    /** The cluster's level, and by node the highest that its release has. */
+    record FeatureLevels(int level, SortedMap<String, Integer> highest) {}
+
     /** The request that gave an order. Once nobody waits for it, the order fails with a 503 rather than undo a later one. */
     interface Origin {
         /** Whether its client certainly still waits. */

@@ -33,7 +33,7 @@ public enum Envelope {
     }
 
     public byte[] wrap(Consumer<Encoder> body) {
-        return wrap(Formats.CURRENT, body);
+        return wrap(Formats.written(), body);
     }
 
     byte[] wrap(int format, Consumer<Encoder> body) {
@@ -50,6 +50,7 @@ public enum Envelope {
         Decoder in = open(bytes, end);
         if (ByteBuffer.wrap(bytes).getInt(end) != checksum(bytes, end))
             throw new CorruptDataException("the " + kind() + " fails its checksum");
+        Formats.learnOfVersion(in.format());
         return in;
     }
 

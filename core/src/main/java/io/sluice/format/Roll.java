@@ -83,10 +83,10 @@ public record Roll(long epoch, long version, List<Entry> entries, long challenge
             return new Vote(version.ballot(), 0, version);
         }
 
-        /** A roll of 0.3.0 keeps its format, since that release's nodes may still run, and would take a later one for damage. */
+        /** Its version does not rise with the feature level, since an older node would take that for damage, and replace it. */
         public byte[] encode() {
             Roll roll = accepted.roll();
-            int format = roll == null || roll.predatesOffice() ? FORMAT_WITH_OFFICE - 1 : Formats.CURRENT;
+            int format = roll == null || roll.predatesOffice() ? FORMAT_WITH_OFFICE - 1 : FORMAT_WITH_OFFICE;
             return Envelope.ROLL.wrap(
                     format,
                     out -> out.number(promised)

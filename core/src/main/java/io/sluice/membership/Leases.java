@@ -31,7 +31,7 @@ public final class Leases implements SharedCatalog.Footing {
 
     Leases(MemberContext node) {
         this.node = node;
-        this.level = node.settings().lowestLevel();
+        this.level = node.settings().foundLevel();
     }
 
     /** Whether it is told of every change of the catalog before that is acknowledged. */
@@ -108,7 +108,7 @@ public final class Leases implements SharedCatalog.Footing {
         boolean alive = layout.isAlive(node.name());
         if (alive && !isLiveMember()) node.surroundings().onReturn();
         strays = vouch.strays() || vouch.layoutVersion() != layout.version();
-        level = Math.max(level, vouch.level());
+        learnOfLevel(vouch.level());
         if (note(new Word(answeredAt, true, alive, vouch.contested()))) wasVouchedFor = true;
         aliveWhenVouched = alive;
         vouchedAt = answeredAt;
@@ -131,10 +131,16 @@ public final class Leases implements SharedCatalog.Footing {
 
     void onRoll(@Nullable Roll roll, Moment sentAt) {
         Roll.Entry own = roll == null ? null : roll.entry(node.name());
-        if (roll != null) level = Math.max(level, roll.office().level());
+        if (roll != null) learnOfLevel(roll.office().level());
         if (own != null && own.incarnation() == node.self().incarnation())
             note(new Word(sentAt, true, own.alive(), own.contested()));
         else if (note(new Word(sentAt, false, false, true))) wasVouchedFor = false;
+    }
+
+    private void learnOfLevel(int reached) {
+        if (reached <= level) return;
+        node.surroundings().onLevel(reached);
+        level = reached;
     }
 
     private boolean note(Word next) {

@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.format.Roll;
 import io.sluice.blob.Bucket;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
@@ -92,6 +93,16 @@ public final class Participant implements ClusterView {
      */
     public CompletableFuture<Void> order(Directive order, BooleanSupplier isAwaited) {
         return node.fibers().run(() -> desk.send(order, isAwaited));
+    }
+
+    /** Reads the roll. It fails with a 503 if the store does not answer, or has none yet. */
+    public CompletableFuture<Roll> roll() {
+        return node.fibers().supply(() -> {
+            StoredRoll.Found found = node.readRoll();
+            Roll roll = found == null ? null : found.roll();
+            if (roll == null) throw OrderDesk.noController("the roll of nodes could not be read from the bucket");
+            return roll;
+        });
     }
 
     /** Completes once its primaries and its office are elsewhere, or have nowhere to go. It takes a minute at most. */

@@ -88,7 +88,7 @@ final class Subordinate {
 
     /** For a bucket with no roll. If that was lost, a new one must not raise the level. */
     int foundingLevel() {
-        return highestEpoch == 0 ? node.settings().highestLevel() : leases.level();
+        return leases.level();
     }
 
     long highestEpoch() {

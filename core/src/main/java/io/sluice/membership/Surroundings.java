@@ -24,6 +24,9 @@ public interface Surroundings {
     /** This node is about to be {@linkplain Leases#isLiveMember vouched for} after a break, and may have missed changes of the catalog. */
     void onReturn();
 
+    /** The cluster's feature level has risen. */
+    void onLevel(int level);
+
     /** This process can never be a member, and should end. */
     void onExpelled(String reason);
 }

@@ -74,7 +74,7 @@ class DeletesTest extends ShardTestBase {
         Snapshot good = refresh();
         String name = firstSegment(good).name();
         for (byte[] state : List.of(
-                new byte[] {Formats.CURRENT + 1, 0},
+                new byte[] {(byte) (Formats.CURRENT + 1), 0},
                 new ReaderState(List.of(ReaderState.Segment.asWritten(name).withDeletes(2, null, new byte[] {3})))
                         .encode(),
                 new ReaderState(List.of(ReaderState.Segment.asWritten(name).withDeletes(1, null, new byte[] {10})))

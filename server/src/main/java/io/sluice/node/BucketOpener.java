@@ -35,6 +35,7 @@ record BucketOpener(
 
             // Nodes that race to create the catalog rely on the store's conditions.
             StartCheck.run(fibers, bucket, address);
+            Formats.learnOfLevel(Formats.highestLevel());
             return new BucketCatalog(fibers, bucket);
         }
         // The catalog comes first: nothing is written to a bucket in a format that this release cannot read.
@@ -42,7 +43,7 @@ record BucketOpener(
         String inBucket = catalog.current().clusterUuid();
         if (onDisk != null && !onDisk.equals(inBucket)) throw notTheDisks(onDisk, "holds cluster " + inBucket);
         if (wanted != null && !wanted.equals(inBucket)) throw notTheWanted("holds cluster " + inBucket);
-        boolean outdated = catalog.format() < Formats.CURRENT;
+        boolean outdated = catalog.format() < Formats.written();
 
         if (catalog.format() == FormatGate.FORMAT) new FormatGate(fibers, bucket).pass();
         StartCheck.run(fibers, bucket, address);

@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.binary.Formats;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
@@ -172,7 +173,7 @@ final class Node {
                 options.searchOnly);
         Fibers memberFibers = new ThreadFibers();
         cluster = new Participant(
-                new MemberSettings(self, Roll.FIRST_LEVEL, Roll.FIRST_LEVEL, options.storeRps, options.replaceAfter),
+                new MemberSettings(self, Roll.FIRST_LEVEL, Formats.highestLevel(), Formats.knownLevel(), options.storeRps, options.replaceAfter),
                 memberFibers,
                 new Bucket(memberFibers, priority -> new MeteredStore(urgent, priority, meters), Bucket.PART_BYTES),
                 transport,
@@ -207,7 +208,7 @@ final class Node {
         admin = new AdminEndpoints(
                 catalog,
                 cluster,
-                new NodeAdmin(cluster, transport, status::current),
+                new NodeAdmin(cluster, catalog, transport, status::current),
                 transport,
                 schemas,
                 copies,

@@ -1,5 +1,8 @@
 package io.sluice.node;
 
+import io.sluice.binary.Formats;
+import io.sluice.catalog.CatalogService;
+import java.util.function.UnaryOperator;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterAdmin;
@@ -22,10 +25,12 @@ final class NodeAdmin implements ClusterAdmin {
     private static final Transport.Action STATUS = new Transport.Action("cluster/status", Transport.Lane.CONTROL);
 
     private final Participant cluster;
+    private final CatalogService catalog;
     private final Transport transport;
 
-    NodeAdmin(Participant cluster, Transport transport, Supplier<NodeStatus> status) {
+    NodeAdmin(Participant cluster, CatalogService catalog, Transport transport, Supplier<NodeStatus> status) {
         this.cluster = cluster;
+        this.catalog = catalog;
         this.transport = transport;
         transport.register(
                 STATUS,
@@ -57,6 +62,24 @@ final class NodeAdmin implements ClusterAdmin {
     @Override
     public CompletableFuture<Void> drain(String node, boolean draining, Origin origin) {
         return order(new Directive.Drain(node, draining), origin);
+    }
+
+    @Override
+    public CompletableFuture<FeatureLevels> featureLevels() {
+        return cluster.roll().thenApplyAsync(roll -> {
+            SortedMap<String, Integer> highest = new TreeMap<>();
+            roll.processes().forEach(entry -> highest.put(entry.name(), entry.highestLevel()));
+            return new FeatureLevels(roll.office().level(), highest);
+        });
+    }
+
+    /** The catalog is then written in the new version, which keeps older releases out even if the roll is lost. */
+    @Override
+    public CompletableFuture<Void> raiseFeatureLevel(int level, Origin origin) {
+        return order(new Directive.RaiseLevel(level), origin).thenCompose(_ -> {
+            Formats.learnOfLevel(level);
+            return catalog.update(UnaryOperator.identity()).thenAccept(_ -> {});
+        });
     }
 
     /** What the caller does next must not take membership's turn. */

@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.binary.Formats;
 import io.sluice.blob.Bucket;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SharedCatalog;
@@ -50,6 +51,11 @@ record NodeSurroundings(Fibers fibers, Bucket bucket, SharedCatalog catalog, Sta
     @Override
     public void onReturn() {
         catalog.onJoined();
+    }
+
+    @Override
+    public void onLevel(int level) {
+        Formats.learnOfLevel(level);
     }
 
     @Override

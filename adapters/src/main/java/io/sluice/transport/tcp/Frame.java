@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryClaim;
 
@@ -17,7 +16,6 @@ import io.sluice.memory.MemoryClaim;
 record Frame(Type type, int call, String label, byte[] body) {
     static final int MAGIC = 0x534C4345;
     static final int PREAMBLE_BYTES = Integer.BYTES + 1;
-    static final int PROTOCOL_VERSION = Formats.CURRENT;
     static final int MAX_BODY_BYTES = 256 << 20;
 
     static final int HEADER_BYTES = Integer.BYTES + 1 + Integer.BYTES + 1;

@@ -1,5 +1,6 @@
 package io.sluice.transport.tcp;
 
+import io.sluice.binary.Formats;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -116,8 +117,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Re
         if (hello.type() != Frame.Type.HELLO) throw new CorruptDataException("a connection must start with a greeting");
         Decoder in = new Decoder(hello.body());
         int version = in.count();
-        if (version != Frame.PROTOCOL_VERSION) {
-            refuse("it speaks protocol version " + Frame.PROTOCOL_VERSION + ", not " + version);
+        if (version < Formats.FIRST_WITH_LEVEL || version > Formats.CURRENT) {
+            refuse("it speaks protocol version " + Formats.CURRENT + ", not " + version);
             return;
         }
         String from = in.string();

@@ -1,5 +1,6 @@
 package io.sluice.transport.tcp;
 
+import io.sluice.binary.Formats;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -183,7 +184,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
     private CompletableFuture<byte[]> ask(byte[] question) {
         CompletableFuture<byte[]> answer = new CompletableFuture<>();
         Encoder hello = new Encoder()
-                .number(Frame.PROTOCOL_VERSION)
+                .number(Formats.written())
                 .string(wiring.localNode())
                 .string(node)
                 .bytes(question);

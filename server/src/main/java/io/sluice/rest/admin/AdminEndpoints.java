@@ -1,5 +1,6 @@
 package io.sluice.rest.admin;
 
+import io.sluice.rest.admin.cluster.FeatureLevelEndpoints;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.ClusterView;
@@ -84,6 +85,7 @@ public final class AdminEndpoints {
                         new SettingsEndpoints(staleness).routes(),
                         new StatusEndpoints(cluster, health, reports).routes(),
                         new PlacementEndpoints(resolver, cluster, admin, health, logLoss).routes(),
+                        new FeatureLevelEndpoints(admin).routes(),
                         new NodeEndpoints(catalogs, cluster, reports).routes(),
                         new TaskEndpoints(tasks).routes(),
                         new CatEndpoints(catalogs, health, reports, tasks).routes())

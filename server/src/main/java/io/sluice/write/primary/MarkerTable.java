@@ -35,7 +35,7 @@ final class MarkerTable {
         for (Iterator<Marker> source : sources) {
             if (source.hasNext()) heads.add(new Head(source.next(), source));
         }
-        out.writeByte((byte) Formats.CURRENT);
+        out.writeByte((byte) Formats.written());
         LongStream.Builder slots = LongStream.builder();
         String last = null;
         for (Head head = heads.poll(); head != null; head = heads.poll()) {

@@ -147,6 +147,9 @@ final class ElectedNode implements Surroundings {
     }
 
     @Override
+    public void onLevel(int level) {}
+
+    @Override
     public void onExpelled(String reason) {
         expulsion = reason;
         kill();

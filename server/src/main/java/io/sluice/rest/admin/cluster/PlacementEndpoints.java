@@ -23,7 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Moving a copy and draining a node. Both answer once every live node has the order, and the work follows. */
+/** Moving a copy and draining a node. Both answer once the order is stored, and the work follows. */
 public final class PlacementEndpoints {
     private static final String DRAIN = "/_nodes/{node}/_drain";
 
@@ -75,7 +75,7 @@ public final class PlacementEndpoints {
     }
 
     /** Refuses an order that may have waited out a pause, and with it a later order. */
-    private static ClusterAdmin.Origin admit(RestRequest request) {
+    static ClusterAdmin.Origin admit(RestRequest request) {
         request.arrival().requireWithin(Duration.ZERO);
         return request.arrival().asOrigin();
     }
