@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +26,33 @@ public final class Authenticator implements AutoCloseable {
     /** @param name null for any that no user has, or made-up names would each get a turn */
     private record Caller(String address, @Nullable String name, boolean likely) {}
 
-    private final Users users;
+    /** The users, and what each header has turned out to be among them. */
+    private record Known(Users users, AsyncCache<String, Optional<User>> verdicts) {
+        Known(Users users) {
+            this(users, Caffeine.newBuilder().maximumSize(10_000).buildAsync());
+        }
+    }
+
     private final ExecutorService hasher = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("password-check").daemon().factory());
     private final FairQueue<Caller> checks = new FairQueue<>(hasher, MAX_WAITING_FOR_ONE_CALLER);
-    private final AsyncCache<String, Optional<User>> verdicts =
-            Caffeine.newBuilder().maximumSize(10_000).buildAsync();
+    private volatile Known known;
 
     public Authenticator(Users users) {
-        this.users = users;
+        this.known = new Known(users);
+    }
+
+    /** Those whose line is the same are not checked again. */
+    public synchronized void replaceUsers(Users users) {
+        Known before = known;
+        Known next = new Known(users);
+        before.verdicts().asMap().forEach((header, verdict) -> {
+            if (verdict.state() == Future.State.SUCCESS
+                    && verdict.resultNow()
+                            .filter(user -> users.agreesWith(before.users(), user.name()))
+                            .isPresent()) next.verdicts().put(header, verdict);
+        });
+        known = next;
     }
 
     /** Completes with the caller, or fails with a 401 or a 429. It does not block. */
@@ -45,7 +64,9 @@ public final class Authenticator implements AutoCloseable {
                     unauthorized("this cluster needs a user name and password, sent by basic authentication"));
         }
         try {
-            return verdicts.get(header, (_, _) -> verify(header, address))
+            Known now = known;
+            return now.verdicts()
+                    .get(header, (_, _) -> verify(now.users(), header, address))
                     .thenApply(user -> user.orElseThrow(() -> unauthorized("wrong user name or password")));
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(
@@ -53,7 +74,7 @@ public final class Authenticator implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Optional<User>> verify(String header, String address) {
+    private CompletableFuture<Optional<User>> verify(Users users, String header, String address) {
         String[] parts = decode(header).split(":", 2);
         if (parts.length < 2) return CompletableFuture.completedFuture(Optional.empty());
         String name = parts[0];

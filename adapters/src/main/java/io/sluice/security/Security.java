@@ -1,5 +1,6 @@
 package io.sluice.security;
 
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 
@@ -40,9 +42,23 @@ public record Security(Path directory) {
         return existing(IDENTITY);
     }
 
+    /** With the file's bytes and not its path, since Vert.x ignores an update to options that are equal. */
     public KeyCertOptions keyCertOptions() {
-        String file = identityFile().toString();
-        return new PemKeyCertOptions().setKeyPath(file).setCertPath(file);
+        Buffer pem = Buffer.buffer(text(identityFile()));
+        return new PemKeyCertOptions().setKeyValue(pem).setCertValue(pem);
+    }
+
+    public FileWatch watchCertificates(Runnable load) {
+        return new FileWatch(List.of(directory.resolve(IDENTITY), directory.resolve(AUTHORITY)), load);
+    }
+
+    /** A file with no users is refused, since that is what one looks like while it is being copied. */
+    public FileWatch watchUsers(Consumer<Users> load) {
+        return new FileWatch(List.of(directory.resolve(USERS)), () -> {
+            Users users = users();
+            if (users.isEmpty()) throw new IllegalArgumentException(directory.resolve(USERS) + " has no users");
+            load.accept(users);
+        });
     }
 
     /** Trusts the cluster's authority and no other. */
@@ -96,16 +112,7 @@ public record Security(Path directory) {
     /** Lines of {@code name:value}. An error gives the line's number and never its text, which may be a secret. */
     Map<String, String> entries(String file) {
         Path path = existing(file);
-        List<String> lines;
-        try {
-            lines = Files.readString(path)
-                    .replace("\uFEFF", "")
-                    .lines()
-                    .map(String::strip)
-                    .toList();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot read " + path, e);
-        }
+        List<String> lines = text(path).lines().map(String::strip).toList();
         Map<String, String> entries = new LinkedHashMap<>();
         for (int i = 0; i < lines.size(); i++) {
             if (lines.get(i).isEmpty() || lines.get(i).startsWith("#")) continue;
@@ -116,6 +123,14 @@ public record Security(Path directory) {
             }
         }
         return entries;
+    }
+
+    private static String text(Path path) {
+        try {
+            return Files.readString(path).replace("\uFEFF", "");
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + path, e);
+        }
     }
 
     private Path existing(String file) {

@@ -58,16 +58,48 @@ public final class SecurityFiles {
     }
 
     /** Adds a user or replaces one, with a new password, which goes to the passwords file. */
-    static void putUser(Security security, String name, Role role) throws IOException {
+    static void putUser(Security security, String name, Role role, boolean keepOld) throws IOException {
         if (!name.matches("\\w[\\w.@-]{0,63}")) {
             throw new IllegalArgumentException(
                     "a user's name has 1 to 64 letters, digits and . @ - _, and [" + name + "] does not");
         }
+        changeUsers(security, users -> {
+            Path passwordsFile = security.directory().resolve(Security.PASSWORDS);
+            Map<String, String> passwords =
+                    Files.exists(passwordsFile) ? security.entries(Security.PASSWORDS) : new LinkedHashMap<>();
+            List<String> old = keepOld ? Users.hashesIn(entryOf(name, users)) : List.of();
+            if (old.size() > 1)
+                throw new IllegalArgumentException(
+                        "[" + name + "] has two passwords already. End the older with --drop-old.");
+            String password = newSecret();
+            passwords.put(name, password);
+            users.put(name, Users.entry(role, password) + (keepOld ? " " + old.getFirst() : ""));
+            write(passwordsFile, passwords);
+        });
+    }
+
+    static void dropOldPassword(Security security, String name) throws IOException {
+        changeUsers(security, users -> users.put(name, entryOf(name, users).split(" ", 2)[0]));
+    }
+
+    private static String entryOf(String name, Map<String, String> users) {
+        String entry = users.get(name);
+        if (entry == null) throw new IllegalArgumentException("there is no user [" + name + "]");
+        return entry;
+    }
+
+    private interface UsersChange {
+        void apply(Map<String, String> users) throws IOException;
+    }
+
+    private static void changeUsers(Security security, UsersChange change) throws IOException {
         // A wrong folder gets its usual refusal before anything is made in it.
         security.entries(Security.USERS);
         try (FileChannel turn = FileChannel.open(lockFile(security), StandardOpenOption.WRITE);
                 FileLock _ = turn.lock()) {
-            replaceUser(security, name, role);
+            Map<String, String> users = security.entries(Security.USERS);
+            change.apply(users);
+            write(security.directory().resolve(Security.USERS), users);
         }
     }
 
@@ -80,18 +112,6 @@ public final class SecurityFiles {
         } catch (FileAlreadyExistsException _) {
             return file;
         }
-    }
-
-    private static void replaceUser(Security security, String name, Role role) throws IOException {
-        Map<String, String> users = security.entries(Security.USERS);
-        Path passwordsFile = security.directory().resolve(Security.PASSWORDS);
-        Map<String, String> passwords =
-                Files.exists(passwordsFile) ? security.entries(Security.PASSWORDS) : new LinkedHashMap<>();
-        String password = newSecret();
-        passwords.put(name, password);
-        users.put(name, Users.entry(role, password));
-        write(passwordsFile, passwords);
-        write(security.directory().resolve(Security.USERS), users);
     }
 
     /** Hexadecimal, so that it needs no quoting in a URL, a shell or a header. */

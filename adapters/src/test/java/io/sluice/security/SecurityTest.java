@@ -61,13 +61,13 @@ class SecurityTest {
         UserPrincipal service =
                 users.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody");
         Files.setOwner(users, service);
-        SecurityFiles.putUser(security, "auditor", Role.READ);
+        SecurityFiles.putUser(security, "auditor", Role.READ, false);
         assertThat(Files.getOwner(users)).isEqualTo(service);
     }
 
     @Test
     void aPasswordGivesItsOwnUsersRoleAndNothingElseGivesAny() throws IOException {
-        SecurityFiles.putUser(security, "feed", Role.WRITE);
+        SecurityFiles.putUser(security, "feed", Role.WRITE, false);
         try (Authenticator authenticator = new Authenticator(security.users())) {
             assertThat(authenticator
                             .userOf(security.authorization("feed"), "here")

@@ -19,7 +19,7 @@ final class RollingUpgradeIT {
     private static final String LEVEL = "/_cluster/feature_level";
 
     @RegisterExtension
-    final TestCluster cluster = new TestCluster("--nodes=2", "--node-arg=--warm-up-rounds=0", "--node-arg=--slow-start=0s");
+    final TestCluster cluster = new TestCluster("--nodes=2");
 
     @Test
     void aRollForwardAndBackFailsNoRequestAndARaisedLevelKeepsTheOldReleaseOut() throws Exception {
@@ -71,16 +71,30 @@ final class RollingUpgradeIT {
     private static Member on(String release, Member node) {
         Map<String, String> environment = new HashMap<>(node.environment());
         environment.compute("SLUICE_JAVA_OPTS", (_, options) -> options.replace(NEXT_RELEASE, "") + release);
-        return new Member(node.name(), node.role(), node.pid(), node.url(), node.dataDir(), node.log(), node.arguments(), environment);
+        return new Member(
+                node.name(),
+                node.role(),
+                node.pid(),
+                node.url(),
+                node.dataDir(),
+                node.log(),
+                node.arguments(),
+                environment);
     }
 
     /** A catalog, a definition, a change in place, a delete and a snapshot. */
     private void writeEveryKindOfObject(String name) {
         for (String id : new String[] {"kept", "gone"})
-            cluster.call("PUT", "/" + name + "/_doc/" + id + "?refresh=true", "{\"price\": 1}").ok();
-        cluster.call("POST", "/" + name + "/_update/kept", "{\"doc\": {\"price\": 2}}").ok();
+            cluster.call("PUT", "/" + name + "/_doc/" + id + "?refresh=true", "{\"price\": 1}")
+                    .ok();
+        cluster.call("POST", "/" + name + "/_update/kept", "{\"doc\": {\"price\": 2}}")
+                .ok();
         cluster.call("DELETE", "/" + name + "/_doc/gone", "").ok();
-        cluster.call("PUT", "/_snapshot/bucket/" + name + "?wait_for_completion=true", "{\"indices\": \"" + name + "\"}").ok();
+        cluster.call(
+                        "PUT",
+                        "/_snapshot/bucket/" + name + "?wait_for_completion=true",
+                        "{\"indices\": \"" + name + "\"}")
+                .ok();
     }
 
     private void assertRestores(String name) {
@@ -89,7 +103,8 @@ final class RollingUpgradeIT {
                         "/_snapshot/bucket/" + name + "/_restore?wait_for_completion=true",
                         "{\"rename_pattern\": \"(.+)\", \"rename_replacement\": \"$1-again\"}")
                 .ok();
-        assertThat(cluster.get("/" + name + "*/_search").ok().findValuesAsText("price")).containsExactly("2", "2");
+        assertThat(cluster.get("/" + name + "*/_search").ok().findValuesAsText("price"))
+                .containsExactly("2", "2");
     }
 
     private void assertRefused(String level, String reason) {

@@ -2,7 +2,6 @@ package io.sluice.format;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.binary.Formats;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

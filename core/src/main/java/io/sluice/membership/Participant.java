@@ -1,10 +1,10 @@
 package io.sluice.membership;
 
-import io.sluice.format.Roll;
 import io.sluice.blob.Bucket;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
+import io.sluice.format.Roll;
 import io.sluice.roll.StoredRoll;
 import io.sluice.runtime.Fibers;
 import io.sluice.transport.AddressBook;

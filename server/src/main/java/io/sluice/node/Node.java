@@ -1,10 +1,10 @@
 package io.sluice.node;
 
-import io.sluice.binary.Formats;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.s3.S3BlobStore;
@@ -173,7 +173,13 @@ final class Node {
                 options.searchOnly);
         Fibers memberFibers = new ThreadFibers();
         cluster = new Participant(
-                new MemberSettings(self, Roll.FIRST_LEVEL, Formats.highestLevel(), Formats.knownLevel(), options.storeRps, options.replaceAfter),
+                new MemberSettings(
+                        self,
+                        Roll.FIRST_LEVEL,
+                        Formats.highestLevel(),
+                        Formats.knownLevel(),
+                        options.storeRps,
+                        options.replaceAfter),
                 memberFibers,
                 new Bucket(memberFibers, priority -> new MeteredStore(urgent, priority, meters), Bucket.PART_BYTES),
                 transport,

@@ -1,10 +1,9 @@
 package io.sluice.node;
 
-import io.sluice.binary.Formats;
-import io.sluice.catalog.CatalogService;
-import java.util.function.UnaryOperator;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
+import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -18,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** {@link ClusterAdmin} through this node. */

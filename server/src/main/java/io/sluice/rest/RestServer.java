@@ -10,6 +10,7 @@ import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.RequestMetrics;
 import io.sluice.runtime.Scheduler;
 import io.sluice.security.Authenticator;
+import io.sluice.security.FileWatch;
 import io.sluice.security.Role;
 import io.sluice.security.Security;
 import io.sluice.security.Users;
@@ -23,11 +24,13 @@ import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.ServerSSLOptions;
 import io.vertx.core.net.SocketAddress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -107,6 +110,7 @@ public final class RestServer implements AutoCloseable {
             new ArrayBlockingQueue<>(4096),
             Thread.ofPlatform().name("http-worker-", 0).daemon().factory());
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+    private final List<FileWatch> watches = new CopyOnWriteArrayList<>();
     private final ListeningSocket socket = new ListeningSocket();
     private final OpenConnections connections;
     private final @Nullable HttpHandshakes handshakes;
@@ -153,7 +157,22 @@ public final class RestServer implements AutoCloseable {
             Vertx vertx, Options options, List<Route> routes, PrometheusMeterRegistry registry, BooleanSupplier ready)
             throws IOException {
         Security security = options.security();
-        return start(vertx, options, security == null ? null : security.users(), routes, registry, ready);
+        RestServer server = start(vertx, options, security == null ? null : security.users(), routes, registry, ready);
+        if (security != null) server.follow(security);
+        return server;
+    }
+
+    private void follow(Security security) {
+        watches.add(security.watchUsers(Objects.requireNonNull(services.authenticator())::replaceUsers));
+        watches.add(security.watchCertificates(() -> {
+            ServerSSLOptions tls = secured(new HttpServerOptions(), security).getSslOptions();
+            Future.all(listeners.stream()
+                            .map(listener -> listener.server().updateSSLOptions(tls))
+                            .toList())
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+        }));
     }
 
     /** The same for other users than the security folder's. With none, everybody is an admin. */
@@ -197,7 +216,10 @@ public final class RestServer implements AutoCloseable {
                 .setCompressionSupported(true)
                 .setCompressionLevel(1);
         Security security = options.security();
-        if (security == null) return http;
+        return security == null ? http : secured(http, security);
+    }
+
+    private static HttpServerOptions secured(HttpServerOptions http, Security security) {
         if (OpenSSLEngineOptions.isAvailable()) http.setSslEngineOptions(new OpenSSLEngineOptions());
         return http.setSsl(true).setUseAlpn(false).setKeyCertOptions(security.keyCertOptions());
     }
@@ -265,6 +287,7 @@ public final class RestServer implements AutoCloseable {
     @Override
     public void close() {
         closing = true;
+        watches.forEach(FileWatch::close);
         socket.close();
         CompletableFuture.delayedExecutor(SHUTDOWN_GRACE.minusSeconds(1).toMillis(), TimeUnit.MILLISECONDS)
                 .execute(() -> services.running().forEach(Exchange::giveUp));

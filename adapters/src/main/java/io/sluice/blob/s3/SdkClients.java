@@ -33,7 +33,7 @@ final class SdkClients {
                 .socketTimeout(Duration.ZERO)
                 .expectContinueEnabled(false);
         Path trustedCa = settings.trustedCa();
-        if (trustedCa != null) builder.tlsTrustManagersProvider(() -> TrustedCertificates.read(trustedCa));
+        if (trustedCa != null) builder.tlsTrustManagersProvider(() -> TrustedCertificates.following(trustedCa));
         return new CallConnections(builder.build());
     }
 

@@ -1,12 +1,12 @@
 package io.sluice.transport.tcp;
 
-import io.sluice.binary.Formats;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
+import io.sluice.binary.Formats;
 import io.sluice.error.Failures;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.transport.DroppedReply;

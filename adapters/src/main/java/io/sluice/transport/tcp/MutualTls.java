@@ -5,21 +5,39 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.sluice.security.FileWatch;
 import io.sluice.security.Security;
 import io.sluice.transport.Transport;
 import io.vertx.core.Vertx;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** TLS in which both ends show a certificate from the cluster's authority. Netty does it with BoringSSL. */
-record MutualTls(SslContext calling, SslContext called) {
-    static MutualTls of(Vertx vertx, Security security) {
+final class MutualTls implements AutoCloseable {
+    private record Ends(SslContext calling, SslContext called) {}
+
+    private final AtomicReference<Ends> ends = new AtomicReference<>();
+    private final FileWatch certificates;
+
+    /** New connections use the certificates that the folder has then, and resume no session from before a change. */
+    MutualTls(Vertx vertx, Security security) {
+        certificates = security.watchCertificates(() -> ends.set(load(vertx, security)));
+    }
+
+    @Override
+    public void close() {
+        certificates.close();
+    }
+
+    private static Ends load(Vertx vertx, Security security) {
         try {
             KeyManagerFactory keys = security.keyCertOptions().getKeyManagerFactory(vertx);
             // A node proves its name in its greeting, and all nodes have one certificate.
-            return new MutualTls(
+            return new Ends(
                     build(
                             SslContextBuilder.forClient().keyManager(keys).endpointIdentificationAlgorithm(null),
                             security),
@@ -38,8 +56,9 @@ record MutualTls(SslContext calling, SslContext called) {
     /** @param calledNode null at the called end. By that name a caller resumes the session of an earlier connection */
     SslHandler handler(ByteBufAllocator buffers, @Nullable String calledNode, Transport.Lane lane) {
         Executor handshake = Handshakes.forConnectionIn(lane);
+        Ends now = Objects.requireNonNull(ends.get());
         return calledNode == null
-                ? called.newHandler(buffers, handshake)
-                : calling.newHandler(buffers, calledNode, 1, handshake);
+                ? now.called().newHandler(buffers, handshake)
+                : now.calling().newHandler(buffers, calledNode, 1, handshake);
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.transport.tcp;
 
-import io.sluice.binary.Formats;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,6 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.error.Failures;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.transport.DroppedReply;

@@ -41,6 +41,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
 
     private final String localNode;
     private final AddressBook addresses;
+    private final @Nullable MutualTls tls;
     private final EventLoopGroup controlLoop;
     private final Handlers handlers = new Handlers();
     private final List<Wiring> lanes;
@@ -69,7 +70,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
         this.addresses = addresses;
         InetSocketAddress bind = new InetSocketAddress(bindHost, port);
         if (bind.isUnresolved()) throw new IllegalArgumentException("cannot listen on unknown host [" + bindHost + "]");
-        MutualTls tls = security == null ? null : MutualTls.of(vertx, security);
+        this.tls = security == null ? null : new MutualTls(vertx, security);
         var sockets = VertxInternals.sockets(vertx);
         this.controlLoop = new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("transport-control", true), sockets.ioHandlerFactory());
@@ -131,6 +132,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
 
     @Override
     public void close() {
+        if (tls != null) tls.close();
         if (closed) return;
         closed = true;
         listener.close().awaitUninterruptibly();

@@ -199,6 +199,33 @@ class TcpTransportTest {
     }
 
     @Test
+    void aReplacedCertificateCountsWithoutARestart(@TempDir Path directory) throws IOException {
+        Security changing = SecurityFiles.generate(directory.resolve("changing"), List.of());
+        Security old = SecurityFiles.generate(directory.resolve("old"), List.of());
+        Security next = SecurityFiles.generate(directory.resolve("next"), List.of());
+        copyCertificates(old, changing);
+        start("secure", changing);
+        TcpTransport former = start("former", old);
+        TcpTransport friend = start("friend", next);
+        assertThat(former.call("secure", ECHO, HELLO, PATIENCE).join()).isEqualTo(HELLO);
+
+        copyCertificates(next, changing);
+        eventually(
+                () -> assertThat(friend.call("secure", ECHO, HELLO, PATIENCE)).succeedsWithin(PATIENCE));
+        for (Transport.Lane lane : Transport.Lane.values()) {
+            if (lane != ECHO.lane())
+                assertThat(failureOf(former.call("secure", new Transport.Action(ECHO.name(), lane), HELLO, PATIENCE)))
+                        .as("not even by resuming its session")
+                        .isInstanceOf(UnreachableException.class);
+        }
+    }
+
+    private static void copyCertificates(Security from, Security to) throws IOException {
+        Files.copy(from.authorityFile(), to.authorityFile(), StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(from.identityFile(), to.identityFile(), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    @Test
     void aSessionServesEveryLaneAndANodeThatHasForgottenItIsStillReached(@TempDir Path directory) throws IOException {
         Security ours = SecurityFiles.generate(directory.resolve("ours"), List.of("localhost"));
         TcpTransport caller = start("caller", ours);

@@ -1,6 +1,5 @@
 package io.sluice.rest.admin;
 
-import io.sluice.rest.admin.cluster.FeatureLevelEndpoints;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.ClusterView;
@@ -12,6 +11,7 @@ import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.cat.CatEndpoints;
+import io.sluice.rest.admin.cluster.FeatureLevelEndpoints;
 import io.sluice.rest.admin.cluster.HealthEndpoint;
 import io.sluice.rest.admin.cluster.NodeEndpoints;
 import io.sluice.rest.admin.cluster.PlacementEndpoints;

@@ -69,7 +69,12 @@ final class ElectedCluster implements Placed {
         var self =
                 new Registration(name, "zone-" + Integer.parseInt(name.substring(1)) % ZONES, "", address, incarnation);
         var settings = new MemberSettings(
-                self, Roll.FIRST_LEVEL, highestLevel, Roll.FIRST_LEVEL, site.shape().cap(), replaceAfter);
+                self,
+                Roll.FIRST_LEVEL,
+                highestLevel,
+                Roll.FIRST_LEVEL,
+                site.shape().cap(),
+                replaceAfter);
         var node = new ElectedNode(
                 site,
                 wires,

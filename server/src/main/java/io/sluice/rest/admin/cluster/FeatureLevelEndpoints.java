@@ -19,19 +19,26 @@ public record FeatureLevelEndpoints(ClusterAdmin admin) {
 
     public List<Route> routes() {
         return List.of(
-                Route.named("cluster.get_feature_level", Role.READ).on("GET", PATH).to(_ -> show()),
-                Route.named("cluster.put_feature_level", Role.ADMIN).on("PUT", PATH).body().to(this::raise));
+                Route.named("cluster.get_feature_level", Role.READ)
+                        .on("GET", PATH)
+                        .to(_ -> show()),
+                Route.named("cluster.put_feature_level", Role.ADMIN)
+                        .on("PUT", PATH)
+                        .body()
+                        .to(this::raise));
     }
 
     private CompletableFuture<RestResponse> raise(RestRequest request) {
         JsonNode level = Bodies.object(request.json(), "feature_level", "level").path("level");
         if (!level.isInt()) throw SluiceException.parsing("[level] must be given, as a whole number");
-        return admin.raiseFeatureLevel(level.intValue(), PlacementEndpoints.admit(request)).thenCompose(_ -> show());
+        return admin.raiseFeatureLevel(level.intValue(), PlacementEndpoints.admit(request))
+                .thenCompose(_ -> show());
     }
 
     private CompletableFuture<RestResponse> show() {
         return admin.featureLevels().thenApply(levels -> {
-            int possible = levels.highest().values().stream().min(Integer::compare).orElse(levels.level());
+            int possible =
+                    levels.highest().values().stream().min(Integer::compare).orElse(levels.level());
             ObjectNode body = Json.object().put("level", levels.level()).put("highest_level", possible);
             ObjectNode nodes = body.putObject("nodes");
             levels.highest().forEach((node, highest) -> nodes.putObject(node).put("highest_level", highest));
