@@ -50,7 +50,13 @@ final class FormulaScorer implements ListScorer {
 
     @Override
     public @Nullable Condition contenders() throws IOException {
-        return contenders.of(root, least);
+        return reaching(least);
+    }
+
+    /** The same for a score that is no lower than the bar. */
+    @Nullable
+    Condition reaching(float score) throws IOException {
+        return contenders.of(root, score);
     }
 
     @Override

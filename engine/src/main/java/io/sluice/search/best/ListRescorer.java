@@ -21,6 +21,9 @@ final class ListRescorer implements ListScorer {
     /** Bounding the functions in a segment costs about as much as applying them to so many documents. */
     private static final int DOCS_A_BOUND = 16;
 
+    /** Few documents get more than this share of the most that their words can score: those that repeat one in a short text. */
+    private static final float USUAL_SHARE = 0.6f;
+
     private final ListScorer words;
     private final FunctionScoreQuery query;
     private final Conditions shard;
@@ -63,8 +66,21 @@ final class ListRescorer implements ListScorer {
     @Override
     public @Nullable Condition contenders() throws IOException {
         if (!(words instanceof FormulaScorer terms)) return null;
-        Condition byWords = terms.contenders();
-        FunctionLimits.Floor floor = byWords == null || least == 0 ? null : limits().floorFor(least, terms.most());
+        float most = terms.most();
+        float usual = USUAL_SHARE * most;
+
+        boolean twoTiers = least > 0 && usual > leastOfWords && limits().risesWithAField();
+        Condition lower = twoTiers ? scoringBetween(terms, leastOfWords, usual) : null;
+        Condition upper = twoTiers ? scoringBetween(terms, usual, most) : null;
+        return lower == null || upper == null
+                ? scoringBetween(terms, leastOfWords, most)
+                : new Condition.Any(List.of(upper, lower));
+    }
+
+    /** At least the contenders whose words score from one amount to another. The less that is, the more their field must give. */
+    private @Nullable Condition scoringBetween(FormulaScorer terms, float low, float high) throws IOException {
+        Condition byWords = terms.reaching(low);
+        FunctionLimits.Floor floor = byWords == null || least == 0 ? null : limits().floorFor(least, high);
         if (byWords == null || floor == null) return byWords;
         NumberRange range = new NumberRange(floor.field(), floor.docValue(), Long.MAX_VALUE);
         return new Condition.Hinted(byWords, new Hint.Values(range, shard.columns()));

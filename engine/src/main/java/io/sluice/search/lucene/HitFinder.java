@@ -15,10 +15,14 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.FieldComparator;
+import org.apache.lucene.search.FieldComparatorSource;
 import org.apache.lucene.search.FieldDoc;
+import org.apache.lucene.search.Pruning;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
+import org.apache.lucene.search.SortedNumericSortField;
 import org.apache.lucene.search.TopDocs;
 import org.apache.lucene.search.TopDocsCollector;
 import org.apache.lucene.search.TopFieldCollector;
@@ -97,7 +101,7 @@ final class HitFinder {
                     : counted(countLimit, hits(best));
         if (use() == Shortlist.Use.FIRST_FEW
                 ? group.isShortlisted(plan.hitQuery, use())
-                : group.listsQuickly(plan.hitQuery)) return listed(countLimit);
+                : group.listsQuickly(plan.hitQuery) || ranksByTerms()) return listed(countLimit);
         TopDocsCollector<?> collector = collector(Math.max(0, countLimit));
         group.scan(plan.hitQuery, collector);
         TopDocs top = collector.topDocs();
@@ -120,6 +124,15 @@ final class HitFinder {
             return false;
         for (ShardScanner shard : group.shards) {
             if (!shard.ranksByNotes(plan.hitQuery)) return false;
+        }
+        return true;
+    }
+
+    private boolean ranksByTerms() throws IOException {
+        // With no sort, Lucene skips by itself.
+        if (plan.sort.isEmpty() || !request.sort().getFirst().isBestScoreFirst()) return false;
+        for (ShardScanner shard : group.shards) {
+            if (!shard.scoresOnlyTerms(plan.hitQuery)) return false;
         }
         return true;
     }
@@ -197,8 +210,22 @@ final class HitFinder {
     }
 
     private TopDocsCollector<?> sorted(@Nullable FieldDoc last, int countLimit) {
-        Sort sort = new Sort(countedKeys(newHold()).toArray(SortField[]::new));
+        List<SortField> keys = countedKeys(newHold());
+        if (countLimit == Integer.MAX_VALUE && keys.getFirst() instanceof SortedNumericSortField first)
+            keys.set(0, withoutSkipping(first));
+        Sort sort = new Sort(keys.toArray(SortField[]::new));
         return new TopFieldCollectorManager(sort, request.window(), last, countLimit).newCollector();
+    }
+
+    /** Lucene would open the field's points in every segment, though it is to see every match. */
+    private static SortField withoutSkipping(SortField key) {
+        FieldComparatorSource plain = new FieldComparatorSource() {
+            @Override
+            public FieldComparator<?> newComparator(String name, int slots, Pruning pruning, boolean reversed) {
+                return key.getComparator(slots, Pruning.NONE);
+            }
+        };
+        return SortColumn.custom(key.getField(), plain, key.getReverse(), false);
     }
 
     private GrowingHold newHold() {

@@ -161,6 +161,13 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
                 || conditionOf(query).shareOf(largest) <= share;
     }
 
+    /** Whether a {@link Ranking} can tell which matches may reach a score. */
+    boolean scoresOnlyTerms(Conjunction query) throws IOException {
+        return query.scored != null
+                && ListScorer.hasOnlyTerms(rewrite(query.scored))
+                && Shortlist.opensCheaply(conditionOf(query));
+    }
+
     /** Whether terms in memory lead it, so that a {@link Ranking} skips most matches. */
     boolean ranksByNotes(Conjunction query) throws IOException {
         if (alreadyListed(query) != null || leafContexts.isEmpty()) return true;

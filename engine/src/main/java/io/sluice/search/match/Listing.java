@@ -15,6 +15,9 @@ public final class Listing {
     /** So many matches tell how many are still to come. */
     private static final int SAMPLE = 2_048;
 
+    /** A guess at what a hint leaves, which makes a common term lead in place of a somewhat rarer one. */
+    private static final int DOCS_A_DOC_OF_INTEREST = 4;
+
     private final int[][] bySegment;
     private final int size;
 
@@ -89,7 +92,10 @@ public final class Listing {
                 for (Condition member : any.members()) docs += bound(member, segment);
             }
             case Condition.HasChild nested -> docs = bound(nested.child(), segment);
-            case Condition.Hinted hinted -> docs = bound(hinted.condition(), segment);
+            case Condition.Hinted hinted -> {
+                docs = bound(hinted.condition(), segment);
+                if (docs > SAMPLE) docs = Math.max(SAMPLE, docs / DOCS_A_DOC_OF_INTEREST);
+            }
             default -> {}
         }
         return docs;

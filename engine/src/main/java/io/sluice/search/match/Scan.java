@@ -69,10 +69,10 @@ public final class Scan {
     public boolean next(MatchBatch batch) throws IOException {
         if (windows != null) return windows.next(batch);
         batch.clear();
-        nextWaiting += fill(batch, waiting, nextWaiting, endOfWaiting);
+        nextWaiting += batch.fill(waiting, nextWaiting, endOfWaiting);
         while (!batch.isFull() && next < end) {
             IntsRef found = step(SHORT_STEP);
-            int taken = fill(batch, found.ints, 0, found.length);
+            int taken = batch.fill(found.ints, 0, found.length);
             if (taken == found.length) continue;
             waiting = Arrays.copyOfRange(found.ints, taken, found.length);
             nextWaiting = 0;
@@ -128,11 +128,5 @@ public final class Scan {
     private static int placeOf(int[] docs, int doc) {
         int place = Arrays.binarySearch(docs, doc);
         return place < 0 ? ~place : place;
-    }
-
-    private static int fill(MatchBatch batch, int[] docs, int from, int to) {
-        int end = from;
-        while (end < to && !batch.isFull()) batch.add(docs[end++]);
-        return end - from;
     }
 }

@@ -24,12 +24,24 @@ final class SegmentTerm {
     boolean tooFrequent;
 
     private volatile long heldBytes;
+    private boolean reading;
 
     SegmentTerm(Seat seat, @Nullable TermState state, int docFreq, long totalTermFreq) {
         this.seat = seat;
         this.state = state;
         this.docFreq = docFreq;
         this.totalTermFreq = totalTermFreq;
+    }
+
+    /** Returns whether the caller is to read its postings or impacts. One thread at a time does. */
+    synchronized boolean beginReading() {
+        boolean free = !reading;
+        reading = true;
+        return free;
+    }
+
+    synchronized void endReading() {
+        reading = false;
     }
 
     long heldBytes() {

@@ -192,20 +192,16 @@ public final class ShardTerm {
         HeldDocs known = here.docs;
         if (known != null) return known;
         here.spentOnDocs += work + Thresholds.size(POSTINGS_AN_OPENING, 4);
-        return here.spentOnDocs < here.docFreq ? null : readDocs(segment, here);
+        if (here.spentOnDocs < here.docFreq) return null;
+        here.spentOnDocs = 0;
+        hold(segment, here, false);
+        return here.docs;
     }
 
-    private @Nullable HeldDocs readDocs(LeafReaderContext segment, SegmentTerm here) throws IOException {
-        here.spentOnDocs = 0;
-        if (entry == null) return null;
-        int maxDoc = segment.reader().maxDoc();
-        long bytes = HeldDocs.bytesFor(here.docFreq, maxDoc);
-        HeldDocs read =
-                entry.read(bytes, () -> HeldDocs.read(postings(segment, PostingsEnum.NONE), here.docFreq, maxDoc));
-        if (read == null) return null;
-        here.hold(read, bytes);
-        entry.weigh();
-        return here.docs;
+    private void hold(LeafReaderContext segment, SegmentTerm here, boolean withImpacts) throws IOException {
+        if (entry != null && kept != null)
+            new Holding(term, here, entry, withImpacts ? kept.norms : null)
+                    .begin(segment.reader(), flags -> postings(segment, flags));
     }
 
     /** Likewise, where the work is in postings that could have been given their frequencies and norms. */
@@ -216,28 +212,8 @@ public final class ShardTerm {
         here.spentOnImpacts += work + Thresholds.size(POSTINGS_AN_OPENING, 4);
         if (here.spentOnImpacts < here.docFreq || isAmended(segment)) return null;
         here.spentOnImpacts = 0;
-        HeldDocs docs = here.docs != null ? here.docs : readDocs(segment, here);
-        if (docs == null) return null;
-        long bytes = HeldImpacts.bytesFor(docs, here.docFreq);
-        HeldImpacts read = entry.read(bytes, () -> readImpacts(segment, here, docs));
-        if (read == null) return null;
-        here.hold(read, bytes);
-        entry.weigh();
+        hold(segment, here, true);
         return here.impacts;
-    }
-
-    private @Nullable HeldImpacts readImpacts(LeafReaderContext segment, SegmentTerm here, HeldDocs docs)
-            throws IOException {
-        byte[] norms = kept == null ? null : kept.norms.of(segment.reader(), term.field(), here.docFreq);
-        HeldImpacts read = HeldImpacts.read(
-                docs,
-                postings(segment, PostingsEnum.FREQS),
-                here.docFreq,
-                norms != null
-                        ? HeldImpacts.Norms.in(norms)
-                        : HeldImpacts.Norms.in(segment.reader().getNormValues(term.field())));
-        here.tooFrequent = read == null;
-        return read;
     }
 
     /** Null unless its postings are in memory. */
