@@ -69,6 +69,24 @@ class SpreadSearchTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'_source':['price'],'version':true,'seq_no_primary_term':true",
+                "'stored_fields':'_none_','docvalue_fields':['price']",
+                "'_source':false,'fields':['t*'],'track_scores':true",
+                "'highlight':{'fields':{'title':{}}}",
+                "'explain':true",
+                "'collapse':{'field':'price'}",
+                "'script_fields':{'two':{'script':'1 + 1'}}"
+            })
+    void hitsThatAreFetchedLaterShowWhatOneNodeWouldShow(String shown) {
+        String body = "{'query':{'match':{'title':'red'}},'sort':'price','size':40,%s}".formatted(shown);
+        JsonNode spread = rig.node("client").search("", body).path("hits");
+        assertThat(spread.path("hits")).hasSize(40);
+        assertThat(spread).isEqualTo(rig.node("p").search("preference=_only_nodes:p", body).path("hits"));
+    }
+
     @Test
     void busyNodesCostItNoSearchWhileEachShardHasAnotherReplica() {
         List<RigNode> busy =

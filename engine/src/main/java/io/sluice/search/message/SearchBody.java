@@ -1,4 +1,6 @@
 package io.sluice.search.message;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.search.request.HitContents;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
@@ -20,7 +22,12 @@ public final class SearchBody {
     /** A tree of small JSON values takes about this many times its text. */
     private static final int MEMORY_PER_BYTE = 24;
 
+    /** The options that say what a hit shows, and need no query for it. */
+    private static final List<String> OF_HITS = List.of(
+            "_source", "stored_fields", "fields", "docvalue_fields",  "version", "seq_no_primary_term");
+
     private final byte[] bytes;
+    private final JsonNode json;
     private final int hash;
     private final SearchRequest request;
     private final Aggregations aggregations;
@@ -36,7 +43,7 @@ public final class SearchBody {
         requireSmall(bytes);
         this.bytes = bytes;
         this.hash = Arrays.hashCode(bytes);
-        JsonNode json = Json.parse(bytes);
+        this.json = Json.parse(bytes);
         // The rest can be checked without their sources.
         this.usesStoredScripts = StoredScriptUses.fill(json, _ -> "");
         JsonOptions options = Options.of("search", json.isMissingNode() ? Json.object() : json);
@@ -56,6 +63,30 @@ public final class SearchBody {
             throw SluiceException.illegalArgument(
                     "the patterns of the aggregations are too complex together. Use fewer, or simpler ones");
         automatonBytes += (int) size;
+    }
+
+    /**
+     * One that renders found hits as this does. Most searches of an application then have the same, so a node that fetches for them
+     * parses and compiles nothing.
+     */
+    public SearchBody forFetching() {
+        HitContents contents = request.contents();
+        if (contents.explain()
+                || !contents.highlights().isEmpty()
+                || !contents.scriptFields().isEmpty()
+|| request.collapse() != null
+                || mayHaveInnerHits(request.query())
+                || mayHaveInnerHits(request.postFilter())) return this;
+        ObjectNode shown = Json.object();
+        for (String option : OF_HITS) {
+            if (json.has(option)) shown.set(option, json.get(option));
+        }
+        byte[] shorter = Json.toBytes(shown);
+        return shorter.length < bytes.length ? new SearchBody(shorter) : this;
+    }
+
+    private static boolean mayHaveInnerHits(@Nullable JsonNode query) {
+        return query != null && (query.findValue("inner_hits") != null || query.findValue("wrapper") != null);
     }
 
     /** What it holds beyond its text as a tree. */

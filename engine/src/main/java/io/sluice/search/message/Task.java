@@ -47,6 +47,10 @@ public record Task(
         this(body, nowMillis, maxAgeMillis, wide, lease, after, false, Caller.NONE);
     }
 
+    public Task with(SearchBody other) {
+        return new Task(other, nowMillis, maxAgeMillis, wide, lease, after, mixedSort, caller);
+    }
+
     static Task readFrom(Decoder in, SearchBodies bodies) {
         return new Task(
                 bodies.parse(in.bytes()),

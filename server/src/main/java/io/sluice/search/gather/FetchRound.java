@@ -42,6 +42,7 @@ final class FetchRound implements Peers.Listener {
                 .boxed()
                 .collect(Collectors.groupingBy(
                         position -> sourceAt.apply(position).node()));
+        Task task = search.task().with(search.task().body().forFetching());
         List<CompletableFuture<?>> calls = new ArrayList<>();
         positionsByNode.forEach((node, positions) -> {
             List<ShardRef> shards = positions.stream()
@@ -49,8 +50,7 @@ final class FetchRound implements Peers.Listener {
                     .distinct()
                     .toList();
             Peer peer = peers.get(node);
-            CompletableFuture<List<byte[]>> reply = peer.host.fetch(new NodeFetch(
-                    search.task(),
+            CompletableFuture<List<byte[]>> reply = peer.host.fetch(new NodeFetch(task,
                     shards,
                     positions.stream().map(position -> page[position]).toList()));
             peers.watch(peer, reply, peers.paceOf(1, false), deadlineNanos, this);
