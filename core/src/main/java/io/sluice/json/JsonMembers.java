@@ -92,19 +92,26 @@ public final class JsonMembers {
 
     private void skipRestOfString() {
         while (true) {
-            while (at + Long.BYTES <= text.length && !mayEndString((long) LONGS.get(text, at))) at += Long.BYTES;
-            while (text[at] != '"' && text[at] != '\\') at++;
+            at = quoteOrBackslashFrom(at);
             if (text[at++] == '"') return;
             escapes = true;
             at++;
         }
     }
 
-    private static boolean mayEndString(long eightBytes) {
-        return hasZeroByte(eightBytes ^ (EACH_BYTE * '"')) || hasZeroByte(eightBytes ^ (EACH_BYTE * '\\'));
+    private int quoteOrBackslashFrom(int from) {
+        int place = from;
+        for (; place + Long.BYTES <= text.length; place += Long.BYTES) {
+            long bytes = (long) LONGS.get(text, place);
+            long marks = zeroBytes(bytes ^ (EACH_BYTE * '"')) | zeroBytes(bytes ^ (EACH_BYTE * '\\'));
+            if (marks != 0) return place + Long.numberOfTrailingZeros(marks) / Byte.SIZE;
+        }
+        while (text[place] != '"' && text[place] != '\\') place++;
+        return place;
     }
 
-    private static boolean hasZeroByte(long bytes) {
-        return ((bytes - EACH_BYTE) & ~bytes & (EACH_BYTE << 7)) != 0;
+    /** Its lowest bit is in the first byte that is zero. Higher ones may be wrong. */
+    private static long zeroBytes(long bytes) {
+        return (bytes - EACH_BYTE) & ~bytes & (EACH_BYTE << 7);
     }
 }

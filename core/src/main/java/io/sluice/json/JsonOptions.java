@@ -1,4 +1,5 @@
 package io.sluice.json;
+import com.fasterxml.jackson.databind.node.IntNode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -23,12 +24,22 @@ public final class JsonOptions {
     private final Function<String, SluiceException> failure;
 
     /** Of the options that are there. Most that are asked for are not, and every search asks for dozens. */
-    private final Set<String> read = new HashSet<>();
+    private final Set<String> read = new HashSet<>(4);
 
-    private final ObjectNode changed = Json.object();
+    private final @Nullable ObjectNode changed;
 
     /** Errors name the owner of the options, such as "[match] query". */
     public JsonOptions(JsonNode node, String owner, Function<String, SluiceException> failure) {
+        this(node, owner, failure, Json.object());
+    }
+
+    /** One that keeps no {@link #changed} values, which a search would pay for and never read. */
+    public static JsonOptions ofSearch(JsonNode node, String owner, Function<String, SluiceException> failure) {
+        return new JsonOptions(node, owner, failure, null);
+    }
+
+    private JsonOptions(JsonNode node, String owner, Function<String, SluiceException> failure, @Nullable ObjectNode changed) {
+        this.changed = changed;
         if (!node.isObject()) throw failure.apply(owner + " must be a JSON object");
         this.node = node;
         this.owner = owner;
@@ -58,13 +69,13 @@ public final class JsonOptions {
         JsonNode value = get(name);
         if (value == null) return null;
         if (!value.isValueNode()) throw invalid(name, "must be a single value");
-        changed.set(name, value);
+        if (changed != null) changed.set(name, value);
         return value.asText();
     }
 
     public String text(String name, String fallback) {
         String value = Objects.requireNonNullElse(text(name), fallback);
-        if (value.equals(fallback)) changed.remove(name);
+        if (changed != null && value.equals(fallback)) changed.remove(name);
         return value;
     }
 
@@ -73,7 +84,7 @@ public final class JsonOptions {
         String text = text(name, String.valueOf(fallback));
         if (!text.equals("true") && !text.equals("false")) throw invalid(name, "must be true or false");
         boolean value = text.equals("true");
-        if (value != fallback) changed.put(name, value);
+        if (changed != null && value != fallback) changed.put(name, value);
         return value;
     }
 
@@ -82,12 +93,13 @@ public final class JsonOptions {
         if (value != Math.rint(value) || value < least || value > most) {
             throw invalid(name, "must be a whole number from " + least + " to " + most);
         }
-        if (value != fallback) changed.put(name, (int) value);
+        if (changed != null && value != fallback) changed.put(name, (int) value);
         return (int) value;
     }
 
     /** A finite number, unless the fallback is not. */
     public double number(String name, double fallback) {
+        if (changed == null && get(name) instanceof IntNode whole) return whole.intValue();
         String text = text(name);
         if (text == null) return fallback;
         double value;
@@ -97,6 +109,7 @@ public final class JsonOptions {
             throw invalid(name, "must be a number");
         }
         if (!Double.isFinite(value)) throw invalid(name, "must be finite");
+        if (changed == null) return value;
         if (value == fallback) changed.remove(name);
         else changed.put(name, value);
         return value;
@@ -149,12 +162,12 @@ public final class JsonOptions {
     public void onlyDefault(String name, String fallback) {
         if (!text(name, fallback).equalsIgnoreCase(fallback))
             throw invalid(name, "is supported only as [" + fallback + "]");
-        changed.remove(name);
+        if (changed != null) changed.remove(name);
     }
 
     /** The single values read so far that differ from their fallbacks. Callers may add to it. */
     public ObjectNode changed() {
-        return changed;
+        return Objects.requireNonNull(changed);
     }
 
     public void finish() {

@@ -1,4 +1,5 @@
 package io.sluice.source;
+import java.util.function.UnaryOperator;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
@@ -66,9 +67,20 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
 
     /** Filters a stored source. The caller checks {@link #enabled} first. */
     public byte[] apply(byte[] source) {
-        if (includes.isEmpty() && excludes.isEmpty()) return source;
-        byte[] quick = TopLevelMembers.filter(source, includes, excludes);
-        if (quick != null) return quick;
+        return compiled().apply(source);
+    }
+
+    /** The same, for many sources. Threads may share it. */
+    public UnaryOperator<byte[]> compiled() {
+        if (includes.isEmpty() && excludes.isEmpty()) return UnaryOperator.identity();
+        TopLevelMembers names = TopLevelMembers.of(includes, excludes);
+        return source -> {
+            byte[] quick = names == null ? null : names.filter(source);
+            return quick != null ? quick : takenApart(source);
+        };
+    }
+
+    private byte[] takenApart(byte[] source) {
         return RawJson.object(keptMembers(RawJson.of(source), "", includes.isEmpty()))
                 .toBytes();
     }

@@ -1,28 +1,39 @@
 package io.sluice.source;
 
 import io.sluice.json.JsonMembers;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Filters a stored source by plain top-level names, as most searches do for every hit, without parsing it. */
+/** Filters stored sources by plain top-level names, as most searches do for every hit, without parsing them. Immutable. */
 final class TopLevelMembers {
-    private TopLevelMembers() {}
+    private final PlainNames includes;
+    private final PlainNames excludes;
 
-    /** Null if a pattern is not a plain name, or if a name in the source has an escape. */
-    static byte @Nullable [] filter(byte[] source, List<String> includes, List<String> excludes) {
-        if (source.length == 0 || source[0] != '{' || !arePlain(includes) || !arePlain(excludes)) return null;
+    private TopLevelMembers(PlainNames includes, PlainNames excludes) {
+        this.includes = includes;
+        this.excludes = excludes;
+    }
+
+    /** Null if a pattern is not a plain name. */
+    static @Nullable TopLevelMembers of(List<String> includes, List<String> excludes) {
+        return arePlain(includes) && arePlain(excludes)
+                ? new TopLevelMembers(new PlainNames(includes), new PlainNames(excludes))
+                : null;
+    }
+
+    /** Null if a name in the source has an escape. */
+    byte @Nullable [] filter(byte[] source) {
+        if (source.length == 0 || source[0] != '{') return null;
         byte[] kept = new byte[Math.min(source.length, 384)];
         kept[0] = '{';
         int size = 1;
         for (JsonMembers member = new JsonMembers(source, 0); member.next(); ) {
             if (member.nameHasEscapes()) return null;
             int name = member.nameStart();
-            // As a pattern covers all that is under it, "a" covers the name "a.b".
-            int headEnd = name;
-            while (headEnd < member.nameEnd() && source[headEnd] != '.') headEnd++;
-            if ((!includes.isEmpty() && !lists(includes, source, name, headEnd))
-                    || lists(excludes, source, name, headEnd)) continue;
+            if ((includes.all.length > 0 && !includes.cover(source, name, member.nameEnd()))
+                    || excludes.cover(source, name, member.nameEnd())) continue;
             int quotedLength = member.nameEnd() - name + 2;
             int valueLength = member.valueEnd() - member.valueStart();
             int needed = size + quotedLength + valueLength + 3;
@@ -40,8 +51,8 @@ final class TopLevelMembers {
     }
 
     private static boolean arePlain(List<String> patterns) {
-        for (int i = 0; i < patterns.size(); i++) {
-            String pattern = patterns.get(i);
+        for (String pattern : patterns) {
+            if (pattern.isEmpty()) return false;
             for (int place = 0; place < pattern.length(); place++) {
                 char c = pattern.charAt(place);
                 if (c == '*' || c == '.' || c > 0x7F) return false;
@@ -50,14 +61,28 @@ final class TopLevelMembers {
         return true;
     }
 
-    private static boolean lists(List<String> names, byte[] source, int from, int to) {
-        for (int i = 0; i < names.size(); i++) {
-            String name = names.get(i);
-            if (name.length() != to - from) continue;
-            int same = 0;
-            while (same < name.length() && name.charAt(same) == source[from + same]) same++;
-            if (same == name.length()) return true;
+    private static final class PlainNames {
+        private final byte[][] all;
+        private final byte[] initials;
+
+        PlainNames(List<String> names) {
+            all = new byte[names.size()][];
+            initials = new byte[all.length];
+            for (int i = 0; i < all.length; i++) {
+                all[i] = names.get(i).getBytes(StandardCharsets.US_ASCII);
+                initials[i] = all[i][0];
+            }
         }
-        return false;
+
+        /** As a pattern covers all that is under it, "a" covers the name "a.b". */
+        boolean cover(byte[] source, int from, int to) {
+            for (int i = 0; i < initials.length; i++) {
+                if (initials[i] != source[from]) continue;
+                int end = from + all[i].length;
+                if ((end == to || (end < to && source[end] == '.'))
+                        && Arrays.equals(source, from, end, all[i], 0, all[i].length)) return true;
+            }
+            return false;
+        }
     }
 }

@@ -42,7 +42,7 @@ public final class QueryScope {
     }
 
     public static JsonOptions options(JsonNode body, String type) {
-        return new JsonOptions(body, "[" + type + "] query", SluiceException::parsing);
+        return JsonOptions.ofSearch(body, "[" + type + "] query", SluiceException::parsing);
     }
 
     /** For a query that is well formed but does not fit the index. */

@@ -80,6 +80,10 @@ final class HitFields {
         return memoryBytes;
     }
 
+    boolean isEmpty() {
+        return fromDocValues.isEmpty() && !needsSource();
+    }
+
     boolean needsSource() {
         return !stored.isEmpty() || !fromSource.isEmpty();
     }

@@ -1,4 +1,6 @@
 package io.sluice.search.lucene;
+import java.util.function.UnaryOperator;
+import com.fasterxml.jackson.core.io.SerializedString;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -30,10 +32,20 @@ import org.jspecify.annotations.Nullable;
 /** Turns hits into the JSON that the client gets, so that no later step parses a source. Threads share it. */
 final class HitRenderer {
     private static final int LARGE_SOURCE_BYTES = 64 << 10;
+    private static final int USUAL_HIT_BYTES = 4 << 10;
+
+    private static final SerializedString INDEX = new SerializedString("_index");
+    private static final SerializedString ID = new SerializedString("_id");
+    private static final SerializedString ROUTING = new SerializedString("_routing");
+    private static final SerializedString SOURCE = new SerializedString("_source");
+
+    private static final ThreadLocal<@Nullable JsonOutput> OUTPUT = new ThreadLocal<>();
 
     private final IndexRef index;
     private final Schema schema;
     private final HitContents contents;
+    private final UnaryOperator<byte[]> sourceFilter;
+    private final SerializedString indexName;
     private final HitFields fields;
     private final ScriptFields scriptFields;
     private final @Nullable Highlighter highlighter;
@@ -48,6 +60,8 @@ final class HitRenderer {
         this.index = index;
         this.schema = schema;
         this.contents = request.contents();
+        this.sourceFilter = contents.source().compiled();
+        this.indexName = new SerializedString(index.name());
         this.fields = new HitFields(contents, schema, collapse);
         this.scriptFields = new ScriptFields(contents, schema, nowMillis);
         this.highlighter = contents.highlights().isEmpty()
@@ -69,13 +83,14 @@ final class HitRenderer {
         GrowingHold memory = new GrowingHold(pulse);
         if (document.source().length > LARGE_SOURCE_BYTES) memory.add(memoryFor(document.source()));
         byte[] whole = nested == null ? document.source() : nested.alone(document.source());
-        byte[] source = contents.source().enabled() ? contents.source().apply(whole) : Hit.NOT_FETCHED;
+        byte[] source = contents.source().enabled() ? sourceFilter.apply(whole) : Hit.NOT_FETCHED;
         if (nested != null && contents.source().enabled()) source = nested.unwrapped(source);
-        JsonOutput out = new JsonOutput(source.length + 160);
+        JsonOutput out = output();
         JsonGenerator json = out.json();
         json.writeStartObject();
-        json.writeStringField("_index", index.name());
-        if (contents.stored()) json.writeStringField("_id", document.id());
+        json.writeFieldName(INDEX);
+        json.writeString(indexName);
+        if (contents.stored()) write(ID, document.id(), json);
         if (nested != null) nested.writeTo(json);
         if (contents.version()) json.writeNumberField("_version", document.version());
         if (contents.seqNoAndTerm()) {
@@ -84,14 +99,16 @@ final class HitRenderer {
         }
         out.score("_score", hit.score());
         if (contents.stored() && document.routing() != null && nested == null)
-            json.writeStringField("_routing", document.routing());
+            write(ROUTING, document.routing(), json);
         if (contents.source().enabled()) {
-            json.writeFieldName("_source");
+            json.writeFieldName(SOURCE);
             out.raw(source);
         }
-        ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, whole, memory);
+        if (!fields.isEmpty() || !contents.scriptFields().isEmpty()) {
+ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, whole, memory);
         scriptFields.addTo(values, segment.reader(), hit.doc() - segment.docBase, memory, pulse);
         if (!values.isEmpty()) json.writeObjectField("fields", values);
+}
         if (highlighter != null) {
             ObjectNode fragments = highlighter.highlight(whole, pulse::beat, memory::add);
             if (!fragments.isEmpty()) json.writeObjectField("highlight", fragments);
@@ -104,7 +121,21 @@ final class HitRenderer {
         }
         if (explanation != null) json.writeObjectField("_explanation", describe(explanation));
         json.writeEndObject();
-        return out.finish();
+        byte[] rendered = out.takeValue();
+        if (rendered.length <= LARGE_SOURCE_BYTES) OUTPUT.set(out);
+        return rendered;
+    }
+
+    /** Making a generator costs more than writing a hit. One in which a hit has failed is not used again. */
+    private static JsonOutput output() throws IOException {
+        JsonOutput own = OUTPUT.get();
+        OUTPUT.set(null);
+        return own != null ? own : new JsonOutput(USUAL_HIT_BYTES);
+    }
+
+    private static void write(SerializedString name, String value, JsonGenerator json) throws IOException {
+        json.writeFieldName(name);
+        json.writeString(value);
     }
 
     /** The source, and the hit in blocks and joined. Fields and highlights parse it, and a highlighter keeps its tokens. */

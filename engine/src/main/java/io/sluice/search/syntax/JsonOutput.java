@@ -1,4 +1,5 @@
 package io.sluice.search.syntax;
+import com.fasterxml.jackson.core.io.SerializedString;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.json.Json;
@@ -8,6 +9,8 @@ import java.io.IOException;
 
 /** JSON on its way into a byte array, which can take values that are JSON already. */
 public final class JsonOutput {
+    private static final SerializedString NOTHING = new SerializedString("");
+
     private final ClaimedOutput bytes;
     private final JsonGenerator json;
 
@@ -28,7 +31,7 @@ public final class JsonOutput {
     /** Copies a value without looking at it. */
     public void raw(byte[] value) throws IOException {
         // The empty value makes the generator write the comma or colon that is due.
-        json.writeRawValue("");
+        json.writeRawValue(NOTHING);
         json.flush();
         bytes.write(value);
     }
@@ -37,6 +40,12 @@ public final class JsonOutput {
     public void score(String name, float score) throws IOException {
         if (Float.isNaN(score)) json.writeNullField(name);
         else json.writeNumberField(name, Scalars.finiteScore(score));
+    }
+
+    /** The value that has been written. Another may follow, which spares making a generator for each. */
+    public byte[] takeValue() throws IOException {
+        json.setRootValueSeparator(null).flush();
+        return bytes.finish();
     }
 
     public byte[] finish() throws IOException {

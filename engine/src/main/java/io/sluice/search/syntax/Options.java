@@ -13,7 +13,7 @@ public final class Options {
 
     /** The owner is the object's name in errors. */
     public static JsonOptions of(String owner, JsonNode object) {
-        return new JsonOptions(object, "[" + owner + "]", SluiceException::parsing);
+        return JsonOptions.ofSearch(object, "[" + owner + "]", SluiceException::parsing);
     }
 
     /** A string, number or boolean, or null if it is absent. */
