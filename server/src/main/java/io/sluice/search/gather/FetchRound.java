@@ -1,4 +1,5 @@
 package io.sluice.search.gather;
+import io.sluice.search.message.Task;
 
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.Failures;
