@@ -1,7 +1,7 @@
 package io.sluice.json;
-import com.fasterxml.jackson.databind.node.IntNode;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import java.util.ArrayList;
@@ -38,7 +38,8 @@ public final class JsonOptions {
         return new JsonOptions(node, owner, failure, null);
     }
 
-    private JsonOptions(JsonNode node, String owner, Function<String, SluiceException> failure, @Nullable ObjectNode changed) {
+    private JsonOptions(
+            JsonNode node, String owner, Function<String, SluiceException> failure, @Nullable ObjectNode changed) {
         this.changed = changed;
         if (!node.isObject()) throw failure.apply(owner + " must be a JSON object");
         this.node = node;

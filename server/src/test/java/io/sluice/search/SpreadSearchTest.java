@@ -84,7 +84,9 @@ class SpreadSearchTest {
         String body = "{'query':{'match':{'title':'red'}},'sort':'price','size':40,%s}".formatted(shown);
         JsonNode spread = rig.node("client").search("", body).path("hits");
         assertThat(spread.path("hits")).hasSize(40);
-        assertThat(spread).isEqualTo(rig.node("p").search("preference=_only_nodes:p", body).path("hits"));
+        assertThat(spread)
+                .isEqualTo(
+                        rig.node("p").search("preference=_only_nodes:p", body).path("hits"));
     }
 
     @Test

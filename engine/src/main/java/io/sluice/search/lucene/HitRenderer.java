@@ -1,8 +1,7 @@
 package io.sluice.search.lucene;
-import java.util.function.UnaryOperator;
-import com.fasterxml.jackson.core.io.SerializedString;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.index.document.StoredDocument;
@@ -22,6 +21,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
@@ -98,17 +98,16 @@ final class HitRenderer {
             json.writeNumberField("_primary_term", document.primaryTerm());
         }
         out.score("_score", hit.score());
-        if (contents.stored() && document.routing() != null && nested == null)
-            write(ROUTING, document.routing(), json);
+        if (contents.stored() && document.routing() != null && nested == null) write(ROUTING, document.routing(), json);
         if (contents.source().enabled()) {
             json.writeFieldName(SOURCE);
             out.raw(source);
         }
         if (!fields.isEmpty() || !contents.scriptFields().isEmpty()) {
-ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, whole, memory);
-        scriptFields.addTo(values, segment.reader(), hit.doc() - segment.docBase, memory, pulse);
-        if (!values.isEmpty()) json.writeObjectField("fields", values);
-}
+            ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, whole, memory);
+            scriptFields.addTo(values, segment.reader(), hit.doc() - segment.docBase, memory, pulse);
+            if (!values.isEmpty()) json.writeObjectField("fields", values);
+        }
         if (highlighter != null) {
             ObjectNode fragments = highlighter.highlight(whole, pulse::beat, memory::add);
             if (!fragments.isEmpty()) json.writeObjectField("highlight", fragments);

@@ -1,14 +1,14 @@
 package io.sluice.search.message;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.search.request.HitContents;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.query.limit.Automatons;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.search.aggregation.Aggregations;
+import io.sluice.search.request.HitContents;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.Options;
 import java.util.Arrays;
@@ -23,8 +23,8 @@ public final class SearchBody {
     private static final int MEMORY_PER_BYTE = 24;
 
     /** The options that say what a hit shows, and need no query for it. */
-    private static final List<String> OF_HITS = List.of(
-            "_source", "stored_fields", "fields", "docvalue_fields",  "version", "seq_no_primary_term");
+    private static final List<String> OF_HITS =
+            List.of("_source", "stored_fields", "fields", "docvalue_fields", "version", "seq_no_primary_term");
 
     private final byte[] bytes;
     private final JsonNode json;
@@ -74,7 +74,7 @@ public final class SearchBody {
         if (contents.explain()
                 || !contents.highlights().isEmpty()
                 || !contents.scriptFields().isEmpty()
-|| request.collapse() != null
+                || request.collapse() != null
                 || mayHaveInnerHits(request.query())
                 || mayHaveInnerHits(request.postFilter())) return this;
         ObjectNode shown = Json.object();

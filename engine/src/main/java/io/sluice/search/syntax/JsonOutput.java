@@ -1,7 +1,7 @@
 package io.sluice.search.syntax;
-import com.fasterxml.jackson.core.io.SerializedString;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import io.sluice.json.Json;
 import io.sluice.memory.ClaimedOutput;
 import io.sluice.memory.MemoryClaim;

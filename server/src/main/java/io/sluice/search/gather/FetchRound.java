@@ -1,5 +1,4 @@
 package io.sluice.search.gather;
-import io.sluice.search.message.Task;
 
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.Failures;
@@ -7,6 +6,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.message.NodeFetch;
 import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.Task;
 import io.sluice.transport.UnreachableException;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +51,8 @@ final class FetchRound implements Peers.Listener {
                     .distinct()
                     .toList();
             Peer peer = peers.get(node);
-            CompletableFuture<List<byte[]>> reply = peer.host.fetch(new NodeFetch(task,
+            CompletableFuture<List<byte[]>> reply = peer.host.fetch(new NodeFetch(
+                    task,
                     shards,
                     positions.stream().map(position -> page[position]).toList()));
             peers.watch(peer, reply, peers.paceOf(1, false), deadlineNanos, this);

@@ -1,0 +1,44 @@
+# What a search costs besides its matches
+
+Half of a search box's searches match under 100 listings, so fixed costs lead on all but the largest shards. We profiled one real node under `sluice bench search-box`, with 62 updates a second and 30% repeats.
+It shared four cores of a busy machine with its store and the generator. **Every figure is from a single run.**
+
+| % of the process, before | 1M in 32 shards, 300 a second: 4.4 ms each | 4M in 2 shards, 600 a second: 2.7 ms each |
+|---|---|---|
+| Matching, ranking and facets | 44 | 43 |
+| Of those, compiling conditions for each shard | 16 | 6 |
+| Fetching and rendering hits | 4 | 7 |
+| Compiling the query, opening the shards | 4.5 | 4 |
+| The rest of the search threads: reducing, answering, sleeping | 6 | 10 |
+| Network threads, parsing included | 12 | 14 |
+| Compilers | 8 | 8 |
+| Collector | 8 | 5 |
+
+The floor for a request is about 0.15 ms, and on 4M we spent about 1 ms. No method of that has over 1.7% of the process, as [search-path.md](search-path.md) also found.
+
+## One entry for a term in all shards
+
+On 32 shards, the cache of terms had 712,000 entries and was full at 1 GB. A search looked each term up once for each shard, which was 10% of the process, and copied its array whenever the checkpoint had changed.
+
+Now a segment has a `Seat` while it is open, and a term has one array for all of an index's shards on the node. What lies in a seat names the seat, so a number that is used again cannot show a closed segment's postings.
+A search finds each term once (`Glossary`). We did not build one index in memory for all small shards: scores need each shard's statistics, and amendments each segment's.
+
+## Fetching
+
+- A fetch carried the whole body. Its node parsed and compiled that again, and took it for a repeat, so it also kept the body. A fetch now carries only the options that say what a hit shows, unless highlights, explanations, scripts, collapsing or inner hits need more.
+- A thread keeps one JSON generator for its hits, and a source filter is compiled once for a search. Filtering had cost more than half of what reading did.
+- A search's options no longer record their values, which only mappings read.
+
+None of these was timed by itself. By the profile, the last two can gain 3% at most.
+
+## Asking each node for less than a page
+
+[patches/less-than-a-page.patch](patches/less-than-a-page.patch) asks each node for twice its even share of the page and six hits more. A node whose last hit makes the page is asked again, at the same checkpoints and without facets.
+**It has been neither compiled, tested nor timed.** We expect a few percent at best. Equal scores and a seller's listings lie in one shard, so the guess should often be wrong, and each time costs a second wait in a queue.
+Nodes still share no floor.
+
+## Left to do
+
+- Time a routed search, and a search over several nodes.
+- The bounds of a `range` facet are parsed again for each shard, and a lone node encodes its facets only to decode them.
+- Unpacking a long source for a few short fields would need those stored apart.
