@@ -101,9 +101,10 @@ final class IdCounts {
 
     private void grow(int highest) {
         highestId = Math.max(highestId, highest);
-        if (all.length > highestId) return;
-        charge(highestId + 1L);
-        all = Arrays.copyOf(all, highestId + 1);
+        int length = highestId + 1 + PackedTerms.SPARE_COUNTS;
+        if (all.length >= length) return;
+        charge(length);
+        all = Arrays.copyOf(all, length);
         for (IntIntHashMap.IntIntCursor entry : few) all[entry.key] += entry.value;
         few = new IntIntHashMap();
     }

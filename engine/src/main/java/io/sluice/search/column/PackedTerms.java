@@ -1,7 +1,9 @@
 package io.sluice.search.column;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  * {@link TermIds#NONE}, and only the first of them counts as a missing value. Keywords are never amended. Immutable.
  */
 public final class PackedTerms {
+    public static final int SPARE_COUNTS = 16;
+
+    private static final int[] TURNS = IntStream.range(0, 2_048).map(i -> i % SPARE_COUNTS).toArray();
+
     /**
      * The ids that the slots had no room for.
      *
@@ -67,15 +73,33 @@ public final class PackedTerms {
         return -1 >>> -bits;
     }
 
-    /** Adds one to the count of each id of each document. */
+    /** Adds one to the count of each id of each document. The array ends with {@link #SPARE_COUNTS} zeros. */
     public void count(MatchBatch batch, int[] counts) {
         long[] found = rows.gather(batch, shift, width());
         int offset = rows.offsetOf(shift, width());
         countSlot(found, batch.size(), offset, mask(), counts);
-        int lacking = counts[TermIds.NONE];
-        for (int slot = 1; slot < slots; slot++) countSlot(found, batch.size(), offset + slot * bits, mask(), counts);
-        counts[TermIds.NONE] = lacking;
+        int firstSpare = counts.length - SPARE_COUNTS;
+        for (int slot = 1; slot < slots; slot++) {
+            for (int from = 0; from < batch.size(); from += TURNS.length) {
+                int size = Math.min(TURNS.length, batch.size() - from);
+                spreadSlot(found, from, size, offset + slot * bits, mask(), firstSpare, batch.narrowCodes());
+                countIds(batch.narrowCodes(), size, counts);
+            }
+        }
+        Arrays.fill(counts, firstSpare, counts.length, 0);
         if (spill != null) spill.ids().count(spilledPlaces(spill, batch, found), counts);
+    }
+
+    /** Later slots are often empty, and each step on one count waits for the last. So empty ones take the spare counts in turn. */
+    private static void spreadSlot(long[] rows, int from, int size, int shift, int mask, int firstSpare, int[] ids) {
+        for (int i = 0; i < size; i++) {
+            int id = (int) (rows[from + i] >>> shift) & mask;
+            ids[i] = id | (((id - 1) >> 31) & (firstSpare + TURNS[i]));
+        }
+    }
+
+    private static void countIds(int[] ids, int size, int[] counts) {
+        for (int i = 0; i < size; i++) counts[ids[i]]++;
     }
 
     private static void countSlot(long[] rows, int size, int shift, int mask, int[] counts) {
