@@ -114,6 +114,11 @@ final class BareNode implements LocalCopies, Closeable {
         while (refresh() || isMerging()) LockSupport.parkNanos(200_000);
     }
 
+    void mergeTo(int segments) throws IOException {
+        writes.forceMerge(List.of(index), segments, false).join();
+        settle();
+    }
+
     private boolean isMerging() {
         return writes.stats(List.of(index)).join().values().stream().anyMatch(shard -> shard.mergesRunning() > 0);
     }

@@ -79,6 +79,9 @@ public final class SearchBoxRig implements Callable<Integer> {
     @Option(names = "--age", description = "Updates to make first, in a hundred refreshes.")
     private int age;
 
+    @Option(names = "--merge-to", paramLabel="SEGMENTS", description = "Before that, merge each shard down to so many, in the temporary folder.")
+    private @Nullable Integer mergeTo;
+
     @Option(names = "--answers", paramLabel = "FILE", description = "Write each search's CPU µs, body and answer.")
     private @Nullable Path answersFile;
 
@@ -119,6 +122,10 @@ public final class SearchBoxRig implements Callable<Integer> {
         StringJoiner summary = new StringJoiner(", ", "CPU ms a search: ", "");
         try (BareNode node = new BareNode(shop.definition(), folder, Files.createTempDirectory("sluice-rig"));
                 Writer answers = answersFile == null ? Writer.nullWriter() : Files.newBufferedWriter(answersFile)) {
+            if (mergeTo != null) {
+                node.mergeTo(mergeTo);
+                System.out.printf("Merged with %d s of CPU%n", SearchClock.processNanos() / 1_000_000_000);
+            }
             for (int i = 0; i < 100 && age >= 100; i++) update(node, catalog, merchants.next(age / 100), history);
             System.out.printf(
                     "%s: %d segments, process %d%n",
