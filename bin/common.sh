@@ -43,7 +43,7 @@ find_module_jars() {
 
 # Sets compiler and collector to a node's JVM flags. The argument is its heap, or empty for the JVM's default.
 find_flags_of_a_node() {
-  local heap_bytes young_bytes
+  local heap_bytes young_bytes marking_percent
   # Inlining less halves the compiler's work. Code that is seldom run, such as a replica's for writes, stays compiled.
   compiler=(-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000 -XX:MaxInlineLevel=9 -XX:NmethodSweepActivity=0)
   # Most of a search's code runs once in it, and would stay in its slow, profiling form for minutes.
@@ -63,5 +63,9 @@ find_flags_of_a_node() {
   if [[ $OSTYPE != linux* || -z $heap_bytes ]]; then return; fi
   # That much lasts a busy core some seconds. More would only take memory from the index's files.
   young_bytes=$(($(nproc) << 28))
-  collector+=("-XX:MaxNewSize=$((young_bytes < heap_bytes / 2 ? young_bytes : heap_bytes / 2))" -XX:+UseTransparentHugePages)
+  young_bytes=$((young_bytes < heap_bytes / 2 ? young_bytes : heap_bytes / 2))
+  collector+=("-XX:MaxNewSize=$young_bytes" -XX:+UseTransparentHugePages)
+  # Caches alone can pass 35%. Marking waits for what a smaller young generation leaves free (journal/collector.md).
+  marking_percent=$((85 - 100 * young_bytes / heap_bytes))
+  collector+=("-XX:InitiatingHeapOccupancyPercent=$((marking_percent < 60 ? marking_percent : 60))")
 }
