@@ -65,7 +65,7 @@ find_flags_of_a_node() {
   young_bytes=$(($(nproc) << 28))
   young_bytes=$((young_bytes < heap_bytes / 2 ? young_bytes : heap_bytes / 2))
   collector+=("-XX:MaxNewSize=$young_bytes" -XX:+UseTransparentHugePages)
-  # Caches alone can pass 35%. Marking waits for what a smaller young generation leaves free (journal/collector.md).
+  # Caches alone can pass 35%. Marking waits for what a smaller young generation leaves free (journal/one-trip-facets.md).
   marking_percent=$((85 - 100 * young_bytes / heap_bytes))
   collector+=("-XX:InitiatingHeapOccupancyPercent=$((marking_percent < 60 ? marking_percent : 60))")
 }

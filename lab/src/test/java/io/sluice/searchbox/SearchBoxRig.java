@@ -79,7 +79,10 @@ public final class SearchBoxRig implements Callable<Integer> {
     @Option(names = "--age", description = "Updates to make first, in a hundred refreshes.")
     private int age;
 
-    @Option(names = "--merge-to", paramLabel="SEGMENTS", description = "Before that, merge each shard down to so many, in the temporary folder.")
+    @Option(
+            names = "--merge-to",
+            paramLabel = "SEGMENTS",
+            description = "Before that, merge each shard down to so many, in the temporary folder.")
     private @Nullable Integer mergeTo;
 
     @Option(names = "--answers", paramLabel = "FILE", description = "Write each search's CPU µs, body and answer.")

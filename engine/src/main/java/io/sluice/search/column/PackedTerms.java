@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class PackedTerms {
     public static final int SPARE_COUNTS = 16;
 
-    private static final int[] TURNS = IntStream.range(0, 2_048).map(i -> i % SPARE_COUNTS).toArray();
+    private static final int[] TURNS =
+            IntStream.range(0, 2_048).map(i -> i % SPARE_COUNTS).toArray();
 
     /**
      * The ids that the slots had no room for.
