@@ -37,8 +37,22 @@ None of these was timed by itself. By the profile, the last two can gain 3% at m
 **It has been neither compiled, tested nor timed.** We expect a few percent at best. Equal scores and a seller's listings lie in one shard, so the guess should often be wrong, and each time costs a second wait in a queue.
 Nodes still share no floor.
 
+## Afterwards, on 32 shards
+
+This build also has the new postings, facet rows and scheduler, so the gain is not these changes' alone. A test suite ran on all cores during its turns, and the turns did not alternate. The model found none of 237 answers wrong.
+
+| | CPU, ms a search | p50; p99, ms |
+|---|---|---|
+| 300 a second, before, in the second minute | 4.41 | 4.7; 52 |
+| After, in the second minute, beside a build as well, with 2% refused | 4.15 | 35; 575 |
+| After, in the sixth minute | 3.94 | 3.8; 47 |
+| 50 a second, after | 9.2 | 9.7; 42 |
+| 50 a second, OpenSearch 3.5 in its fourth minute | 46.0 | 21; 159 |
+
+That is a fifth of OpenSearch's CPU, where the target is a sixth, and each kind took 0.15 to 0.31. Sluice had by then answered three times as many searches, so it was the warmer. The cache of terms held 585 MB.
+
 ## Left to do
 
-- Time a routed search, and a search over several nodes.
+- Time 4M in 2 shards again, a routed search, and a search over several nodes.
 - The bounds of a `range` facet are parsed again for each shard, and a lone node encodes its facets only to decode them.
 - Unpacking a long source for a few short fields would need those stored apart.
