@@ -77,6 +77,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 ## The API and commands
 
 - [Scripts](scripts.md): a compiler of our own with bounded steps and memory, and its speed beside OpenSearch.
+- [Long jobs](long-jobs.md): a list of matches in the bucket and a tally in each shard's log, so that any node can repeat any step.
 - [The HTTP layer](http-server.md): routes, bodies, passwords, health and OpenSearch's REST suite.
 - [Mappings and queries: one encoding, and OpenSearch as the judge](mappings-and-queries.md): what random requests to both engines found.
 - [Analysis steps and index templates](setting-up.md): metered patterns, limits for ICU, and templates in the catalog.

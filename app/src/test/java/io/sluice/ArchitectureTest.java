@@ -43,6 +43,7 @@ final class ArchitectureTest {
             entry("probe", "blob cluster format runtime transport"),
             entry("snapshot", "blob catalog cluster format runtime shard transport"),
             entry("replication", "blob cluster format runtime shard snapshot transport"),
+            entry("job", "blob cluster format runtime transport"),
             entry("index", "shard"),
             entry("mapping", "catalog index"),
             entry("query", "mapping script"),
@@ -50,7 +51,7 @@ final class ArchitectureTest {
             entry("search", "catalog cluster index mapping query runtime script shard transport write"),
             entry(
                     "rest",
-                    "catalog cluster index mapping metrics query runtime script search security shard snapshot transport write"),
+                    "catalog cluster index job mapping metrics query runtime script search security shard snapshot transport write"),
             entry("warmup", "catalog cluster index mapping rest runtime search security shard transport write"),
             entry("teststore", "blob security"),
             entry("launch", "security"),

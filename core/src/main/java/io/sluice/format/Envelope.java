@@ -21,6 +21,8 @@ public enum Envelope {
     SNAPSHOT('S'),
     PINS('P'),
     BORROWED('R'),
+    JOB('J'),
+    JOB_PART('K'),
     ROLL('V'),
     LOG_LENGTHS('W');
 

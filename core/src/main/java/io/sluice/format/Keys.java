@@ -16,6 +16,7 @@ public final class Keys {
     public static final String WRITERS = "writers/";
     public static final String SHARDS = "shards/";
     public static final String BEGUN = "begun/";
+    public static final String JOBS = "jobs/";
     public static final String PROBES = "probes/";
     public static final String RACE_MARKERS = PROBES + "racing-";
 

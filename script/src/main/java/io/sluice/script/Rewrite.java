@@ -1,9 +1,12 @@
 package io.sluice.script;
 
+import io.sluice.error.SluiceException;
 import io.sluice.json.RawJson;
 import io.sluice.script.runtime.Run;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param after the members of the source that it left. What it did not change has the same bytes
  */
 public record Rewrite(Map<String, @Nullable Object> ctx, Map<String, RawJson> before, Map<String, RawJson> after) {
+    private static final Set<String> METADATA =
+            Set.of("op", "_source", "_now", "_index", "_id", "_version", "_routing");
+
     /**
      * Runs the script. It changes nothing but what it returns, and the same clock and seed give the same result.
      *
@@ -43,6 +49,19 @@ public record Rewrite(Map<String, @Nullable Object> ctx, Map<String, RawJson> be
     /** Such as {@code index}, {@code noop} or {@code delete}. */
     public String op() {
         return (String) Objects.requireNonNull(ctx.get("op"));
+    }
+
+    /** A job refuses an unknown {@code op} or member of {@code ctx}, where an update overlooks them. */
+    public void requireKnownContext() {
+        // A script may have put in a key of any type.
+        for (Object name : ((Map<?, ?>) ctx).keySet()) {
+            if (name == null || !METADATA.contains(name))
+                throw SluiceException.illegalArgument("Invalid fields added to context [" + name + "]");
+        }
+        List<String> known = List.of("noop", "index", "delete");
+        if (!known.contains(op()))
+            throw SluiceException.illegalArgument(
+                    "Operation type [" + op() + "] not allowed, only " + known + " are allowed");
     }
 
     public boolean changesSource() {

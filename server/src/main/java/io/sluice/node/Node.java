@@ -20,6 +20,7 @@ import io.sluice.http.Vertxes;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LocalCopies;
+import io.sluice.job.JobService;
 import io.sluice.mapping.Schemas;
 import io.sluice.membership.MemberSettings;
 import io.sluice.membership.Participant;
@@ -43,7 +44,10 @@ import io.sluice.rest.Route;
 import io.sluice.rest.admin.AdminEndpoints;
 import io.sluice.rest.admin.cluster.StalenessSetting;
 import io.sluice.rest.admin.indices.WildcardDeletes;
+import io.sluice.rest.admin.task.JobTasks;
 import io.sluice.rest.admin.task.SearchTasks;
+import io.sluice.rest.byquery.ByQueryEndpoints;
+import io.sluice.rest.byquery.JobMeans;
 import io.sluice.rest.document.DocumentEndpoints;
 import io.sluice.rest.search.SearchEndpoints;
 import io.sluice.runtime.Fibers;
@@ -91,6 +95,7 @@ final class Node {
     private final Replication replication;
     private final AdminEndpoints admin;
     private final StalenessSetting staleness;
+    private final JobService jobs;
     private final RestServer server;
     private final WarmUp warmUp;
     private final Duration stopNotice;
@@ -211,6 +216,7 @@ final class Node {
         Snapshots snapshots = new Snapshots(fibers, bucket, catalog, transport, cluster);
         staleness = new StalenessSetting(fibers, transport, cluster, disk.loadStaleness(), disk::saveStaleness);
         fibers.start(staleness::run);
+        jobs = new JobService(fibers, bucket, transport, cluster);
         admin = new AdminEndpoints(
                 catalog,
                 cluster,
@@ -224,7 +230,7 @@ final class Node {
                 snapshots,
                 new SlotWaivers(fibers, bucket, context.logBytes()),
                 searches,
-                List.of(new SearchTasks(cluster, transport, searches.answers().running())),
+                List.of(new SearchTasks(cluster, transport, searches.answers().running()), new JobTasks(jobs)),
                 staleness,
                 options.wildcardDeletes ? WildcardDeletes.ALLOWED : WildcardDeletes.REFUSED);
         List<Route> routes = routes(schemas, writes, searches);
@@ -245,6 +251,7 @@ final class Node {
         fibers.start(() -> status.keepCurrent(replication, load, cluster::statusChanged));
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);
+        Thread.startVirtualThread(() -> jobs.tend(cluster::isController));
         fibers.start(() -> snapshots.tend(cluster::isController, context.cleanupGraceMillis()));
         ConditionWatch conditions = new ConditionWatch(fibers, bucket, transport, cluster);
         fibers.start(() -> conditions.run(context.cleanupGraceMillis()));
@@ -293,7 +300,12 @@ final class Node {
                 .join();
         notice.join();
         admin.stopWaiting();
+        // A client that still waits for a job must be told of its task, before the server would tell it to try again.
+        CompletableFuture.delayedExecutor(
+                        RestServer.SHUTDOWN_GRACE.minusSeconds(2).toMillis(), TimeUnit.MILLISECONDS)
+                .execute(jobs::close);
         server.close();
+        jobs.close();
         fibers.run(replication::leave).join();
         transport.close();
         LOG.info("stopped");
@@ -312,6 +324,9 @@ final class Node {
         return Stream.of(
                         admin.routes(),
                         documents.routes(),
+                        new ByQueryEndpoints(
+                                        new JobMeans(writes, resolver, admin.indexCreator(), schemas, memory), jobs)
+                                .routes(),
                         new SearchEndpoints(searches, resolver, documents::source, staleness::limit).routes())
                 .flatMap(List::stream)
                 .toList();

@@ -68,7 +68,7 @@ public final class RestServer implements AutoCloseable {
 
     private static final String READY = "/_ready";
 
-    private static final Duration SHUTDOWN_GRACE = Duration.ofSeconds(10);
+    public static final Duration SHUTDOWN_GRACE = Duration.ofSeconds(10);
 
     /**
      * Where and how to listen.

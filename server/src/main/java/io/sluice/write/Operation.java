@@ -35,6 +35,7 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
      *
      * @param runsOnUpsert whether the script is run on {@code upsert} too
      * @param index the name that the script sees
+     * @param byQuery if so, it is an error to set an unknown {@code op} or change the metadata
      */
     public record Scripted(
             Script script,
@@ -43,7 +44,8 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
             boolean returnSource,
             String index,
             long nowMillis,
-            long seed)
+            long seed,
+            boolean byQuery)
             implements Change {}
 
     public record Delete() implements Action {}
@@ -76,7 +78,8 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
                                 in.flag(),
                                 in.string(),
                                 in.number(),
-                                in.fixedLong());
+                                in.fixedLong(),
+                                in.flag());
                     default -> throw new CorruptDataException("unknown operation");
                 });
     }
@@ -96,7 +99,10 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
                 out.optional(scripted.upsert(), (bytes, _) -> out.bytes(bytes))
                         .flag(scripted.runsOnUpsert())
                         .flag(scripted.returnSource());
-                out.string(scripted.index()).number(scripted.nowMillis()).fixedLong(scripted.seed());
+                out.string(scripted.index())
+                        .number(scripted.nowMillis())
+                        .fixedLong(scripted.seed())
+                        .flag(scripted.byQuery());
             }
             case Delete _ -> out.number(2);
             case Get get -> out.number(3).flag(get.realtime());

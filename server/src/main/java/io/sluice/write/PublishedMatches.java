@@ -1,42 +1,77 @@
 package io.sluice.write;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks for published documents, in two steps. A query runs once, since on a later checkpoint it may score or expand otherwise. Its
- * matches are then read by their sequence numbers. Those mean the same in every checkpoint and term, so paging holds no reader open
- * and goes on through a failover.
+ * Asks for published documents, without their sources. They are chosen once, since on a later checkpoint a query may score or expand
+ * otherwise. The primary holds that checkpoint until the last {@link MatchPage} has been read.
  */
 public sealed interface PublishedMatches {
-    /** Asks for the {@link SeqNos} of all that a search shows, through an alias's filter if there is one. Both are JSON. */
-    record OfQuery(String query, @Nullable String filter, long nowMillis) implements PublishedMatches {}
+    /**
+     * Names a choice, and says how many documents a page may have.
+     *
+     * @param id drawn at random by whoever asks
+     */
+    record Paging(long id, int size) {}
 
-    /** Asks for the documents that still have these sequence numbers, without their sources. */
-    record Numbered(List<Long> ascending) implements PublishedMatches {}
+    Paging paging();
 
-    static PublishedMatches readFrom(Decoder in) {
-        return in.flag()
-                ? new OfQuery(in.string(), in.optionalString(), in.number())
-                : new Numbered(in.list(Decoder::number));
-    }
-
-    default void writeTo(Encoder out) {
-        switch (this) {
-            case OfQuery(String query, String filter, long nowMillis) ->
-                out.flag(true).string(query).optionalString(filter).number(nowMillis);
-            case Numbered(List<Long> ascending) -> out.flag(false).list(ascending, (seqNo, _) -> out.number(seqNo));
+    /**
+     * Chooses all that a search shows, through an alias's filter if there is one. Both are JSON.
+     *
+     * @param numbered whether to give the {@link SeqNos} of them all too
+     */
+    record OfQuery(Paging paging, String query, @Nullable String filter, long nowMillis, boolean numbered)
+            implements PublishedMatches {
+        /** Asks for their numbers, and as many of them as a page can have. */
+        public OfQuery(String query, @Nullable String filter, long nowMillis) {
+            this(new Paging(0, Integer.MAX_VALUE), query, filter, nowMillis, true);
         }
     }
 
-    /** What it and its answer take on their way, but for a query's matches. Every shard is sent the whole query. */
-    default long costBytes() {
-        return switch (this) {
-            case OfQuery(String query, String filter, long _) ->
-                512 + 2L * (query.length() + (filter == null ? 0 : filter.length()));
-            case Numbered(List<Long> ascending) -> 512L * ascending.size();
+    /** Chooses those that still have these sequence numbers, which mean the same in every checkpoint and term. */
+    record Numbered(Paging paging, SeqNos seqNos) implements PublishedMatches {}
+
+    /** Asks for a later page. It fails with {@link MatchPage#LOST} if the primary no longer holds the choice. */
+    record Further(Paging paging, int from) implements PublishedMatches {}
+
+    static PublishedMatches readFrom(Decoder in) {
+        Paging paging = new Paging(in.fixedLong(), in.count());
+        return switch (in.count()) {
+            case 0 -> new OfQuery(paging, in.string(), in.optionalString(), in.number(), in.flag());
+            case 1 -> new Numbered(paging, SeqNos.readFrom(in));
+            case 2 -> new Further(paging, in.count());
+            default -> throw new CorruptDataException("unknown kind of matches");
         };
+    }
+
+    default void writeTo(Encoder out) {
+        out.fixedLong(paging().id()).number(paging().size());
+        switch (this) {
+            case OfQuery of ->
+                out.number(0)
+                        .string(of.query())
+                        .optionalString(of.filter())
+                        .number(of.nowMillis())
+                        .flag(of.numbered());
+            case Numbered numbered -> numbered.seqNos().writeTo(out.number(1));
+            case Further further -> out.number(2).number(further.from());
+        }
+    }
+
+    /** What it takes on its way. Every shard is sent the whole query. */
+    default long costBytes() {
+        return 512
+                + switch (this) {
+                    case OfQuery of ->
+                        2L
+                                * (of.query().length()
+                                        + (of.filter() == null ? 0 : of.filter().length()));
+                    case Numbered numbered -> numbered.seqNos().memoryBytes();
+                    case Further _ -> 0;
+                };
     }
 }

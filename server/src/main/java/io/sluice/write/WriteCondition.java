@@ -57,6 +57,11 @@ public record WriteCondition(Kind kind, long value, long term) {
         return current.revision().version() + 1;
     }
 
+    public static SluiceException conflict(@Nullable String id, String reason) {
+        return new SluiceException(
+                409, "version_conflict_engine_exception", "[" + id + "]: version conflict, " + reason);
+    }
+
     /** Why the condition failed, in OpenSearch's words. */
     public String explain(Outcome.Conflict conflict) {
         Revision found = conflict.current();

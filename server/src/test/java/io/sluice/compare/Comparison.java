@@ -24,6 +24,8 @@ public final class Comparison {
     static final int DOCUMENTS = 80;
     private static final String SEARCH = "/_search?typed_keys=true&allow_partial_search_results=false";
 
+    private static final String REINDEX = "/_reindex";
+
     private record Reply(int status, JsonNode body) {}
 
     private final HttpClient http;
@@ -100,9 +102,75 @@ public final class Comparison {
                 compare("POST", "/_update/" + id, scripts.update());
                 compare("GET", "/_doc/" + id, null);
             }
+            runJobs();
         } finally {
             compare("DELETE", "", null);
         }
+    }
+
+    /** The scripts cannot fail, since OpenSearch would then leave out the rest of a batch. */
+    private void runJobs() throws Exception {
+        String options = "?refresh=true&filter_path=total,created,updated,deleted,noops,version_conflicts";
+        ObjectNode everything = object("size", 2 * DOCUMENTS, "sort", "_id", "version", true);
+        compare("POST", "/_refresh", null);
+        compare(
+                "PUT",
+                "-copy",
+                object("settings", object("number_of_replicas", 0), "mappings", object("dynamic", false)));
+        try {
+            for (int i = 0; i < 4; i++) {
+                compare(
+                        "POST",
+                        "/_update_by_query" + options,
+                        object("query", jobQuery(), "script", dice.maybe(jobScript("", true))));
+                compare("POST", SEARCH, everything);
+                ObjectNode dest = dice.pick(
+                        object(),
+                        object("op_type", "create"),
+                        object("version_type", "external"),
+                        object("version_type", "external_gte"));
+                dest.put("index", index.substring(1) + "-copy").put("routing", dice.pick("keep", "discard", "=key"));
+                String move = dice.pick("", "ctx._id += 'x';", "ctx._version = 3;", "ctx._routing = ctx._id;");
+                compare(
+                        "POST",
+                        REINDEX + options,
+                        object(
+                                "conflicts",
+                                "proceed",
+                                "source",
+                                object(
+                                        "index",
+                                        index.substring(1),
+                                        "query",
+                                        jobQuery(),
+                                        "_source",
+                                        dice.maybe("s*", "n")),
+                                "dest",
+                                dest,
+                                "script",
+                                dice.maybe(jobScript(move, !dest.has("version_type")))));
+                compare("POST", "-copy" + SEARCH, everything);
+            }
+        } finally {
+            compare("DELETE", "-copy", null);
+        }
+    }
+
+    private ObjectNode jobQuery() {
+        return object("range", object("n", object(dice.pick("gte", "lt"), dice.between(0, DOCUMENTS))));
+    }
+
+    /** OpenSearch 3.5 cannot delete by a script where it copies external versions. */
+    private ObjectNode jobScript(String start, boolean mayDelete) {
+        return object(
+                "source",
+                start
+                        + dice.pick(
+                                "ctx._source.stock = ctx._id.length()",
+                                "ctx._source.brand = ctx._index + ctx._version",
+                                "ctx._source.remove('tags')",
+                                "if (ctx._id.contains('1')) ctx.op = 'noop'",
+                                mayDelete ? "if (ctx._id.contains('7')) ctx.op = 'delete'" : "ctx.op = 'index'"));
     }
 
     private void runVariants() throws Exception {
@@ -195,7 +263,7 @@ public final class Comparison {
     }
 
     private Reply send(String url, String method, String path, Object body) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url + index + path))
+        HttpRequest request = HttpRequest.newBuilder(URI.create(url + (path.startsWith(REINDEX) ? "" : index) + path))
                 .timeout(Duration.ofMinutes(1))
                 .header("Content-Type", "application/json")
                 .method(method, HttpRequest.BodyPublishers.ofString(body == null ? "" : body.toString()))

@@ -28,7 +28,7 @@ public final class Operations {
                 id,
                 null,
                 WriteCondition.NONE,
-                new Operation.Scripted(script, json("{}"), true, false, "items", 1000, 7));
+                new Operation.Scripted(script, json("{}"), true, false, "items", 1000, 7, false));
     }
 
     public static Operation update(String id, String changes) {

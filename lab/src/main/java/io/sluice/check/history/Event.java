@@ -206,6 +206,17 @@ public sealed interface Event {
      */
     record Counter(Call call, String id, List<Call> sales, long taken, long version) implements Event {}
 
+    /** What a job reported at its end, and what a search then found. Nothing else wrote to its matches. */
+    record EndedJob(
+            Call call,
+            String task,
+            int matches,
+            boolean cancelled,
+            int countedAsWritten,
+            int countedOtherwise,
+            Map<Integer, Integer> documentsByTimesWritten)
+            implements Event {}
+
     /** The offers that a seller meant a listing to have, and the sequence number at which that was applied. */
     record OfferChange(Call call, String index, String id, long seqNo, List<Offers.Offer> offers) implements Event {}
 

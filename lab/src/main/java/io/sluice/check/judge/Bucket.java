@@ -125,6 +125,8 @@ final class Bucket {
                 || (object instanceof Slot slot && slot.equals(seals.get(slot.writer())))
                 || (object.key().endsWith("/borrowed") && !object.probesTheStore())
                 || object.key().startsWith("begun/")
+                // A job's result is kept for longer than any run.
+                || object.key().startsWith("jobs/records/")
                 || object.key().equals("catalog")
                 || object.key().matches("members|roster|attendance");
     }

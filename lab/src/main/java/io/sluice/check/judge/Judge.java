@@ -130,6 +130,7 @@ public final class Judge {
         grouped(Event.OfferSearch.class, Event.OfferSearch::index)
                 .forEach((index, searches) ->
                         searches.forEach(new OfferJudge(offerChanges.getOrDefault(index, List.of()), verdict)::judge));
+        all(Event.EndedJob.class).forEach(new JobJudge(verdict)::judge);
         all(Event.Purge.class).forEach(new PurgeJudge(verdict)::judge);
         for (Event.Forbidden write : all(Event.Forbidden.class)) {
             Rule rule = switch (write.ban()) {

@@ -88,10 +88,14 @@ final class Errands {
         while (true) {
             Answer answer = request.apply(anyNode());
             if (done.test(answer)) return answer;
-            Instant by = deadline;
-            if (by != null && Instant.now().isAfter(by)) throw new Stuck(answer.toString());
+            requireTimeLeft(answer);
             pause(PAUSE.toMillis());
         }
+    }
+
+    void requireTimeLeft(Answer latest) {
+        Instant by = deadline;
+        if (by != null && Instant.now().isAfter(by)) throw new Stuck(latest.toString());
     }
 
     Answer insist(String method, String path, String body) {

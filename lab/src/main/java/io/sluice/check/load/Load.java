@@ -117,7 +117,8 @@ public final class Load {
                 new PurgeStory(errands, random.split())::run,
                 new CounterStory(errands, random.split())::run,
                 offers::sell,
-                offers::shop)) {
+                offers::shop,
+                new JobStory(errands, random.split())::run)) {
             requests.execute(() -> {
                 try {
                     story.run();

@@ -1,11 +1,12 @@
 package io.sluice.rest.document;
 
 import io.sluice.error.SluiceException;
+import io.sluice.mapping.Schema;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that several document endpoints share, with OpenSearch's wording. */
-final class Checks {
+public final class Checks {
     static final int MAX_ID_BYTES = 512;
     static final int MAX_ROUTING_BYTES = 32_766;
 
@@ -18,12 +19,7 @@ final class Checks {
         return value == notSet ? null : value;
     }
 
-    static SluiceException conflict(@Nullable String id, String reason) {
-        return new SluiceException(
-                409, "version_conflict_engine_exception", "[" + id + "]: version conflict, " + reason);
-    }
-
-    static void id(String id) {
+    public static void id(String id) {
         if (id.isEmpty()) throw SluiceException.illegalArgument("if _id is specified it must not be empty");
         wellFormed("_id", id);
         int bytes = id.getBytes(StandardCharsets.UTF_8).length;
@@ -45,6 +41,16 @@ final class Checks {
         }
     }
 
+    /** Checks the routing key of a document, or that it needs none. */
+    public static void routing(@Nullable String key, Schema schema, @Nullable String index, @Nullable String id) {
+        if (key != null && !key.isEmpty()) {
+            routing(key);
+        } else if (schema.routingRequired()) {
+            throw new SluiceException(
+                    400, "routing_missing_exception", "routing is required for [" + index + "]/[" + id + "]");
+        }
+    }
+
     /** A document's routing key is indexed as one term. */
     static void routing(String key) {
         wellFormed("routing", key);
@@ -52,7 +58,7 @@ final class Checks {
             throw SluiceException.illegalArgument("[routing] must be no longer than " + MAX_ROUTING_BYTES + " bytes");
     }
 
-    static String versionType(String text) {
+    public static String versionType(String text) {
         return switch (text) {
             case "internal", "external", "external_gte" -> text;
             case "external_gt" -> "external";

@@ -1,15 +1,12 @@
 package io.sluice.rest.document;
 
 import io.sluice.error.SluiceException;
-import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexCreator;
-import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.Route;
-import io.sluice.security.Role;
 import io.sluice.write.Document;
 import io.sluice.write.route.WriteRouter;
 import java.util.ArrayList;
@@ -29,17 +26,6 @@ public final class DocumentEndpoints {
         routes.addAll(new WriteEndpoints(dispatcher).routes());
         routes.addAll(new GetEndpoints(dispatcher).routes());
         routes.addAll(new PublishEndpoints(router, resolver).routes());
-        routes.add(Route.named("delete_by_query", Role.WRITE)
-                .on("POST", "/{index}/_delete_by_query")
-                .params(DeleteByQuery.PARAMS)
-                .params(IndexExpression.PARAMS)
-                .body()
-                .to(request -> new DeleteByQuery(router, resolver, withTree(request)).start()));
-    }
-
-    private static RestRequest withTree(RestRequest request) {
-        request.memory().add(JsonSize.of(request.body()).treeBytes());
-        return request;
     }
 
     /** See {@link io.sluice.rest.Sources}. */

@@ -66,12 +66,7 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
     }
 
     void checkRouting(@Nullable String key, Schema schema) {
-        if (key != null && !key.isEmpty()) {
-            Checks.routing(key);
-        } else if (schema.routingRequired()) {
-            throw new SluiceException(
-                    400, "routing_missing_exception", "routing is required for [" + index + "]/[" + id + "]");
-        }
+        Checks.routing(key, schema, index, id);
     }
 
     /** Takes it back to before {@link #resolve}. */

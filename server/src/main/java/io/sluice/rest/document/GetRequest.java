@@ -95,7 +95,7 @@ final class GetRequest extends DocumentRequest {
         if (outcome instanceof Outcome.Failed failed) return failed.cause();
         Document found = found();
         if (found == null || version == null || version == found.revision().version()) return null;
-        return Checks.conflict(
+        return WriteCondition.conflict(
                 id,
                 "current version [" + found.revision().version() + "] is different than the one provided [" + version
                         + "]");

@@ -69,7 +69,8 @@ final class UpdateBody {
                     returnSource,
                     "",
                     System.currentTimeMillis(),
-                    ThreadLocalRandom.current().nextLong());
+                    ThreadLocalRandom.current().nextLong(),
+                    false);
         }
         if (changes == null) throw SluiceException.invalid("script or doc is missing");
         return new Operation.Update(changes, docAsUpsert ? changes : upsert, detectNoop, returnSource);

@@ -240,7 +240,8 @@ final class WriteRequest extends DocumentRequest {
                 given.returnSource(),
                 Objects.requireNonNull(index),
                 given.nowMillis(),
-                given.seed());
+                given.seed(),
+                false);
     }
 
     @Override
@@ -262,7 +263,7 @@ final class WriteRequest extends DocumentRequest {
             case Outcome.Written _, Outcome.Found _ -> null;
             case Outcome.Missing _ ->
                 new SluiceException(404, "document_missing_exception", "[" + id + "]: document missing");
-            case Outcome.Conflict conflict -> Checks.conflict(id, condition.explain(conflict));
+            case Outcome.Conflict conflict -> WriteCondition.conflict(id, condition.explain(conflict));
             case Outcome.Failed failed -> failed.cause();
         };
     }

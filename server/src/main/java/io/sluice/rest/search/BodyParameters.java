@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Moves the URL parameters that have a place in a search body into it, so that the body alone says what to search for. */
-final class BodyParameters {
-    static final List<String> QUERY_STRING =
+public final class BodyParameters {
+    public static final List<String> QUERY_STRING =
             List.of("q", "df", "default_operator", "analyzer", "analyze_wildcard", "lenient");
 
     private static final List<String> SAME_NAME =
@@ -54,11 +54,16 @@ final class BodyParameters {
         body.forEachEntry((key, _) -> {
             if (!key.equals("query")) throw SluiceException.parsing("request does not support [" + key + "]");
         });
+        addSoleQueryString(request, body);
+        if (request.has("min_score")) body.put("min_score", request.required("min_score"));
+        return Json.toBytes(body.put("size", 0).put("track_total_hits", true));
+    }
+
+    /** Makes a query of {@code q}, where that may not replace one in the body. */
+    public static void addSoleQueryString(RestRequest request, ObjectNode body) {
         if (request.has("q") && body.has("query"))
             throw SluiceException.illegalArgument("give the parameter [q] or a [query] in the body, not both");
         addQueryString(request, body);
-        if (request.has("min_score")) body.put("min_score", request.required("min_score"));
-        return Json.toBytes(body.put("size", 0).put("track_total_hits", true));
     }
 
     private static ObjectNode parse(RestRequest request) {

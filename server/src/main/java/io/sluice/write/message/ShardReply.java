@@ -5,6 +5,8 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.write.JobTally;
+import io.sluice.write.MatchPage;
 import io.sluice.write.Outcome;
 import io.sluice.write.SeqNos;
 import io.sluice.write.ShardStats;
@@ -20,20 +22,19 @@ public sealed interface ShardReply {
 
     record Counted(ShardStats stats) implements ShardReply {}
 
+    /** The answer to a {@link JobStep}, whether or not that was applied. */
+    record Tallied(JobTally tally) implements ShardReply {}
+
     /**
-     * A query's matches.
+     * A page of a query's matches.
      *
+     * @param matches the numbers of them all, if they were asked for
      * @param leastAgeMillis none was written more recently. Only the sender can tell whether that was before its request began, since
      *     the primary cannot know how long anything is on the wire.
      */
-    record Chosen(SeqNos matches, long leastAgeMillis) implements ShardReply {
+    record Chosen(SeqNos matches, MatchPage page, long leastAgeMillis) implements ShardReply {
         /** What two ages in whole milliseconds may be off by together. */
         public static final long ROUNDING_MILLIS = 2;
-
-        /** For matches that are not dated yet. */
-        public Chosen(SeqNos matches) {
-            this(matches, 0);
-        }
 
         /** It allows for clocks whose rates differ by a thousandth. */
         public boolean isOlderThan(long ageMillis) {
@@ -63,7 +64,8 @@ public sealed interface ShardReply {
             case 2 -> new NotHere();
             case 3 -> new Refused(in.string());
             case 4 -> new Unknown(in.string());
-            case 5 -> new Chosen(SeqNos.readFrom(in), in.fixedLong());
+            case 5 -> new Chosen(SeqNos.readFrom(in), MatchPage.readFrom(in), in.fixedLong());
+            case 6 -> new Tallied(JobTally.readFrom(in));
             default -> throw new CorruptDataException("unknown reply");
         };
     }
@@ -75,8 +77,10 @@ public sealed interface ShardReply {
             case Counted counted -> counted.stats().writeTo(out.number(1));
             case Chosen chosen -> {
                 chosen.matches().writeTo(out.number(5));
+                chosen.page().writeTo(out);
                 out.fixedLong(chosen.leastAgeMillis());
             }
+            case Tallied tallied -> tallied.tally().writeTo(out.number(6));
             case NotHere _ -> out.number(2);
             case Refused refused -> out.number(3).string(refused.reason());
             case Unknown unknown -> out.number(4).string(unknown.reason());

@@ -6,12 +6,30 @@ import io.sluice.binary.Encoder;
 import io.sluice.write.Operation;
 import io.sluice.write.PublishedMatches;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a router asks of a primary. Each may be sent any number of times. */
 public sealed interface ShardRequest {
-    /** Writes, to be applied under the mapping that the sender knew or a later one. */
-    record Writes(BatchStamp stamp, long mappingVersion, Addressing addressing, List<Operation> operations)
+    /**
+     * Writes, to be applied under the mapping that the sender knew or a later one.
+     *
+     * @param step if they are a job's. Its tally then takes the place of the stamp's receipt
+     */
+    record Writes(
+            BatchStamp stamp,
+            long mappingVersion,
+            Addressing addressing,
+            List<Operation> operations,
+            @Nullable JobStep step)
             implements ShardRequest {
+        public Writes(BatchStamp stamp, long mappingVersion, Addressing addressing, List<Operation> operations) {
+            this(stamp, mappingVersion, addressing, operations, null);
+        }
+
+        public Writes(JobStep step, long mappingVersion, Addressing addressing, List<Operation> operations) {
+            this(new BatchStamp(0, 0, 0), mappingVersion, addressing, operations, step);
+        }
+
         public Writes(BatchStamp stamp, long mappingVersion, List<Operation> operations) {
             this(stamp, mappingVersion, Addressing.BY_NAME, operations);
         }
@@ -38,7 +56,12 @@ public sealed interface ShardRequest {
     static ShardRequest readFrom(Decoder in) {
         return switch (in.count()) {
             case 0 ->
-                new Writes(BatchStamp.readFrom(in), in.number(), Addressing.readFrom(in), in.list(Operation::readFrom));
+                new Writes(
+                        BatchStamp.readFrom(in),
+                        in.number(),
+                        Addressing.readFrom(in),
+                        in.list(Operation::readFrom),
+                        in.optional(JobStep::readFrom));
             case 1 -> new Reads(in.list(Operation::readFrom));
             case 2 -> new AwaitVisible(in.number(), in.flag());
             case 3 -> new Refresh();
@@ -55,7 +78,7 @@ public sealed interface ShardRequest {
             case Writes writes -> {
                 writes.stamp().writeTo(out.number(0));
                 writes.addressing().writeTo(out.number(writes.mappingVersion()));
-                out.list(writes.operations(), Operation::writeTo);
+                out.list(writes.operations(), Operation::writeTo).optional(writes.step(), JobStep::writeTo);
             }
             case Reads reads -> out.number(1).list(reads.operations(), Operation::writeTo);
             case AwaitVisible await -> out.number(2).number(await.seqNo()).flag(await.publishNow());

@@ -4,8 +4,10 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.RecordStart;
+import io.sluice.write.JobTally;
 import io.sluice.write.message.BatchStamp;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One batch as the log holds it: results, so that replay decides nothing.
@@ -13,8 +15,15 @@ import java.util.List;
  * @param number counts the shard's records from 1, without gaps and across terms. A batch that wrote nothing has one too
  *     if its receipt must last, so sequence numbers cannot tell which records a checkpoint holds.
  * @param definition the mapping and analysis that accepted it. Its version is never below that of an earlier checkpoint.
+ * @param tally if the batch was a step of a job. Its stamp and receipt then mean nothing
  */
-record LogRecord(long number, Definition.Id definition, BatchStamp stamp, byte[] receipt, List<Logged> written) {
+record LogRecord(
+        long number,
+        Definition.Id definition,
+        BatchStamp stamp,
+        byte[] receipt,
+        List<Logged> written,
+        @Nullable JobTally tally) {
     boolean namesItsDefinition() {
         return RecordStart.isStored(definition);
     }
@@ -27,7 +36,12 @@ record LogRecord(long number, Definition.Id definition, BatchStamp stamp, byte[]
         Decoder in = RecordStart.open(bytes);
         RecordStart start = RecordStart.readFrom(in);
         return new LogRecord(
-                start.number(), start.definition(), BatchStamp.readFrom(in), in.bytes(), in.list(Logged::readFrom));
+                start.number(),
+                start.definition(),
+                BatchStamp.readFrom(in),
+                in.bytes(),
+                in.list(Logged::readFrom),
+                in.remaining() == 0 ? null : JobTally.readFrom(in));
     }
 
     byte[] toBytes() {
@@ -37,6 +51,8 @@ record LogRecord(long number, Definition.Id definition, BatchStamp stamp, byte[]
                 .number(definition.version())
                 .fixedLong(definition.tag());
         stamp.writeTo(out);
-        return out.bytes(receipt).list(written, Logged::writeTo).toBytes();
+        out.bytes(receipt).list(written, Logged::writeTo);
+        if (tally != null) tally.writeTo(out);
+        return out.toBytes();
     }
 }

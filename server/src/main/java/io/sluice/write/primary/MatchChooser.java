@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -29,8 +30,9 @@ import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
 
-/** Lists the sequence numbers of one query's matches in one checkpoint. */
+/** Finds one query's matches in one checkpoint, up to a sequence number. */
 final class MatchChooser {
     /** Its router has given up by then. */
     private static final Duration MAX_TIME = Duration.ofSeconds(30);
@@ -40,24 +42,36 @@ final class MatchChooser {
     /** The answer is kept, and then encoded in a buffer that doubles and is copied. */
     private static final int COPIES = 4;
 
+    private static final int SET_BYTES_PER_NUMBER = 32;
+
     private final IndexSearcher searcher;
     private final MemoryClaim memory;
+    private final long lastSeqNo;
+    private final FixedBitSet picked;
     private final long startNanos = System.nanoTime();
     private long[] found = {};
     private int count;
     private long workingBytes;
 
-    MatchChooser(IndexReader reader, MemoryClaim memory) {
+    private long newestSeqNo = -1;
+
+    /** The numbers are there only if they were asked for. */
+    record Picked(FixedBitSet docs, long newestSeqNo, SeqNos seqNos) {}
+
+    MatchChooser(IndexReader reader, long lastSeqNo, MemoryClaim memory) {
+        this.lastSeqNo = lastSeqNo;
+        this.picked = new FixedBitSet(reader.maxDoc());
         this.searcher = new StoppableSearcher(reader, this::hold);
         this.memory = memory;
     }
 
     /** Throws a 400 if the query cannot run, and what {@link MemoryClaim#add} throws. */
-    SeqNos choose(PublishedMatches.OfQuery matches, Schema schema) throws IOException {
+    Picked choose(PublishedMatches matches, Schema schema) throws IOException {
         SeqNos chosen;
         try {
             Weight weight = RequestWork.reportingTo(this::hold, () -> weigh(matches, schema));
-            for (LeafReaderContext segment : searcher.getLeafContexts()) collect(weight, segment);
+            boolean numbered = matches instanceof PublishedMatches.OfQuery query && query.numbered();
+            for (LeafReaderContext segment : searcher.getLeafContexts()) collect(weight, segment, numbered);
             Arrays.sort(found, 0, count);
             chosen = SeqNos.of(found, count);
         } catch (IndexSearcher.TooManyClauses e) {
@@ -69,14 +83,26 @@ final class MatchChooser {
             memory.release(workingBytes);
         }
         memory.add(COPIES * chosen.memoryBytes());
-        return chosen;
+        return new Picked(picked, newestSeqNo, chosen);
     }
 
     /** It asks for scores, as a search does. Lucene drops the boosts of a query that does not, though a {@code min_score} needs them. */
-    private Weight weigh(PublishedMatches.OfQuery matches, Schema schema) throws IOException {
+    private Weight weigh(PublishedMatches wanted, Schema schema) throws IOException {
         BooleanQuery.Builder shown = new BooleanQuery.Builder();
-        shown.add(compile(matches.query(), matches, schema), Occur.MUST);
-        if (matches.filter() != null) shown.add(compile(matches.filter(), matches, schema), Occur.FILTER);
+        switch (wanted) {
+            case PublishedMatches.OfQuery matches -> {
+                shown.add(compile(matches.query(), matches, schema), Occur.MUST);
+                if (matches.filter() != null) shown.add(compile(matches.filter(), matches, schema), Occur.FILTER);
+            }
+            case PublishedMatches.Numbered numbered -> {
+                hold(SET_BYTES_PER_NUMBER * numbered.seqNos().memoryBytes());
+                shown.add(
+                        NumericDocValuesField.newSlowSetQuery(
+                                MetadataFields.SEQ_NO, numbered.seqNos().toArray()),
+                        Occur.FILTER);
+            }
+            case PublishedMatches.Further _ -> throw new IllegalStateException("a later page chooses nothing");
+        }
         return searcher.createWeight(searcher.rewrite(shown.build()), ScoreMode.COMPLETE, 1);
     }
 
@@ -87,20 +113,26 @@ final class MatchChooser {
                 .query();
     }
 
-    private void collect(Weight weight, LeafReaderContext segment) throws IOException {
+    private void collect(Weight weight, LeafReaderContext segment, boolean numbered) throws IOException {
         requireTime();
         Scorer scorer = weight.scorer(segment);
         if (scorer == null) return;
         Bits live = segment.reader().getLiveDocs();
         NumericDocValues seqNos = DocValues.getNumeric(segment.reader(), MetadataFields.SEQ_NO);
         DocIdSetIterator docs = scorer.iterator();
+        int visited = 0;
         for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
-            if ((live == null || live.get(doc)) && seqNos.advanceExact(doc)) add(seqNos.longValue());
+            if (++visited % DOCS_BETWEEN_CHECKS == 0) requireTime();
+            if ((live != null && !live.get(doc)) || !seqNos.advanceExact(doc)) continue;
+            long seqNo = seqNos.longValue();
+            if (seqNo > lastSeqNo) continue;
+            picked.set(segment.docBase + doc);
+            newestSeqNo = Math.max(newestSeqNo, seqNo);
+            if (numbered) add(seqNo);
         }
     }
 
     private void add(long seqNo) {
-        if (count % DOCS_BETWEEN_CHECKS == 0) requireTime();
         if (count == found.length) {
             int length = ArrayUtil.oversize(count + 1, Long.BYTES);
             // Growing and sorting each take a second array.

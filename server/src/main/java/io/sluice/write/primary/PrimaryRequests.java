@@ -1,10 +1,13 @@
 package io.sluice.write.primary;
 
+import io.sluice.error.SluiceException;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.shard.PrimaryLink;
+import io.sluice.write.MatchPage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.PublishedMatches;
@@ -24,7 +27,8 @@ record PrimaryRequests(
         ShardDocuments documents,
         Mappings mappings,
         PrimaryLink link,
-        ShardCounts counts) {
+        ShardCounts counts,
+        HeldChoices choices) {
     CompletableFuture<ShardReply> read(List<Operation> operations, MemoryClaim memory) throws IOException {
         if (!primary.isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         List<Outcome> outcomes;
@@ -42,31 +46,40 @@ record PrimaryRequests(
     /** Blocks while it searches. However long a query was held up, it chooses only what was published when its request began. */
     CompletableFuture<ShardReply> find(ShardRequest.Find find, long begunMillis, MemoryClaim memory)
             throws IOException {
-        Mappings.Versioned mapping = mappings.require(find.mappingVersion());
-        try (ShardView published = storage.acquire()) {
-            if (published == null || !primary.isActive())
-                return CompletableFuture.completedFuture(new ShardReply.NotHere());
-            long lastSeqNo = primary.writeTimes().lastPublishedAt(begunMillis);
-            long needed = find.matches() instanceof PublishedMatches.Numbered page
-                    ? Math.min(lastSeqNo, page.ascending().getLast())
-                    : lastSeqNo;
-            // A replica may have opened that checkpoint before this node, even before this node knows that it is
-            // published.
-            if (published.maxSeqNo() < needed) return CompletableFuture.completedFuture(new ShardReply.NotHere());
-            ShardReply found = switch (find.matches()) {
-                case PublishedMatches.OfQuery query -> Reads.choose(query, published, mapping.schema(), memory);
-                case PublishedMatches.Numbered page ->
-                    new ShardReply.Done(Reads.find(page, published), published.maxSeqNo());
-            };
-            if (!(found instanceof ShardReply.Chosen chosen))
-                return link.confirm().thenApply(_ -> found);
-            SeqNos matches = chosen.matches().upTo(lastSeqNo);
-            long newest = matches.last();
-            return link.confirm().thenApply(_ -> new ShardReply.Chosen(matches, leastAgeMillis(newest)));
+        Schema schema = mappings.require(find.mappingVersion()).schema();
+        try {
+            if (find.matches() instanceof PublishedMatches.Further further)
+                return CompletableFuture.completedFuture(
+                        new ShardReply.Chosen(SeqNos.NONE, choices.page(further, memory), Long.MAX_VALUE));
+            return choose(find.matches(), schema, begunMillis, memory);
+        } catch (SluiceException e) {
+            if (e.status() == 429) return CompletableFuture.completedFuture(new ShardReply.Refused(e.reason()));
+            return primary.after(link.confirm(), List.of(new Outcome.Failed(e)));
         } catch (IOException | RuntimeException e) {
             writer.failIfDamaged(e);
             throw e;
         }
+    }
+
+    private CompletableFuture<ShardReply> choose(
+            PublishedMatches matches, Schema schema, long begunMillis, MemoryClaim memory) throws IOException {
+        ShardView published = storage.acquire();
+        if (published == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+        MatchChooser.Picked picked = null;
+        try {
+            long lastSeqNo = primary.writeTimes().lastPublishedAt(begunMillis);
+            // A replica may have opened that checkpoint before this node knows that it is published.
+            if (!primary.isActive() || published.maxSeqNo() < lastSeqNo)
+                return CompletableFuture.completedFuture(new ShardReply.NotHere());
+            picked = new MatchChooser(published.reader(), lastSeqNo, memory).choose(matches, schema);
+        } finally {
+            if (picked == null) published.close();
+        }
+        MatchPage page = choices.firstPage(matches.paging(), published, picked.docs(), memory);
+        SeqNos seqNos = picked.seqNos();
+        // Numbers were dated when a query chose them.
+        long newest = matches instanceof PublishedMatches.Numbered ? -1 : picked.newestSeqNo();
+        return link.confirm().thenApply(_ -> new ShardReply.Chosen(seqNos, page, leastAgeMillis(newest)));
     }
 
     /** A replica that has become the primary knows more of what it inherited from when it first served that. */

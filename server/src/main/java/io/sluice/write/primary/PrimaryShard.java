@@ -17,19 +17,19 @@ import io.sluice.shard.Admission;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
+import io.sluice.write.JobTally;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
-import io.sluice.write.message.BatchStamp;
+import io.sluice.write.message.JobStep;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +55,7 @@ final class PrimaryShard implements Primary {
     private final WriteLedger ledger;
     private final Busyness busyness = new Busyness();
     private final WriteTimes writeTimes;
+    private final HeldChoices choices;
     private final ShardCounts counts = new ShardCounts();
 
     /** Fair, so that a shard which applies one batch after another cannot keep a capture waiting. */
@@ -91,6 +92,7 @@ final class PrimaryShard implements Primary {
         this.host = host;
         this.documents = new ShardDocuments(writer, host.helpers());
         this.ledger = ledger;
+        this.choices = new HeldChoices(host.budget(), host.scheduler());
         this.writeTimes = new WriteTimes(host.scheduler().millis());
     }
 
@@ -131,7 +133,7 @@ final class PrimaryShard implements Primary {
     }
 
     PrimaryRequests requests() {
-        return new PrimaryRequests(this, storage, writer, documents, host.mappings(), link, counts);
+        return new PrimaryRequests(this, storage, writer, documents, host.mappings(), link, counts, choices);
     }
 
     long maxSeqNo() {
@@ -149,6 +151,9 @@ final class PrimaryShard implements Primary {
     Turn write(ShardRequest.Writes request, boolean inDoubt, boolean mayWait, Map<Integer, SluiceException> failed)
             throws IOException {
         if (!isActive()) return Turn.answered(new ShardReply.NotHere());
+        JobStep step = request.step();
+        if (step != null && !step.advances(ledger.tallyOf(step)))
+            return new Turn.Answered(after(link.confirm(), new ShardReply.Tallied(ledger.tallyOf(step))));
         List<Outcome> earlier = ledger.receipts().find(request.stamp());
         if (earlier != null)
             return new Turn.Answered(
@@ -186,6 +191,8 @@ final class PrimaryShard implements Primary {
         SluiceException forbidden =
                 request.addressing().refusalBy(catalog, host.mappings().indexUuid());
         if (forbidden != null && !knowsAsMuch) return new Turn.NeedsMapping(Map.of());
+        if (forbidden != null && request.step() != null && !request.operations().isEmpty())
+            return new Turn.Answered(after(link.confirm(), List.of(new Outcome.Failed(forbidden))));
         Mappings.Versioned mapping =
                 host.mappings().atLeast(Math.max(request.mappingVersion(), ledger.mappingVersion()));
         if (mapping == null) return new Turn.NeedsMapping(Map.of());
@@ -195,13 +202,13 @@ final class PrimaryShard implements Primary {
             WriteMemory memory = new WriteMemory(claim, host.memory().trustedCharacters(documents));
             Batch batch = new Batch(
                     request.operations(),
-                    forbidden == null ? failed : allFailed(request, forbidden),
+                    leftOut(request, failed, forbidden),
                     decider,
                     documents,
                     ledger,
                     memory,
                     host.memory().threadsFor(documents));
-            Turn turn = prepareAndApply(batch, request.stamp(), inDoubt, mapping.id());
+            Turn turn = prepareAndApply(batch, request, inDoubt, mapping.id());
             // Lucene's buffer stays claimed until the node is within its limit again.
             if (memory.isHeavy()) relieveMemory();
             return turn;
@@ -211,9 +218,21 @@ final class PrimaryShard implements Primary {
         }
     }
 
-    /** They go through a batch all the same, so that an attempt in doubt gets a receipt. */
-    private static Map<Integer, SluiceException> allFailed(ShardRequest.Writes request, SluiceException cause) {
-        return IntStream.range(0, request.operations().size()).boxed().collect(Collectors.toMap(i -> i, _ -> cause));
+    /**
+     * The operations not to apply. Forbidden ones go through a batch all the same, so that an attempt in doubt gets a receipt. So do
+     * those that a job's tally has passed, whose outcomes nobody reads.
+     */
+    private Map<Integer, SluiceException> leftOut(
+            ShardRequest.Writes request, Map<Integer, SluiceException> failed, @Nullable SluiceException forbidden) {
+        JobStep step = request.step();
+        int first = forbidden != null
+                ? request.operations().size()
+                : step == null ? 0 : step.passedBy(ledger.tallyOf(step));
+        if (first == 0) return failed;
+        SluiceException cause = forbidden != null ? forbidden : SluiceException.illegalArgument("applied before");
+        Map<Integer, SluiceException> all = new HashMap<>(failed);
+        for (int i = 0; i < first; i++) all.put(i, cause);
+        return all;
     }
 
     /** Answers once all that it has applied is in the log, and any successor must have begun after this call. */
@@ -223,14 +242,19 @@ final class PrimaryShard implements Primary {
                 : CompletableFuture.completedFuture(new ShardReply.NotHere());
     }
 
-    private Turn prepareAndApply(Batch batch, BatchStamp stamp, boolean inDoubt, Definition.Id definition)
+    private Turn prepareAndApply(Batch batch, ShardRequest.Writes request, boolean inDoubt, Definition.Id definition)
             throws IOException {
         Map<Integer, Mappings.Need> additions = batch.prepare(term);
         if (!additions.isEmpty()) return new Turn.NeedsMapping(additions);
         lock.lock();
         try {
             if (!isActive()) return Turn.answered(new ShardReply.NotHere());
-            return new Turn.Answered(after(apply(batch, stamp, inDoubt, definition), batch.outcomes()));
+            CompletableFuture<Void> stored = apply(batch, request, inDoubt, definition);
+            JobStep step = request.step();
+            return new Turn.Answered(
+                    step == null
+                            ? after(stored, batch.outcomes())
+                            : after(stored, new ShardReply.Tallied(ledger.tallyOf(step))));
         } finally {
             lock.unlock();
         }
@@ -244,16 +268,20 @@ final class PrimaryShard implements Primary {
                         deposed == null ? new ShardReply.Refused(stalled.reason()) : new ShardReply.NotHere());
     }
 
-    private CompletableFuture<Void> apply(Batch batch, BatchStamp stamp, boolean inDoubt, Definition.Id definition)
-            throws IOException {
+    private CompletableFuture<Void> apply(
+            Batch batch, ShardRequest.Writes request, boolean inDoubt, Definition.Id definition) throws IOException {
         try {
             writeTimes.onWrite(now());
             batch.apply(term);
             counts.add(batch.outcomes());
+            JobStep step = request.step();
+            JobTally tally =
+                    step == null ? null : step.count(ledger.tallyOf(step), request.operations(), batch.outcomes());
             // An earlier attempt still on its way must find a receipt, or a "conflict" could be applied after all.
-            if (batch.written().isEmpty() && !inDoubt) return link.confirm();
+            if (batch.written().isEmpty() && !inDoubt && tally == null) return link.confirm();
+            byte[] receipt = Receipts.receipt(tally == null ? batch.outcomes() : List.of());
             LogRecord record = new LogRecord(
-                    ledger.lastRecord() + 1, definition, stamp, Receipts.receipt(batch.outcomes()), batch.written());
+                    ledger.lastRecord() + 1, definition, request.stamp(), receipt, batch.written(), tally);
             ledger.record(record, now());
             dirty = true;
             CompletableFuture<Void> stored = link.append(record.toBytes());
@@ -273,6 +301,7 @@ final class PrimaryShard implements Primary {
     }
 
     void expire() {
+        choices.expire();
         IndexMetadata index = host.mappings().index();
         lock.lock();
         try {
@@ -292,7 +321,10 @@ final class PrimaryShard implements Primary {
 
     /** The reply, once the proof is there. */
     CompletableFuture<ShardReply> after(CompletableFuture<Void> proof, List<Outcome> outcomes) {
-        ShardReply done = new ShardReply.Done(outcomes, maxSeqNo);
+        return after(proof, new ShardReply.Done(outcomes, maxSeqNo));
+    }
+
+    private static CompletableFuture<ShardReply> after(CompletableFuture<Void> proof, ShardReply done) {
         // Whatever the link's failure is, a batch may be in the log by now.
         return proof.handle((_, failure) -> failure == null
                 ? done
@@ -374,6 +406,7 @@ final class PrimaryShard implements Primary {
     @Override
     public void close() throws IOException {
         stop();
+        choices.close();
         host.memory().remove(documents);
         writer.close();
     }

@@ -1,27 +1,18 @@
 package io.sluice.write.primary;
 
-import io.sluice.error.SluiceException;
 import io.sluice.index.ShardView;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocuments;
-import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
-import io.sluice.write.PublishedMatches;
-import io.sluice.write.message.ShardReply;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.document.NumericDocValuesField;
-import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.ScoreDoc;
-import org.apache.lucene.search.Sort;
-import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
@@ -80,37 +71,6 @@ final class Reads {
             }
         }
         return outcomes;
-    }
-
-    /** The sequence numbers of the matches, or one failure. */
-    static ShardReply choose(PublishedMatches.OfQuery matches, ShardView view, Schema schema, MemoryClaim memory)
-            throws IOException {
-        try {
-            return new ShardReply.Chosen(new MatchChooser(view.reader(), memory).choose(matches, schema));
-        } catch (SluiceException e) {
-            if (e.status() == 429) return new ShardReply.Refused(e.reason());
-            return new ShardReply.Done(List.of(new Outcome.Failed(e)), view.maxSeqNo());
-        }
-    }
-
-    /** Those that are still there, in the order of their sequence numbers. */
-    static List<Outcome> find(PublishedMatches.Numbered matches, ShardView view) throws IOException {
-        long[] seqNos = matches.ascending().stream().mapToLong(Long::longValue).toArray();
-        ScoreDoc[] hits = searcherOf(view)
-                .search(
-                        NumericDocValuesField.newSlowSetQuery(MetadataFields.SEQ_NO, seqNos),
-                        seqNos.length,
-                        new Sort(new SortField(MetadataFields.SEQ_NO, SortField.Type.LONG)))
-                .scoreDocs;
-        StoredDocuments stored = new StoredDocuments(view.reader());
-        List<Outcome> found = new ArrayList<>(hits.length);
-        for (ScoreDoc hit : hits) {
-            Document document = ShardDocuments.from(stored.read(hit.doc, false));
-            if (Arrays.binarySearch(seqNos, document.revision().seqNo()) < 0)
-                throw new CorruptIndexException("a sequence number leads to another document", document.id());
-            found.add(new Outcome.Found(document));
-        }
-        return found;
     }
 
     private static IndexSearcher searcherOf(ShardView view) {

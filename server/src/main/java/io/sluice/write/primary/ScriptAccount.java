@@ -11,6 +11,7 @@ import io.sluice.write.Operation;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +60,18 @@ final class ScriptAccount {
             claim.accept(COPIES_OF_PARAMS
                     * JsonSize.of(scripted.script().params().getBytes(StandardCharsets.UTF_8))
                             .treeBytes());
-            return Rewrite.of(scripted.script(), ctx, source, run, scripted.seed());
+            Rewrite rewrite = Rewrite.of(scripted.script(), new HashMap<>(ctx), source, run, scripted.seed());
+            if (scripted.byQuery()) {
+                rewrite.requireKnownContext();
+                ctx.forEach((name, value) -> {
+                    if (!name.equals("op")
+                            && !Objects.equals(value, rewrite.ctx().get(name)))
+                        throw SluiceException.illegalArgument("Modifying [" + name + "] not allowed");
+                });
+            }
+            return rewrite;
         } catch (SluiceException e) {
-            throw ScriptErrors.inUpdate(e);
+            throw scripted.byQuery() ? e : ScriptErrors.inUpdate(e);
         } finally {
             steps.addAndGet(run.steps());
             memory.release(claimed[0]);

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +49,8 @@ final class ShardQueue {
     private final TurnQueue merges;
     private final TurnQueue finds;
     private final InFlight queued = new InFlight(MAX_QUEUED_BYTES);
+    private final AtomicReference<CompletableFuture<Void>> lastStep =
+            new AtomicReference<>(CompletableFuture.completedFuture(null));
     private final AtomicInteger forcedMerges = new AtomicInteger();
     /** The ids of batches whose new fields are on their way. Other writes to them wait, or those could end in a conflict after all. */
     private final Map<String, CompletableFuture<Void>> reserved = new ConcurrentHashMap<>();
@@ -72,7 +75,7 @@ final class ShardQueue {
     /** The future never fails. The documents that the request reads are added to {@code memory}. */
     CompletableFuture<ShardReply> handle(WriteEnvelope envelope, MemoryClaim memory) {
         CompletableFuture<ShardReply> reply = switch (envelope.request()) {
-            case ShardRequest.Writes writes -> write(envelope, writes);
+            case ShardRequest.Writes writes -> writes.step() == null ? write(envelope, writes) : step(envelope, writes);
             case ShardRequest.Reads reads ->
                 inTurn(envelope, () -> primary.requests().read(reads.operations(), memory));
             case ShardRequest.AwaitVisible await -> primary.requests().awaitVisible(await.seqNo(), await.publishNow());
@@ -100,6 +103,18 @@ final class ShardQueue {
 
     long delayMillis() {
         return turns.delay().toMillis();
+    }
+
+    /** Jobs' steps queue for a turn one at a time, so that other writes never wait for more than one of them. */
+    private CompletableFuture<ShardReply> step(WriteEnvelope envelope, ShardRequest.Writes writes) {
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        return lastStep.getAndSet(over).thenCompose(_ -> {
+            try {
+                return write(envelope, writes);
+            } finally {
+                turns.submit(pools.small(), () -> over.complete(null));
+            }
+        });
     }
 
     private CompletableFuture<ShardReply> write(WriteEnvelope envelope, ShardRequest.Writes writes) {

@@ -5,6 +5,8 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.Document;
+import io.sluice.write.JobTally;
+import io.sluice.write.message.JobStep;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ final class WriteLedger {
 
     private final DeleteMarkers markers;
     private final Receipts receipts = new Receipts();
+    private final JobTallies tallies = new JobTallies();
     private long lastRecord;
     private long maxSeqNo = -1;
     private long mappingVersion;
@@ -32,12 +35,14 @@ final class WriteLedger {
         lastRecord = in.number();
         markers.readFrom(in, nowMillis);
         receipts.readFrom(in, nowMillis);
+        tallies.readFrom(in, nowMillis);
     }
 
     byte[] writerState(long nowMillis) {
         Encoder out = new Encoder().format().number(lastRecord);
         markers.writeTo(out, nowMillis);
         receipts.writeTo(out, nowMillis);
+        tallies.writeTo(out, nowMillis);
         return out.toBytes();
     }
 
@@ -51,7 +56,8 @@ final class WriteLedger {
         gapAllowed = false;
         lastRecord = record.number();
         usedMapping(record.mappingVersion());
-        receipts.add(record.stamp(), record.receipt(), nowMillis);
+        if (record.tally() != null) tallies.put(record.tally(), nowMillis);
+        else receipts.add(record.stamp(), record.receipt(), nowMillis);
         for (Logged write : record.written()) {
             Document document = write.document();
             // Edits need a document, so they outdate no marker, and must not if a replay gives them up.
@@ -77,6 +83,7 @@ final class WriteLedger {
     /** Returns whether the change is worth a checkpoint. */
     boolean expire(long nowMillis, long keepMarkersMillis) throws IOException {
         receipts.expire(nowMillis);
+        tallies.expire(nowMillis);
         return markers.expire(nowMillis, keepMarkersMillis);
     }
 
@@ -86,6 +93,10 @@ final class WriteLedger {
 
     Receipts receipts() {
         return receipts;
+    }
+
+    JobTally tallyOf(JobStep step) {
+        return tallies.of(step.job());
     }
 
     long lastRecord() {

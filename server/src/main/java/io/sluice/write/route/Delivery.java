@@ -35,6 +35,8 @@ final class Delivery {
     static final String STOOD_STILL =
             "this node has stood still, and the write may have been waiting for it since then";
 
+    static final String ENDED_NODES = " each went away while they had it, so it is sent to no other";
+
     private final String index;
     private final ShardId shard;
     private final ShardRequest request;
@@ -102,7 +104,7 @@ final class Delivery {
         return shard;
     }
 
-    /** Completes with {@code Done}, {@code Counted} or {@code Chosen}, or fails with what to tell the client. */
+    /** Completes with {@code Done}, {@code Counted}, {@code Tallied} or {@code Chosen}, or fails with what to tell the client. */
     CompletableFuture<ShardReply> reply() {
         return reply;
     }
@@ -134,10 +136,10 @@ final class Delivery {
                 lastProblem = "node [" + latest.node() + "] lost it before it answered";
             }
             if (node != null && !lostBy.contains(node) && mayEndNodes()) {
-                lastProblem = "nodes " + lostBy + " each went away while they had it, so it is sent to no other";
+                lastProblem = "nodes " + lostBy + ENDED_NODES;
             } else if (doubtfulChoices == MAX_DOUBTFUL_CHOICES) {
                 lastProblem = "it cannot tell whether some matches were written before the request began, as after a"
-                        + " change of primary. The deletion was not saved";
+                        + " change of primary. The change was not saved";
             } else if (latest == null && request instanceof ShardRequest.Writes && remainingMillis() <= 0) {
                 lastProblem = STOOD_STILL;
             } else if (latest == null || patience.remainingMillis(inDoubt ? patience.limit() : patience.hold()) > 0) {
@@ -187,7 +189,7 @@ final class Delivery {
             if (!isLatest(attempt)) return false;
             awaitingReply = false;
             switch (answer) {
-                case ShardReply.Done _, ShardReply.Counted _ -> finished = true;
+                case ShardReply.Done _, ShardReply.Counted _, ShardReply.Tallied _ -> finished = true;
                 case ShardReply.Chosen chosen -> {
                     finished = chosen.isOlderThan(age().mostMillis());
                     doubtfulChoices++;

@@ -31,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes document requests on any node and has the primaries carry them out. Thread-safe, and no call blocks. */
@@ -197,7 +198,7 @@ public final class WriteRouter implements AutoCloseable {
     }
 
     /**
-     * Completes with {@code Chosen} for a query, or with {@code Done}, whose outcomes are the documents or a query's one failure.
+     * Completes with {@code Chosen}, or with {@code Done}, whose one outcome is the failure.
      *
      * @param age of the client's request
      */
@@ -207,6 +208,27 @@ public final class WriteRouter implements AutoCloseable {
                 new Delivery(index.name(), shard, request, Delivery.Patience.from(clock, MAX_WAIT, MAX_WAIT), age);
         deliver(List.of(delivery), request.costBytes());
         return delivery.reply();
+    }
+
+    /**
+     * Sends steps of a job, each shard's in their order. A reply is {@code Tallied}, or {@code Done} with the reason that the catalog
+     * forbids the step. The caller has counted their memory.
+     */
+    public Map<ShardId, List<CompletableFuture<ShardReply>>> advance(
+            Map<ShardId, List<ShardRequest.Writes>> steps, Hold hold) {
+        Delivery.Patience patience = Delivery.Patience.of(clock, hold);
+        List<Delivery> deliveries = new ArrayList<>();
+        steps.forEach((shard, own) -> own.forEach(writes -> deliveries.add(
+                new Delivery(Objects.requireNonNull(writes.step()).index(), shard, writes, patience))));
+        courier.deliver(deliveries);
+        return deliveries.stream()
+                .collect(Collectors.groupingBy(
+                        Delivery::shard, Collectors.mapping(Delivery::reply, Collectors.toList())));
+    }
+
+    /** Whether a write failed because it may be what ends nodes, so that it must not be sent again. */
+    public static boolean mayEndNodes(SluiceException failure) {
+        return failure.reason().endsWith(Delivery.ENDED_NODES);
     }
 
     /** The primaries' figures. A shard whose primary does not answer at once is left out. */

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.write.Document;
+import io.sluice.write.MatchPage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.PublishedMatches;
@@ -15,8 +17,8 @@ import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,12 +59,30 @@ class MatchChooserTest {
         rig.publish();
         rig.failOver();
         rig.publish();
-        List<Long> seqNos = chosen.matches().cursor().next(100);
-        assertThat(seqNos).containsExactly(295L, 296L, 297L, 298L, 299L);
-        var page = (ShardReply.Done) find(new PublishedMatches.Numbered(seqNos), MemoryClaim.uncounted());
-        assertThat(page.outcomes())
-                .extracting(found -> ((Outcome.Found) found).document().id())
+        assertThat(chosen.matches().toArray()).containsExactly(295L, 296L, 297L, 298L, 299L);
+        assertThat(page(new PublishedMatches.Numbered(new PublishedMatches.Paging(1, 9), chosen.matches()))
+                        .documents())
+                .extracting(Document::id)
                 .containsExactly("295", "298", "299");
+    }
+
+    private MatchPage page(PublishedMatches matches) throws IOException {
+        return ((ShardReply.Chosen) find(matches, MemoryClaim.uncounted())).page();
+    }
+
+    @Test
+    void laterPagesAreOfTheSameCheckpointUntilThePrimaryChanges() throws IOException {
+        var paging = new PublishedMatches.Paging(1, 100);
+        MatchPage first = page(new PublishedMatches.OfQuery(paging, "{\"match_all\":{}}", null, 0, false));
+        rig.write(update("150", "{'n':1000}"), delete("151", WriteCondition.NONE));
+        rig.publish();
+        MatchPage second = page(new PublishedMatches.Further(paging, first.next()));
+        assertThat(second.documents())
+                .extracting(document -> document.revision().seqNo())
+                .isEqualTo(LongStream.range(100, 200).boxed().toList());
+        rig.failOver();
+        var lost = (ShardReply.Done) find(new PublishedMatches.Further(paging, second.next()), MemoryClaim.uncounted());
+        assertThat(((Outcome.Failed) lost.outcomes().getFirst()).cause().type()).isEqualTo(MatchPage.LOST);
     }
 
     @Test

@@ -63,6 +63,7 @@ import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -487,7 +488,9 @@ class WriteRouterTest {
     }
 
     private static List<Long> chosen(CompletableFuture<ShardReply> reply) {
-        return ((ShardReply.Chosen) reply.join()).matches().cursor().next(9);
+        return LongStream.of(((ShardReply.Chosen) reply.join()).matches().toArray())
+                .boxed()
+                .toList();
     }
 
     private void publish() throws IOException {

@@ -28,6 +28,11 @@ public record TaskDirectory(ClusterView cluster, List<TaskSource> sources) {
         return fromAll(source -> source.cancel(filter), filter::matches);
     }
 
+    CompletableFuture<TaskSource.Found> rethrottle(RestRequest request, double rate) {
+        TaskFilter filter = filterOf(request);
+        return fromAll(source -> source.rethrottle(filter, rate), filter::matches);
+    }
+
     private CompletableFuture<TaskSource.Found> fromAll(
             Function<TaskSource, CompletableFuture<TaskSource.Found>> ask, Predicate<TaskState> shown) {
         List<CompletableFuture<TaskSource.Found>> parts =

@@ -43,7 +43,16 @@ public record TaskEndpoints(TaskDirectory tasks) {
                         .params(TaskDirectory.PARAMS)
                         .params("wait_for_completion")
                         .changes()
-                        .to(this::cancel));
+                        .to(this::cancel),
+                Route.named("tasks.rethrottle", Role.WRITE)
+                        .on(
+                                "POST",
+                                "/_update_by_query/{task_id}/_rethrottle",
+                                "/_delete_by_query/{task_id}/_rethrottle",
+                                "/_reindex/{task_id}/_rethrottle")
+                        .params("requests_per_second")
+                        .changes()
+                        .to(this::rethrottle));
     }
 
     private CompletableFuture<RestResponse> list(RestRequest request) {
@@ -66,6 +75,15 @@ public record TaskEndpoints(TaskDirectory tasks) {
         return Cancellable.map(awaited(request, tasks::cancel), found -> {
             if (request.has("task_id")) named(request, found);
             return describe(found, "nodes", false);
+        });
+    }
+
+    private CompletableFuture<RestResponse> rethrottle(RestRequest request) {
+        if (!request.has("requests_per_second"))
+            throw SluiceException.illegalArgument("requests_per_second is a required parameter");
+        return Cancellable.map(tasks.rethrottle(request, JobTasks.rate(request)), found -> {
+            named(request, found);
+            return describe(found, "nodes", true);
         });
     }
 

@@ -13,4 +13,9 @@ public interface TaskSource {
 
     /** Cancels the running tasks that match, and gives those. It must leave the others alone, since the filter carries the user's rights. */
     CompletableFuture<Found> cancel(TaskFilter filter);
+
+    /** The same for a new rate, if its tasks have one. */
+    default CompletableFuture<Found> rethrottle(TaskFilter filter, double rate) {
+        return CompletableFuture.completedFuture(new Found(List.of(), List.of()));
+    }
 }

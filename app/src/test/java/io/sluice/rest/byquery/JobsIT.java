@@ -1,0 +1,154 @@
+package io.sluice.rest.byquery;
+
+import static io.sluice.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.launch.TestCluster;
+import io.sluice.launch.TestCluster.Response;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Single quotes stand for double ones. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class JobsIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("--nodes", "2");
+
+    private static final String ADD_ONE = "{'script':'ctx._source.stock += 1'}";
+    private static final String HELD = "?wait_for_completion=false&refresh=true&requests_per_second=0.001";
+
+    private static Response post(String path, String body) {
+        return CLUSTER.call("POST", path, body.replace('\'', '"'));
+    }
+
+    private static void load(String index, int documents) {
+        CLUSTER.createIndex(index, "{\"settings\":{\"number_of_shards\":2}}");
+        post(
+                        "/" + index + "/_bulk?refresh=true",
+                        IntStream.range(0, documents)
+                                .mapToObj(n -> "{'index':{'_id':%d,'routing':'r%d'}}\n{'n':%d,'stock':0}\n"
+                                        .formatted(n, n % 9, n))
+                                .collect(Collectors.joining()))
+                .ok();
+    }
+
+    private static int count(String index, String query) {
+        return CLUSTER.get("/" + index + "/_count?q=" + query)
+                .ok()
+                .path("count")
+                .asInt();
+    }
+
+    /** Starts a job that waits after its first thousand matches. */
+    private static String hold(String path, String body) {
+        String task = post(path, body).ok().path("task").asText();
+        awaitBatches(task, 1);
+        return task;
+    }
+
+    private static void awaitBatches(String task, int batches) {
+        eventually(() -> assertThat(CLUSTER.get("/_tasks/" + task)
+                        .ok()
+                        .at("/task/status/batches")
+                        .asInt())
+                .isGreaterThanOrEqualTo(batches));
+    }
+
+    private static JsonNode release(String task) {
+        post("/_reindex/" + task + "/_rethrottle?requests_per_second=-1", "").ok();
+        return ended(task);
+    }
+
+    private static JsonNode ended(String task) {
+        return CLUSTER.get("/_tasks/" + task + "?wait_for_completion=true&timeout=60s")
+                .ok();
+    }
+
+    private static String counts(JsonNode response) {
+        return Stream.of("total", "created", "updated", "deleted", "noops", "version_conflicts")
+                .filter(name -> response.path(name).asInt() > 0)
+                .map(name -> name + " " + response.path(name))
+                .collect(Collectors.joining(", "));
+    }
+
+    @Test
+    void aScriptUpdatesDeletesOrPassesOver() {
+        load("mixed", 1_500);
+        String script =
+                "{'script':{'source':'ctx._source.fresh = 1; ctx.op = params.ops[ctx._source.n % 3]','params':{'ops':['index','noop','delete']}}}";
+        assertThat(counts(post("/mixed/_update_by_query?refresh", script).ok()))
+                .isEqualTo("total 1500, updated 500, deleted 500, noops 500");
+        assertThat(count("mixed", "fresh:1")).isEqualTo(500);
+        assertThat(post("/mixed/_update_by_query?max_docs=3", script)
+                        .ok()
+                        .path("updated")
+                        .asInt())
+                .isEqualTo(3);
+        for (String wrong : List.of("ctx.stock = 1", "ctx._id = null", "ctx.op = ctx._id", "ctx._source.no.x = 1"))
+            assertThat(post("/mixed/_update_by_query", "{'script':'" + wrong + "'}")
+                            .status())
+                    .isEqualTo(400);
+    }
+
+    @Test
+    void whatIsWrittenMeanwhileIsAConflictForAnUpdateAndIsStillCopied() {
+        load("live", 1_200);
+        String copy = hold("/_reindex" + HELD, "{'source':{'index':'live'},'dest':{'index':'live-copy'}}");
+        String update = hold("/live/_update_by_query" + HELD + "&conflicts=proceed", ADD_ONE);
+        post("/live/_refresh", "").ok();
+        post("/live/_update_by_query?refresh", "").ok();
+        assertThat(counts(release(update).path("response")))
+                .isEqualTo("total 1200, updated 1000, version_conflicts 200");
+        assertThat(counts(release(copy).path("response"))).isEqualTo("total 1200, created 1200");
+        CLUSTER.get("/live-copy/_doc/10?routing=r1").ok();
+    }
+
+    @Test
+    void aCancelledJobSaysWhatItDid() {
+        load("cancelled", 1_200);
+        String task = hold("/cancelled/_delete_by_query" + HELD, "{'query':{'match_all':{}}}");
+        assertThat(CLUSTER.get("/_tasks?actions=*byquery").body()).contains(task);
+        CLUSTER.callOn("node-2", "POST", "/_tasks/" + task + "/_cancel", "").ok();
+        JsonNode response = ended(task).path("response");
+        assertThat(counts(response)).isEqualTo("total 1200, deleted 1000");
+        assertThat(response.has("canceled")).isTrue();
+        assertThat(count("cancelled", "stock:0")).isEqualTo(200);
+    }
+
+    @Test
+    void aCopyStopsOnceItsIndexIsDeleted() {
+        load("kept", 1_200);
+        String task = hold("/_reindex" + HELD, "{'source':{'index':'kept'},'dest':{'index':'dropped'}}");
+        CLUSTER.call("DELETE", "/dropped", "").ok();
+        assertThat(release(task).at("/error/type").asText()).isEqualTo("index_not_found_exception");
+        assertThat(CLUSTER.get("/dropped").status()).isEqualTo(404);
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void jobsOutlastEveryNodeAndTheirOwnNodesDisk() {
+        load("stock", 9_000);
+        String copy = hold("/_reindex" + HELD, "{'source':{'index':'stock'},'dest':{'index':'stock-copy'}}");
+        String update = hold("/stock/_update_by_query" + HELD, ADD_ONE);
+        for (String task : List.of(copy, update))
+            post("/_reindex/" + task + "/_rethrottle?requests_per_second=2000", "")
+                    .ok();
+        awaitBatches(update, 2);
+        CLUSTER.nodeNames().forEach(CLUSTER::kill);
+        CLUSTER.wipe("node-1");
+        CLUSTER.start("node-1", "node-2");
+        CLUSTER.awaitGreen();
+        assertThat(counts(ended(update).path("response"))).isEqualTo("total 9000, updated 9000");
+        assertThat(counts(ended(copy).path("response"))).isEqualTo("total 9000, created 9000");
+        assertThat(count("stock", "stock:1")).isEqualTo(9_000);
+        assertThat(count("stock-copy", "n:*")).isEqualTo(9_000);
+    }
+}

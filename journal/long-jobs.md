@@ -1,0 +1,45 @@
+# Long jobs that apply nothing twice
+
+## The problem
+
+Vendure, ElasticPress and ElasticSuite send `_update_by_query`, and the last also `_reindex`. In OpenSearch these end with their node, and nobody can tell which documents got
+`stock += 1`. Our `_delete_by_query` ended with its node too. It also took one shard and one page of 1,000 at a time, and scanned the shard's whole `_seq_no` column for each page.
+
+## Applying once, and counting truly
+
+| Option | Verdict |
+|---|---|
+| `if_seq_no` on each write, and a cursor in the bucket | Nothing is applied twice, but a successor takes its predecessor's writes for conflicts. A reindex has no such condition |
+| The receipts that routers use, under a fixed sender | They last 60 s, and need batches that are cut the same way every time |
+| Each primary runs its own part and saves its own progress | Requests grow with shards, and a reindex still writes to other shards |
+| A cursor for each pair of source and target shard, in the target's log | 400 cursors in every manifest |
+| **One order of all matches, and one tally for each job in each shard's log** | Chosen. About 30 bytes in a manifest, and no request of its own |
+
+A tally is a cumulative acknowledgment, as in TCP. So there is no outcome in doubt, no lease that safety rests on, and two runners at once only waste work.
+The lease of a minute is there only so that a closed tally can be forgotten after ten.
+
+`model/jobs.pml` has six rules, each of which fails an assertion when it is removed. The least obvious: a runner saves its decision to end before it closes the first tally.
+Otherwise its successor finds closed tallies, takes them for complete, and reports a cancelled job as whole.
+
+## Naming the matches
+
+| Option | Verdict |
+|---|---|
+| Sequence numbers, a byte or two each, as the deletion had | A document that changes loses its number. A reindex would leave it out, and an update could not name its conflict |
+| The same, with further passes over newer numbers | A hot item changes again before each pass reads it |
+| A cursor over ids, and the query again for each page | The query [changes its meaning](bugs/delete-by-query-grows.md) |
+| A pinned checkpoint for the whole job | It holds files for days, and a successor must download them. Right for a rebuild, too heavy here |
+| **Ids and revisions, listed first from one held checkpoint** | Chosen. The checkpoint is held for seconds. A reindex then copies each match as it is by then |
+
+A listing that loses a primary starts again, for all shards. That is free of risk, since nothing has been written, but a list of billions could keep starting again.
+One node also carries all of a reindex's documents. A rebuild at full scale needs a runner on each writer.
+
+One gap remains. If a reindex script computes the id or routing from a field, and that field changes between two runners' reads, both versions can be copied, to different shards.
+
+## Statuses
+
+The deletion answers 503 once it has deleted something. The official clients repeat a 503 by themselves, which would add to the stock again, so the other two answer 500.
+
+## What the checks found
+
+The first `sluice check` found eight parts left in the bucket. They were deleted by a listing, which the hostile store keeps 30 s behind. A runner now also deletes its parts by name, and the controller looks for strays whenever no job runs.

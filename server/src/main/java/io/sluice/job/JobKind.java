@@ -1,0 +1,14 @@
+package io.sluice.job;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+
+/** The work of one kind of job. */
+@FunctionalInterface
+public interface JobKind {
+    /**
+     * Does the job, or the rest of it, on a thread of its own, and ends soon once it is cancelled. If it throws, it is tried again.
+     *
+     * @return the result, whose {@code response} and {@code error} are shown with its task
+     */
+    ObjectNode run(byte[] order, JobRun run);
+}

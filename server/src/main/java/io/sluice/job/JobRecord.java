@@ -1,0 +1,103 @@
+package io.sluice.job;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Decoder;
+import io.sluice.format.Envelope;
+import io.sluice.json.Json;
+import io.sluice.load.Caller;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job as the bucket has it. It is only replaced with {@code If-Match}.
+ *
+ * @param revision makes each version's bytes differ from all before
+ * @param ending null while it runs
+ */
+public record JobRecord(
+        long revision,
+        Label label,
+        Runner runner,
+        Wishes wishes,
+        Progress progress,
+        @Nullable Ending ending) {
+    /**
+     * What never changes.
+     *
+     * @param action names its {@link JobKind}
+     * @param origin the node that took the request
+     */
+    public record Label(long id, String action, String description, String origin, Caller caller) {
+        /** An id is its start and three random digits, which JavaScript's numbers still hold. */
+        static final int IDS_PER_MILLI = 1_000;
+
+        /** Other tasks count from 0, and asking for one of them must not need the store. */
+        public static boolean mayBeId(long number) {
+            return number >= 1L << 40;
+        }
+
+        public long startMillis() {
+            return id / IDS_PER_MILLI;
+        }
+
+        public String taskId() {
+            return origin + ":" + id;
+        }
+    }
+
+    /** The token is drawn anew for each run. */
+    public record Runner(String node, long token) {}
+
+    /**
+     * What any node may change.
+     *
+     * @param rate in documents a second, or {@link #UNLIMITED}
+     */
+    public record Wishes(double rate, boolean cancelled) {
+        public static final double UNLIMITED = -1;
+    }
+
+    /**
+     * How far it has got.
+     *
+     * @param state what the next runner goes on from. It is empty at first
+     * @param status what users are shown
+     * @param pausedUntilMillis when its throttle lets it go on
+     */
+    public record Progress(byte[] state, ObjectNode status, long pausedUntilMillis) {}
+
+    public record Ending(long atMillis, ObjectNode result) {}
+
+    JobRecord with(Runner next) {
+        return new JobRecord(revision + 1, label, next, wishes, progress, ending);
+    }
+
+    JobRecord with(Wishes next) {
+        return new JobRecord(revision + 1, label, runner, next, progress, ending);
+    }
+
+    JobRecord with(Progress next, @Nullable Ending end) {
+        return new JobRecord(revision + 1, label, runner, wishes, next, end);
+    }
+
+    static JobRecord decode(byte[] bytes) {
+        Decoder in = Envelope.JOB.unwrap(bytes);
+        return new JobRecord(
+                in.number(),
+                new Label(in.number(), in.string(), in.string(), in.string(), Caller.readFrom(in)),
+                new Runner(in.string(), in.fixedLong()),
+                new Wishes(Double.longBitsToDouble(in.fixedLong()), in.flag()),
+                new Progress(in.bytes(), (ObjectNode) Json.parse(in.bytes()), in.number()),
+                in.optional(_ -> new Ending(in.number(), (ObjectNode) Json.parse(in.bytes()))));
+    }
+
+    byte[] encode() {
+        return Envelope.JOB.wrap(out -> {
+            out.number(revision).number(label.id()).string(label.action());
+            label.caller().writeTo(out.string(label.description()).string(label.origin()));
+            out.string(runner.node()).fixedLong(runner.token());
+            out.fixedLong(Double.doubleToLongBits(wishes.rate())).flag(wishes.cancelled());
+            out.bytes(progress.state()).bytes(Json.toBytes(progress.status())).number(progress.pausedUntilMillis());
+            out.optional(ending, (end, _) -> out.number(end.atMillis()).bytes(Json.toBytes(end.result())));
+        });
+    }
+}

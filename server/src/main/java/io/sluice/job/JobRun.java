@@ -1,0 +1,159 @@
+package io.sluice.job;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.format.Stored;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's turn at a job. Thread-safe, and not for fibers. Once another node has the job, or this one stops, its methods throw {@link
+ * CancellationException}.
+ */
+public final class JobRun {
+    private static final long SAVE_MILLIS = 1_000;
+
+    /** A runner is told when the wishes change, and looks this often in case it was not. */
+    private static final long LOOK_MILLIS = 5_000;
+
+    /** For how long a runner goes on after it last saw its name in the record. */
+    private static final long LEASE_MILLIS = 60_000;
+
+    private static final long WAKE_MILLIS = 50;
+
+    private final JobStore store;
+    private final JobRecord.Runner self;
+    private final ReentrantLock writing = new ReentrantLock();
+    private final Set<String> storedParts = ConcurrentHashMap.newKeySet();
+    private volatile Stored<JobRecord> known;
+    private volatile JobRecord.Progress progress;
+    private volatile boolean unsaved;
+    private volatile Moment confirmed;
+    private volatile boolean over;
+
+    /** The record was written after that moment. */
+    JobRun(JobStore store, Stored<JobRecord> record, Moment before) {
+        this.self = record.value().runner();
+        this.known = record;
+        this.progress = record.value().progress();
+        this.confirmed = before;
+        this.store = store.onlyWhile(() -> !over);
+    }
+
+    public long id() {
+        return known.value().label().id();
+    }
+
+    public JobRecord.Wishes wishes() {
+        return known.value().wishes();
+    }
+
+    /** The last that this runner or one before it has reported. */
+    public byte[] state() {
+        return progress.state();
+    }
+
+    /** It reaches the bucket within about a second. */
+    public void report(JobRecord.Progress next) {
+        progress = next;
+        unsaved = true;
+    }
+
+    /** Returns once every later runner will start from it. */
+    public void save(JobRecord.Progress next) {
+        report(next);
+        write(null);
+    }
+
+    /** Stores something that never changes, under a name that no other run uses. It goes when the job ends. */
+    public void putPart(String name, byte[] content) {
+        requireLease();
+        storedParts.add(name);
+        store.putPart(id(), name, content);
+    }
+
+    public byte[] part(String name) {
+        return store.part(id(), name)
+                .orElseThrow(() -> new CorruptDataException("the job's part " + name + " is missing from the bucket"));
+    }
+
+    /** Returns only if this was the job's runner within the last minute. */
+    public void requireLease() {
+        while (!over && confirmed.ageMillis() > LEASE_MILLIS) look();
+        if (!store.wanted().getAsBoolean()) throw new CancellationException("the job is no longer this node's");
+    }
+
+    /** Waits while the test holds, unless the job is cancelled. */
+    public void pauseWhile(BooleanSupplier test) {
+        while (!wishes().cancelled() && test.getAsBoolean()) {
+            requireLease();
+            sleep(WAKE_MILLIS);
+        }
+    }
+
+    public static void sleep(long millis) {
+        try {
+            Thread.sleep(millis);
+        } catch (InterruptedException _) {
+            throw new CancellationException("interrupted");
+        }
+    }
+
+    /** Reads the wishes, and whether the job is still this node's. */
+    void look() {
+        exchange(() -> store.record(id()).orElse(null));
+    }
+
+    JobRecord write(JobRecord.@Nullable Ending ending) {
+        // A record that has expired would be tried for ever.
+        requireLease();
+        exchange(() -> {
+            unsaved = false;
+            JobRecord.Progress latest = progress;
+            return store.update(known, job -> job.runner().equals(self), job -> job.with(latest, ending));
+        });
+        return known.value();
+    }
+
+    private void exchange(Supplier<@Nullable Stored<JobRecord>> request) {
+        writing.lock();
+        try {
+            Moment before = Moment.now(Clock.SYSTEM);
+            Stored<JobRecord> found = request.get();
+            if (found == null || !found.value().runner().equals(self)) {
+                over = true;
+                throw new CancellationException("another node has taken the job over");
+            }
+            known = found;
+            confirmed = before;
+        } finally {
+            writing.unlock();
+        }
+    }
+
+    /** Runs until {@link #stop}. */
+    void keepRecord() {
+        try {
+            for (sleep(SAVE_MILLIS); !over; sleep(SAVE_MILLIS)) {
+                if (unsaved) write(null);
+                else if (confirmed.ageMillis() > LOOK_MILLIS) look();
+            }
+        } catch (CancellationException _) {
+            stop();
+        }
+    }
+
+    Set<String> storedParts() {
+        return storedParts;
+    }
+
+    void stop() {
+        over = true;
+    }
+}

@@ -1,0 +1,344 @@
+package io.sluice.job;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.blob.Bucket;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.format.Stored;
+import io.sluice.load.Caller;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
+import io.sluice.transport.Broadcast;
+import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts jobs, and on the controller's node resumes those that have lost their runner. Thread-safe. Calls block, so no fiber may make one. */
+public final class JobService implements AutoCloseable {
+    /** For how long a result is kept, at least. */
+    static final Duration KEEP_RESULTS = Duration.ofDays(7);
+
+    private static final Logger LOG = LoggerFactory.getLogger(JobService.class);
+
+    /** The reply lists the node's jobs. */
+    private static final Transport.Action RUNNING = new Transport.Action("jobs.running", Transport.Lane.CONTROL);
+
+    /** Tells a runner that a job's wishes have changed. */
+    private static final Transport.Action LOOK = new Transport.Action("jobs.look", Transport.Lane.CONTROL);
+
+    private static final int MAX_STARTED = 500;
+    private static final long TEND_MILLIS = 2_000;
+    private static final long IDLE_TEND_MILLIS = 20_000;
+    private static final Duration SWEEP = Duration.ofHours(1);
+    private static final Duration READ_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(30);
+
+    private final JobStore store;
+    private final Transport transport;
+    private final ClusterView cluster;
+    private final Map<String, JobKind> kinds = new ConcurrentHashMap<>();
+
+    /** A job is here before the bucket names this node, and has its run once it does. */
+    private final Map<Long, Optional<JobRun>> running = new ConcurrentHashMap<>();
+
+    /** One for each run here. It is empty unless that run ends its job. */
+    private final Map<JobRun, CompletableFuture<Optional<JobRecord.Ending>>> awaited = new ConcurrentHashMap<>();
+
+    private volatile boolean closed;
+
+    /** Asking for the ending waits for it, whichever node then has the job. */
+    public record Started(JobRecord.Label label, Supplier<JobRecord.Ending> ending) {}
+
+    public JobService(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster) {
+        this.store = new JobStore(fibers, bucket, () -> !closed);
+        this.transport = transport;
+        this.cluster = cluster;
+        transport.register(
+                RUNNING,
+                (_, _) -> CompletableFuture.completedFuture(new Encoder()
+                        .list(List.copyOf(running.keySet()), (id, out) -> out.number(id))
+                        .toBytes()));
+        transport.register(
+                LOOK,
+                (_, request) -> aside(() -> {
+                    running.getOrDefault(new Decoder(request).number(), Optional.empty())
+                            .ifPresent(JobRun::look);
+                    return new byte[0];
+                }));
+    }
+
+    /** Does work that blocks on a thread of its own. It is no virtual one, since a job also computes for long. */
+    public static <T> CompletableFuture<T> aside(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(
+                work, task -> Thread.ofPlatform().name("job").daemon().start(task));
+    }
+
+    /** Every node must know every kind. */
+    public void register(String action, JobKind kind) {
+        kinds.put(action, kind);
+    }
+
+    public Set<String> actions() {
+        return kinds.keySet();
+    }
+
+    /**
+     * Returns once the job is in the bucket.
+     *
+     * @param order must differ from that of any other job
+     * @param first stands in for the job's kind on this first run, and so may use what the request has found out
+     */
+    public Started start(
+            String action,
+            String description,
+            Caller caller,
+            double rate,
+            byte[] order,
+            ObjectNode status,
+            JobKind first) {
+        if (running.size() >= MAX_STARTED)
+            throw SluiceException.rejected("this node runs " + MAX_STARTED + " jobs already");
+        while (true) {
+            long id = System.currentTimeMillis() * JobRecord.Label.IDS_PER_MILLI
+                    + ThreadLocalRandom.current().nextInt(JobRecord.Label.IDS_PER_MILLI);
+            if (running.putIfAbsent(id, Optional.empty()) != null) continue;
+            var label = new JobRecord.Label(id, action, description, cluster.localNode(), caller);
+            var job = new JobRecord(
+                    0,
+                    label,
+                    newRunner(),
+                    new JobRecord.Wishes(rate, false),
+                    new JobRecord.Progress(new byte[0], status, 0),
+                    null);
+            Moment before = Moment.now(Clock.SYSTEM);
+            Stored<JobRecord> stored = null;
+            try {
+                stored = within(WRITE_PATIENCE).create(job, order);
+            } catch (CancellationException _) {
+                throw leftOpen(
+                        "blob_store_exception", "the blob store has not confirmed the job, which may yet run", label);
+            } finally {
+                if (stored == null) running.remove(id);
+            }
+            if (stored == null) continue;
+            CompletableFuture<Optional<JobRecord.Ending>> here = launch(job.runner(), stored, before, order, first);
+            return new Started(label, () -> here.join().orElseGet(() -> awaitEnding(label)));
+        }
+    }
+
+    /** It is no 503, since clients repeat those by themselves, and would start a second job. */
+    private static SluiceException leftOpen(String type, String what, JobRecord.Label label) {
+        return new SluiceException(500, type, what + ". See GET /_tasks/" + label.taskId());
+    }
+
+    private JobRecord.Ending awaitEnding(JobRecord.Label label) {
+        try {
+            for (; !closed; JobRun.sleep(TEND_MILLIS)) {
+                JobRecord.Ending ending =
+                        store.record(label.id()).orElseThrow().value().ending();
+                if (ending != null) return ending;
+            }
+        } catch (CancellationException _) {
+            // It was closed meanwhile.
+        }
+        throw leftOpen("node_closed_exception", "this node is stopping, and the job goes on elsewhere", label);
+    }
+
+    private JobRecord.Runner newRunner() {
+        return new JobRecord.Runner(
+                cluster.localNode(), ThreadLocalRandom.current().nextLong());
+    }
+
+    private CompletableFuture<Optional<JobRecord.Ending>> launch(
+            JobRecord.Runner runner, Stored<JobRecord> stored, Moment before, byte[] order, JobKind kind) {
+        JobRun run = new JobRun(store, stored, before);
+        CompletableFuture<Optional<JobRecord.Ending>> ended = new CompletableFuture<>();
+        awaited.put(run, ended);
+        running.put(run.id(), Optional.of(run));
+        var _ = aside(() -> {
+            try {
+                if (!stored.value().runner().equals(runner)) return false;
+                Thread.startVirtualThread(run::keepRecord);
+                ObjectNode result = kind.run(order, run);
+                ended.complete(Optional.ofNullable(run.write(new JobRecord.Ending(System.currentTimeMillis(), result))
+                        .ending()));
+                store.deleteWork(run.id(), run.storedParts());
+            } catch (RuntimeException | Error e) {
+                if (Failures.unwrap(e) instanceof CancellationException)
+                    LOG.info("job {} is left to another node", run.id());
+                else LOG.error("job {} failed unexpectedly, and will be resumed", run.id(), e);
+            } finally {
+                run.stop();
+                running.remove(run.id());
+                awaited.remove(run);
+                ended.complete(Optional.empty());
+            }
+            return true;
+        });
+        return ended;
+    }
+
+    private JobStore within(Duration patience) {
+        Moment start = Moment.now(Clock.SYSTEM);
+        return store.onlyWhile(() -> start.ageMillis() < patience.toMillis());
+    }
+
+    /** Like the next two, it throws {@link CancellationException} if the store does not answer in time. */
+    public Optional<JobRecord> find(long id) {
+        return within(READ_PATIENCE).record(id).map(Stored::value);
+    }
+
+    /** Those that have not ended. */
+    public List<JobRecord> unfinished() {
+        return Stream.concat(within(READ_PATIENCE).withOrders().stream(), running.keySet().stream())
+                .distinct()
+                .gather(Gatherers.mapConcurrent(16, this::find))
+                .flatMap(Optional::stream)
+                .filter(job -> job.ending() == null)
+                .toList();
+    }
+
+    /** Gives the changed job, unless it has ended. */
+    public Optional<JobRecord> wish(long id, UnaryOperator<JobRecord.Wishes> change) {
+        JobStore patient = within(WRITE_PATIENCE);
+        Optional<JobRecord> changed = patient.record(id)
+                .map(stored -> patient.update(stored, _ -> true, job -> job.with(change.apply(job.wishes())))
+                        .value())
+                .filter(job -> job.ending() == null);
+        changed.ifPresent(job -> {
+            var _ = transport.call(
+                    job.runner().node(), LOOK, new Encoder().number(id).toBytes(), READ_PATIENCE);
+        });
+        return changed;
+    }
+
+    /** Runs until it is closed. A node's death changes the layout, so a cluster with no jobs need seldom look. */
+    public void tend(BooleanSupplier isController) {
+        AtomicBoolean due = new AtomicBoolean(true);
+        cluster.onChange(_ -> due.set(true));
+        Moment looked = Moment.now(Clock.SYSTEM);
+        Moment swept = looked;
+        for (; !closed; JobRun.sleep(TEND_MILLIS)) {
+            if (!isController.getAsBoolean() || (!due.getAndSet(false) && looked.ageMillis() < IDLE_TEND_MILLIS))
+                continue;
+            looked = Moment.now(Clock.SYSTEM);
+            try {
+                if (resumeOrphans()) due.set(true);
+                else sweepParts();
+                if (swept.ageMillis() < SWEEP.toMillis()) continue;
+                swept = looked;
+                sweepParts();
+                sweepResults(System.currentTimeMillis());
+            } catch (CancellationException _) {
+                due.set(true);
+            }
+        }
+    }
+
+    /** Says whether there are any jobs. Taking a live runner for dead only costs time. */
+    boolean resumeOrphans() {
+        List<Long> ids = within(WRITE_PATIENCE).withOrders();
+        if (running.keySet().containsAll(ids)) return !ids.isEmpty();
+        Layout layout = cluster.layout();
+        List<String> nodes =
+                layout.nodes().keySet().stream().filter(layout::isAlive).toList();
+        Set<Long> claimed = Broadcast.call(transport, nodes, RUNNING, new byte[0]).join().values().stream()
+                .flatMap(reply -> new Decoder(reply).list(Decoder::number).stream())
+                .collect(Collectors.toSet());
+        each(ids.stream().filter(id -> !claimed.contains(id)).toList(), this::resume);
+        return true;
+    }
+
+    private void resume(JobStore patient, long id) {
+        Stored<JobRecord> found = patient.record(id).orElse(null);
+        if (found == null || found.value().ending() != null) {
+            if (found != null || isOlder(id, SWEEP, System.currentTimeMillis())) patient.deleteWork(id, List.of());
+            return;
+        }
+        JobKind kind = kinds.get(found.value().label().action());
+        byte[] order = patient.order(id).orElse(null);
+        if (kind == null || order == null || running.putIfAbsent(id, Optional.empty()) != null) return;
+        try {
+            LOG.info(
+                    "resuming job {}, which [{}] had",
+                    id,
+                    found.value().runner().node());
+            JobRecord.Runner runner = newRunner();
+            Moment before = Moment.now(Clock.SYSTEM);
+            var _ = launch(
+                    runner,
+                    patient.update(
+                            found, job -> job.runner().equals(found.value().runner()), job -> job.with(runner)),
+                    before,
+                    order,
+                    kind);
+        } catch (RuntimeException e) {
+            running.remove(id);
+            throw e;
+        }
+    }
+
+    /** Deletes parts that a replaced runner stored late or that a listing had missed. */
+    void sweepParts() {
+        each(within(WRITE_PATIENCE).withParts(), (patient, id) -> {
+            if (patient.record(id).filter(job -> job.value().ending() == null).isEmpty())
+                patient.deleteWork(id, List.of());
+        });
+    }
+
+    void sweepResults(long nowMillis) {
+        List<Long> old = within(WRITE_PATIENCE).withRecords().stream()
+                .filter(id -> isOlder(id, KEEP_RESULTS, nowMillis))
+                .toList();
+        each(
+                old,
+                (patient, id) -> patient.record(id)
+                        .map(job -> job.value().ending())
+                        .filter(ending -> nowMillis - ending.atMillis() > KEEP_RESULTS.toMillis())
+                        .ifPresent(_ -> patient.deleteRecord(id)));
+    }
+
+    private static boolean isOlder(long id, Duration age, long nowMillis) {
+        return nowMillis - id / JobRecord.Label.IDS_PER_MILLI > age.toMillis();
+    }
+
+    /** A job whose objects cannot be read holds up no other. */
+    private void each(List<Long> ids, BiConsumer<JobStore, Long> chore) {
+        for (long id : ids) {
+            try {
+                chore.accept(within(WRITE_PATIENCE), id);
+            } catch (RuntimeException e) {
+                LOG.warn("job {} cannot be tended: {}", id, e.toString());
+            }
+        }
+    }
+
+    /** Leaves this node's jobs to the others. */
+    @Override
+    public void close() {
+        closed = true;
+        awaited.values().forEach(ended -> ended.complete(Optional.empty()));
+    }
+}

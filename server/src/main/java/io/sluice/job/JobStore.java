@@ -1,0 +1,146 @@
+package io.sluice.job;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Bucket;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.error.Failures;
+import io.sluice.format.JobPart;
+import io.sluice.format.Keys;
+import io.sluice.format.Stored;
+import io.sluice.runtime.Fibers;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Jobs' objects in the bucket. Each call blocks, so no fiber may make one. It throws {@link CancellationException} once it is not wanted. */
+record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
+    private static final String ORDERS = Keys.JOBS + "orders/";
+    private static final String RECORDS = Keys.JOBS + "records/";
+    private static final String PARTS = Keys.JOBS + "parts/";
+    private static final Pattern ID = Pattern.compile(Keys.JOBS + "\\w+/(\\d{1,18})(/.*)?");
+
+    JobStore onlyWhile(BooleanSupplier also) {
+        return new JobStore(fibers, bucket, () -> wanted.getAsBoolean() && also.getAsBoolean());
+    }
+
+    private <T> T ask(Function<Requests, T> request) {
+        try {
+            return fibers.supply(() -> request.apply(bucket.requests(Priority.CATCH_UP, wanted)))
+                    .join();
+        } catch (CompletionException e) {
+            throw Failures.unwrap(e) instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    private Optional<BlobStore.Blob> get(String key) {
+        return ask(requests -> Optional.ofNullable(requests.get(key)));
+    }
+
+    private Optional<byte[]> content(String key) {
+        return get(key).map(blob -> Stored.of(key, blob, JobPart::decode).value());
+    }
+
+    /** Null if another job has its id. The order comes first, since a record without one would never be resumed. */
+    @Nullable
+    Stored<JobRecord> create(JobRecord job, byte[] order) {
+        byte[] bytes = JobPart.encode(order);
+        BlobStore.Condition absent = new BlobStore.Condition.Absent();
+        return ask(requests -> requests.write(ORDERS + job.label().id(), bytes, absent)) instanceof Requests.Outcome.Won
+                ? write(job, absent)
+                : null;
+    }
+
+    /** Gives what the bucket then has, which is that very record if the write has won. */
+    private Stored<JobRecord> write(JobRecord job, BlobStore.Condition condition) {
+        String key = RECORDS + job.label().id();
+        byte[] bytes = job.encode();
+        return switch (ask(requests -> requests.write(key, bytes, condition))) {
+            case Requests.Outcome.Won won -> new Stored<>(job, won.etag());
+            case Requests.Outcome.Lost lost -> Stored.of(key, lost.stored(), JobRecord::decode);
+        };
+    }
+
+    /** Changes a record for as long as the test holds of it and it has not ended, and gives what the bucket then has. */
+    @SuppressWarnings("ReferenceEquality")
+    Stored<JobRecord> update(Stored<JobRecord> known, Predicate<JobRecord> test, UnaryOperator<JobRecord> change) {
+        Stored<JobRecord> latest = known;
+        while (latest.value().ending() == null && test.test(latest.value())) {
+            JobRecord next = change.apply(latest.value());
+            latest = write(next, latest.unchanged());
+            if (latest.value() == next) break;
+        }
+        return latest;
+    }
+
+    Optional<Stored<JobRecord>> record(long id) {
+        return get(RECORDS + id).map(blob -> Stored.of(RECORDS + id, blob, JobRecord::decode));
+    }
+
+    Optional<byte[]> order(long id) {
+        return content(ORDERS + id);
+    }
+
+    Optional<byte[]> part(long id, String name) {
+        return content(PARTS + id + "/" + name);
+    }
+
+    void putPart(long id, String name, byte[] content) {
+        BlobStore.Body body = BlobStore.Body.of(JobPart.encode(content));
+        ask(requests -> {
+            requests.putWhole(PARTS + id + "/" + name, body);
+            return true;
+        });
+    }
+
+    /** The jobs that have not ended, or have just done so. Like every listing, it may be out of date. */
+    List<Long> withOrders() {
+        return idsUnder(ORDERS);
+    }
+
+    List<Long> withRecords() {
+        return idsUnder(RECORDS);
+    }
+
+    List<Long> withParts() {
+        return idsUnder(PARTS);
+    }
+
+    private List<Long> idsUnder(String prefix) {
+        return ask(requests -> requests.list(prefix)).stream()
+                .map(ID::matcher)
+                .filter(Matcher::matches)
+                .map(key -> Long.valueOf(key.group(1)))
+                .distinct()
+                .toList();
+    }
+
+    /** Deletes all but the record of a job that has ended. A listing may lack the newest parts, so name those that are known. */
+    void deleteWork(long id, Collection<String> knownParts) {
+        Set<String> keys = new LinkedHashSet<>(ask(requests -> requests.list(PARTS + id + "/")));
+        knownParts.forEach(name -> keys.add(PARTS + id + "/" + name));
+        keys.add(ORDERS + id);
+        delete(List.copyOf(keys));
+    }
+
+    void deleteRecord(long id) {
+        delete(List.of(RECORDS + id));
+    }
+
+    private void delete(List<String> keys) {
+        ask(requests -> {
+            requests.delete(keys);
+            return true;
+        });
+    }
+}

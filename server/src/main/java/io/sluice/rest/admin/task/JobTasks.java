@@ -1,0 +1,94 @@
+package io.sluice.rest.admin.task;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.error.SluiceException;
+import io.sluice.job.JobRecord;
+import io.sluice.job.JobService;
+import io.sluice.rest.RestRequest;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Long jobs as tasks. A job's id names the node that took its request, whichever runs it now. */
+public record JobTasks(JobService jobs) implements TaskSource {
+    /** What stands among the silent nodes if the jobs cannot be read. */
+    private static final String STORE = "_blob_store";
+
+    @Override
+    public CompletableFuture<Found> find(TaskFilter filter) {
+        return each(filter, Optional::of);
+    }
+
+    @Override
+    public CompletableFuture<Found> cancel(TaskFilter filter) {
+        return each(filter, job -> jobs.wish(job.label().id(), old -> new JobRecord.Wishes(old.rate(), true)));
+    }
+
+    @Override
+    public CompletableFuture<Found> rethrottle(TaskFilter filter, double rate) {
+        return each(filter, job -> jobs.wish(job.label().id(), old -> new JobRecord.Wishes(rate, old.cancelled())));
+    }
+
+    /** Reads {@code requests_per_second}. */
+    public static double rate(RestRequest request) {
+        String text = request.param("requests_per_second", "-1");
+        try {
+            double rate = Float.parseFloat(text) == Float.POSITIVE_INFINITY
+                    ? JobRecord.Wishes.UNLIMITED
+                    : Double.parseDouble(text);
+            if (rate > 0 || rate == JobRecord.Wishes.UNLIMITED) return rate;
+        } catch (NumberFormatException _) {
+            // It is refused below.
+        }
+        throw SluiceException.illegalArgument(
+                "[requests_per_second] must be a float greater than 0. Use -1 to disable throttling.");
+    }
+
+    private CompletableFuture<Found> each(TaskFilter filter, Function<JobRecord, Optional<JobRecord>> step) {
+        Long id = filter.number();
+        if (jobs.actions().stream().noneMatch(filter::matchesAction) || (id != null && !JobRecord.Label.mayBeId(id)))
+            return CompletableFuture.completedFuture(new Found(List.of(), List.of()));
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        Stream<JobRecord> found = id == null ? jobs.unfinished().stream() : jobs.find(id).stream();
+                        return new Found(
+                                found.filter(job -> filter.matches(describe(job)))
+                                        .flatMap(job -> step.apply(job).stream())
+                                        .map(JobTasks::describe)
+                                        .toList(),
+                                List.of());
+                    } catch (CancellationException | CorruptDataException _) {
+                        return new Found(List.of(), List.of(STORE));
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+
+    private static TaskState describe(JobRecord job) {
+        JobRecord.Label label = job.label();
+        JobRecord.Ending ending = job.ending();
+        long untilMillis = ending == null ? System.currentTimeMillis() : ending.atMillis();
+        return new TaskState(
+                label.origin(),
+                label.id(),
+                label.action(),
+                label.description(),
+                label.startMillis(),
+                TimeUnit.MILLISECONDS.toNanos(Math.max(0, untilMillis - label.startMillis())),
+                label.caller(),
+                job.wishes().cancelled(),
+                job.progress()
+                        .status()
+                        .deepCopy()
+                        .put("requests_per_second", job.wishes().rate())
+                        .put(
+                                "throttled_until_millis",
+                                Math.max(0, job.progress().pausedUntilMillis() - untilMillis)),
+                ending == null ? null : ending.result().deepCopy().retain("response", "error"));
+    }
+}

@@ -1,0 +1,146 @@
+package io.sluice.rest.byquery;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.error.SluiceException;
+import io.sluice.job.JobRecord;
+import io.sluice.job.JobService;
+import io.sluice.json.Json;
+import io.sluice.rest.IndexTarget;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.rest.admin.task.JobTasks;
+import io.sluice.rest.byquery.QueryOrder.Verb;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
+import io.sluice.security.Role;
+import io.sluice.write.route.Age;
+import io.sluice.write.route.WriteRouter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The routes of this package. Each request has its matches chosen, and then becomes a job. */
+public final class ByQueryEndpoints {
+    /** Each has a thread, for as long as its client waits. */
+    private static final int MAX_REQUESTS = 500;
+
+    private final JobMeans means;
+    private final JobService jobs;
+    private final Semaphore room = new Semaphore(MAX_REQUESTS);
+
+    private record Choice(List<MatchSource> sources, MatchListing listing) {}
+
+    public ByQueryEndpoints(JobMeans means, JobService jobs) {
+        this.means = means;
+        this.jobs = jobs;
+        for (Verb verb : Verb.values()) {
+            jobs.register(verb.action, (order, run) -> {
+                Decoder in = new Decoder(order);
+                return new QueryJob(means, QueryOrder.readFrom(in), in.list(MatchSource::readFrom), run).run(null);
+            });
+        }
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                route(Verb.UPDATE, "/{index}/_update_by_query", OrderParser.BY_QUERY_PARAMS),
+                route(Verb.DELETE, "/{index}/_delete_by_query", OrderParser.BY_QUERY_PARAMS),
+                route(Verb.REINDEX, "/_reindex", List.of("require_alias")));
+    }
+
+    private Route route(Verb verb, String path, List<String> params) {
+        return Route.named(verb.label, Role.WRITE)
+                .on("POST", path)
+                .params(OrderParser.PARAMS)
+                .params(params)
+                .body()
+                .to(request -> {
+                    Age age = request.arrival().age();
+                    Moment read = Moment.now(Clock.SYSTEM);
+                    // After a pause of unknown length it could not tell which documents are newer than it.
+                    request.arrival().requireWithin(Duration.ZERO);
+                    if (!room.tryAcquire())
+                        throw SluiceException.rejected(
+                                "this node has " + MAX_REQUESTS + " requests by query under way");
+                    CompletableFuture<RestResponse> answer =
+                            JobService.aside(() -> answer(verb, request, () -> age.plus(read.ageMillis())));
+                    // It goes on without its client, and so must its claim.
+                    request.memory().holdUntil(answer.whenComplete((_, _) -> room.release()));
+                    return answer.copy();
+                });
+    }
+
+    private RestResponse answer(Verb verb, RestRequest request, Supplier<Age> age) {
+        long startMillis = System.currentTimeMillis();
+        double rate = JobTasks.rate(request);
+        boolean waits = request.flag("wait_for_completion", true);
+        Duration timeout = request.duration("timeout", WriteRouter.MAX_WAIT);
+        // A node that was paused or cut off may not have heard that an alias has moved.
+        QueryOrder order =
+                new OrderParser(request, JobMeans.await(means.resolver().latest()), startMillis).parse(verb);
+        Choice choice = choose(order, age);
+        for (MatchSource source : choice.sources())
+            request.memory().add(source.chosen() == null ? 0 : source.chosen().memoryBytes());
+        long needed = Math.min(choice.listing().total(), order.mostMatches());
+        boolean isShort = waits
+                && needed <= Math.min(QueryJob.FEW_MATCHES, order.maxDocs())
+                && (rate == JobRecord.Wishes.UNLIMITED || needed <= order.batchSize());
+        ObjectNode result =
+                isShort ? new ShortJob(means, order, timeout).run(choice.sources(), choice.listing()) : null;
+        if (result != null) return JobAnswers.toClient(verb, result);
+        try {
+            return answerByJob(order, choice.sources(), isShort ? null : choice.listing(), request);
+        } catch (SluiceException e) {
+            // A deletion is safe for clients to repeat.
+            throw verb == Verb.DELETE && e.status() == 500 ? new SluiceException(503, e.type(), e.reason()) : e;
+        }
+    }
+
+    private RestResponse answerByJob(
+            QueryOrder order, List<MatchSource> sources, @Nullable MatchListing begun, RestRequest request) {
+        Verb verb = order.verb();
+        double rate = JobTasks.rate(request);
+        Encoder stored = new Encoder();
+        order.writeTo(stored);
+        JobProgress none = new JobProgress();
+        none.total = begun == null ? 0 : begun.total();
+        JobService.Started job = jobs.start(
+                verb.action,
+                order.description(),
+                request.caller(),
+                rate,
+                stored.list(sources, MatchSource::writeTo).toBytes(),
+                new JobAnswers(order, none, rate).status(),
+                (_, run) -> new QueryJob(means, order, sources, run).run(begun));
+        return request.flag("wait_for_completion", true)
+                ? JobAnswers.toClient(verb, job.ending().get().result())
+                : RestResponse.ok(Json.object().put("task", job.label().taskId()));
+    }
+
+    /** It starts again from the names if an index is deleted meanwhile. */
+    private Choice choose(QueryOrder order, Supplier<Age> age) {
+        while (true) {
+            List<IndexTarget> targets = JobMeans.await(means.resolver().resolve(order.indices()));
+            List<MatchSource> sources = targets.stream()
+                    .flatMap(target -> MatchSource.allOf(target, order.routing()))
+                    .toList();
+            if (order.copy() == null) targets.forEach(IndexTarget::requireWritable);
+            else Copying.requireFit(order.copy().index(), means.resolver().cached(), sources);
+            BooleanSupplier whole = () -> sources.stream().allMatch(source -> means.indexOf(source.shard()) != null);
+            try {
+                MatchListing listing = new MatchListing(means, order, sources, age.get());
+                if (whole.getAsBoolean())
+                    return new Choice(order.verb() == Verb.DELETE ? listing.numberedSources() : sources, listing);
+            } catch (SluiceException e) {
+                if (whole.getAsBoolean() || age.get().leastMillis() > WriteRouter.MAX_WAIT.toMillis()) throw e;
+            }
+        }
+    }
+}

@@ -1,0 +1,221 @@
+package io.sluice.rest.byquery;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.IndexTarget;
+import io.sluice.rest.document.Checks;
+import io.sluice.script.Rewrite;
+import io.sluice.script.Script;
+import io.sluice.script.runtime.Run;
+import io.sluice.write.Document;
+import io.sluice.write.JobCounts;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import io.sluice.write.WriteCondition;
+import io.sluice.write.message.Addressing;
+import io.sluice.write.route.Hold;
+import io.sluice.write.route.WriteRouter;
+import io.sluice.write.route.WriteRouter.Item;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads each match as it is by then, and makes a write to another index of it. */
+final class Copying implements Treatment {
+    private final JobMeans means;
+    private final QueryOrder order;
+    private final QueryOrder.Copy copy;
+    private final List<MatchSource> sources;
+
+    private final JobProgress progress;
+
+    private record Addressed(String index, Operation operation) {}
+
+    Copying(JobMeans means, QueryOrder order, List<MatchSource> sources, JobProgress progress) {
+        this.means = means;
+        this.order = order;
+        this.copy = Objects.requireNonNull(order.copy());
+        this.sources = sources;
+        this.progress = progress;
+    }
+
+    /** Throws if the index exists, and cannot take the copies. */
+    static void requireFit(String name, Catalog catalog, List<MatchSource> sources) {
+        if (!exists(name, catalog)) return;
+        IndexMetadata index =
+                IndexResolver.forWrite(catalog, name).requireWritable().index();
+        if (sources.stream().anyMatch(source -> source.shard().indexUuid().equals(index.uuid())))
+            throw SluiceException.invalid("reindex cannot write into an index its reading from [" + index.name() + "]");
+    }
+
+    private static boolean exists(String name, Catalog catalog) {
+        return catalog.indices().containsKey(name) || !catalog.byAlias(name).isEmpty();
+    }
+
+    @Override
+    public WriteRound prepare(List<ListedMatch> matches, long firstPosition) {
+        try (MemoryClaim memory = means.memory().open()) {
+            List<Outcome> found = read(matches, memory);
+            Map<String, IndexTarget> targets = new HashMap<>();
+            List<PlacedWrite> writes = new ArrayList<>(matches.size());
+            JobCounts unwritten = JobCounts.NONE;
+            for (int i = 0; i < matches.size() && !unwritten.hasFailed(); i++) {
+                String from = sources.get(matches.get(i).source()).index();
+                try {
+                    Addressed write = found.get(i) instanceof Outcome.Found(Document document)
+                            ? copyOf(from, document, firstPosition + i, memory)
+                            : null;
+                    if (write == null) unwritten = unwritten.plus(JobCounts.ofNoops(1));
+                    else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of()));
+                } catch (SluiceException e) {
+                    if (JobMeans.passes(e)) throw e;
+                    unwritten = unwritten.plus(JobCounts.failed(
+                            copy.index(), matches.get(i).document().id(), e));
+                }
+            }
+            return new WriteRound(
+                    writes,
+                    unwritten,
+                    found.stream().mapToLong(Outcome::contentBytes).sum());
+        }
+    }
+
+    private List<Outcome> read(List<ListedMatch> matches, MemoryClaim memory) {
+        List<IndexMetadata> indices = new ArrayList<>();
+        for (MatchSource source : sources) {
+            IndexMetadata index = means.indexOf(source.shard());
+            if (index == null) throw SluiceException.indexNotFound(source.index());
+            SluiceException closed = index.closedRefusal();
+            if (closed != null) throw closed;
+            indices.add(index);
+        }
+        List<Item> gets = matches.stream()
+                .map(match -> new Item(
+                        indices.get(match.source()),
+                        sources.get(match.source()).shard(),
+                        new Operation(match.document().id(), null, WriteCondition.NONE, new Operation.Get(true))))
+                .toList();
+        List<Outcome> found = JobMeans.await(
+                        means.router().execute(gets, WriteRouter.Refresh.NO, new Hold(WriteRouter.MAX_WAIT), memory))
+                .outcomes();
+        for (Outcome outcome : found) {
+            if (outcome instanceof Outcome.Failed failed) throw failed.cause();
+        }
+        return found;
+    }
+
+    /** Null if the script leaves it out. */
+    private @Nullable Addressed copyOf(String from, Document document, long position, MemoryClaim memory) {
+        byte[] source = copy.fields().apply(Objects.requireNonNull(document.source()));
+        String routing = switch (copy.routing()) {
+            case "keep" -> document.routing();
+            case "discard" -> null;
+            default -> copy.routing().substring(1);
+        };
+        long version = document.revision().version();
+        Script script = order.script();
+        if (script == null)
+            return new Addressed(
+                    copy.index(),
+                    new Operation(document.id(), routing, condition(version), new Operation.Index(source)));
+        Rewrite rewrite = rewrite(script, from, document, source, position);
+        if (rewrite.op().equals("noop")) return null;
+        Map<String, @Nullable Object> ctx = rewrite.ctx();
+        Object index = ctx.get("_index");
+        Object id = ctx.get("_id");
+        Object key = ctx.get("_routing");
+        if (index == null) throw SluiceException.illegalArgument("Can't reindex without a destination index!");
+        if (!Objects.equals(key, document.routing())) routing = key == null ? null : key.toString();
+        boolean deletes = rewrite.op().equals("delete");
+        byte[] left = rewrite.changesSource() ? rewrite.source() : source;
+        memory.add(left.length);
+        return new Addressed(
+                index.equals(from) ? copy.index() : index.toString(),
+                new Operation(
+                        id == null ? generatedId(position) : id.toString(),
+                        routing,
+                        deletes && copy.condition() == WriteCondition.Kind.ABSENT
+                                ? WriteCondition.NONE
+                                : conditionSetTo(ctx.get("_version")),
+                        deletes ? new Operation.Delete() : new Operation.Index(left)));
+    }
+
+    private Rewrite rewrite(Script script, String from, Document document, byte[] source, long position) {
+        Map<String, @Nullable Object> ctx = new HashMap<>();
+        ctx.put("op", "index");
+        ctx.put("_index", from);
+        ctx.put("_id", document.id());
+        ctx.put("_version", document.revision().version());
+        ctx.put("_routing", document.routing());
+        try (MemoryClaim memory = means.memory().open()) {
+            Rewrite rewrite =
+                    Rewrite.of(script, ctx, source, new Run(order.startMillis(), memory::add), order.seedAt(position));
+            rewrite.requireKnownContext();
+            return rewrite;
+        }
+    }
+
+    /** The same on every node, so that a repeated write goes to the same shard. */
+    private String generatedId(long position) {
+        byte[] id = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(order.seed())
+                .putLong(position)
+                .array();
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(id);
+    }
+
+    private WriteCondition conditionSetTo(@Nullable Object version) {
+        if (version == null)
+            return copy.condition() == WriteCondition.Kind.ABSENT ? WriteCondition.ABSENT : WriteCondition.NONE;
+        if ((version instanceof Long || version instanceof Integer) && ((Number) version).longValue() >= 0)
+            return condition(((Number) version).longValue());
+        throw SluiceException.illegalArgument(
+                "_version may only be set to an int or a long that is not negative but was [" + version + "]");
+    }
+
+    private WriteCondition condition(long version) {
+        return switch (copy.condition()) {
+            case ABSENT -> WriteCondition.ABSENT;
+            case EXTERNAL, EXTERNAL_GTE -> new WriteCondition(copy.condition(), version, 0);
+            case NONE, SEQ_NO -> WriteCondition.NONE;
+        };
+    }
+
+    private Item item(Addressed write, Map<String, IndexTarget> targets) {
+        Operation given = write.operation();
+        Checks.id(given.id());
+        if (given.action() instanceof Operation.Index index)
+            Operation.requireWithinLimit(given.id(), index.source().length);
+        IndexTarget target = targets.computeIfAbsent(write.index(), this::destination);
+        String key = target.documentRouting(
+                given.routing() == null || given.routing().isEmpty() ? null : given.routing());
+        Checks.routing(key, means.schemas().of(target.index()), target.index().name(), given.id());
+        Item item = Item.of(target.index(), new Operation(given.id(), key, given.condition(), given.action()));
+        return target.aliases().isEmpty() ? item : item.through(write.index());
+    }
+
+    /** An index is created by its first copy, and not again if it is deleted. */
+    private IndexTarget destination(String name) {
+        requireFit(name, means.resolver().cached(), sources);
+        boolean isNew = !progress.destinations.containsKey(name)
+                && !exists(name, means.resolver().cached());
+        IndexTarget target = JobMeans.await(
+                isNew ? means.creator().createForWrite(name) : means.resolver().forWrite(name));
+        progress.createdAnIndex |= isNew;
+        String uuid = target.index().uuid();
+        if (!progress.destinations.computeIfAbsent(name, _ -> uuid).equals(uuid))
+            throw new SluiceException(
+                    503,
+                    Addressing.ALIAS_CHANGED,
+                    "[" + name + "] no longer leads to the index that the copying began in");
+        return target;
+    }
+}

@@ -1,0 +1,69 @@
+package io.sluice.rest.byquery;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.rest.IndexTarget;
+import io.sluice.script.Script;
+import io.sluice.write.Document;
+import io.sluice.write.JobCounts;
+import io.sluice.write.Operation;
+import io.sluice.write.WriteCondition;
+import io.sluice.write.message.Addressing;
+import io.sluice.write.route.WriteRouter.Item;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Updates or deletes each match on its own primary, if it has not changed since it was chosen. No source travels. */
+record InPlace(JobMeans means, QueryOrder order, List<MatchSource> sources) implements Treatment {
+    private static final byte[] NO_CHANGES = "{}".getBytes(StandardCharsets.UTF_8);
+
+    private record Way(IndexMetadata index, List<Addressing.View> views) {}
+
+    @Override
+    public WriteRound prepare(List<ListedMatch> matches, long firstPosition) {
+        Catalog catalog = means.resolver().cached();
+        List<IndexTarget> targets = order.indices().targets(catalog);
+        Map<Integer, Optional<Way>> ways = new HashMap<>();
+        List<PlacedWrite> writes = new ArrayList<>(matches.size());
+        for (int i = 0; i < matches.size(); i++) {
+            MatchSource source = sources.get(matches.get(i).source());
+            Way way = ways.computeIfAbsent(matches.get(i).source(), _ -> wayTo(source, catalog, targets))
+                    .orElse(null);
+            if (way == null) continue;
+            Document match = matches.get(i).document();
+            var unchanged = new WriteCondition(
+                    WriteCondition.Kind.SEQ_NO,
+                    match.revision().seqNo(),
+                    match.revision().term());
+            var operation = new Operation(match.id(), match.routing(), unchanged, action(source, firstPosition + i));
+            writes.add(
+                    new PlacedWrite(firstPosition + i, new Item(way.index(), source.shard(), operation), way.views()));
+        }
+        return new WriteRound(writes, JobCounts.NONE, 0);
+    }
+
+    /** None if the index is gone, and its documents with it. The primary checks that the aliases stay as they are now. */
+    private Optional<Way> wayTo(MatchSource source, Catalog catalog, List<IndexTarget> targets) {
+        if (catalog.byUuid(source.shard().indexUuid()) == null) return Optional.empty();
+        IndexTarget now = source.among(targets, order);
+        return Optional.of(new Way(
+                now.index(),
+                Stream.concat(now.aliases().stream(), order.indices().excludingPatterns())
+                        .map(alias -> Addressing.View.of(now.index(), alias))
+                        .toList()));
+    }
+
+    private Operation.Action action(MatchSource source, long position) {
+        if (order.verb() == QueryOrder.Verb.DELETE) return new Operation.Delete();
+        Script script = order.script();
+        return script == null
+                ? new Operation.Update(NO_CHANGES, null, false, false)
+                : new Operation.Scripted(
+                        script, null, false, false, source.index(), order.startMillis(), order.seedAt(position), true);
+    }
+}

@@ -1,0 +1,80 @@
+package io.sluice.rest.byquery;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.mapping.Schemas;
+import io.sluice.memory.MemoryBudget;
+import io.sluice.rest.IndexCreator;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.Survivors;
+import io.sluice.write.Outcome;
+import io.sluice.write.message.ShardReply;
+import io.sluice.write.route.WriteRouter;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** What a job has from its node. */
+public record JobMeans(
+        WriteRouter router, IndexResolver resolver, IndexCreator creator, Schemas schemas, MemoryBudget memory) {
+    /** Null if it has been deleted. */
+    @Nullable
+    IndexMetadata indexOf(ShardId shard) {
+        return resolver.cached().byUuid(shard.indexUuid());
+    }
+
+    /** Refreshes what a job has written to, if it was asked to, and gives those indices. It throws if one that the job named is gone. */
+    List<IndexMetadata> conclude(QueryOrder order, JobProgress progress) {
+        while (true) {
+            Catalog catalog = resolver.cached();
+            if (order.copy() == null) {
+                var _ = order.indices().targets(catalog);
+            }
+            progress.destinations.forEach((name, uuid) -> {
+                if (catalog.byUuid(uuid) == null) throw SluiceException.indexNotFound(name);
+            });
+            List<IndexMetadata> indices = progress.shards.keySet().stream()
+                    .map(ShardId::indexUuid)
+                    .distinct()
+                    .map(catalog::byUuid)
+                    .filter(Objects::nonNull)
+                    .toList();
+            try {
+                if (order.refresh()) await(router.refresh(indices));
+                return indices;
+            } catch (SluiceException e) {
+                if (!Survivors.lostAnIndex(e)) throw e;
+            }
+        }
+    }
+
+    /** Waits for a reply of that kind, and throws the failure that comes in its place. */
+    static <T extends ShardReply> T reply(CompletableFuture<ShardReply> pending, Class<T> kind) {
+        ShardReply reply = await(pending);
+        if (reply instanceof ShardReply.Done done)
+            throw ((Outcome.Failed) done.outcomes().getFirst()).cause();
+        return kind.cast(reply);
+    }
+
+    /** Waits for the future, and throws its failure unwrapped. */
+    static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw Failures.unwrap(e) instanceof RuntimeException cause ? cause : e;
+        }
+    }
+
+    /** Whether the same call may well succeed later. */
+    static boolean passes(SluiceException failure) {
+        return (failure.status() == 429
+                        || failure.type().equals("unavailable_shards_exception")
+                        || (failure.status() == 503 && failure.type().equals("cluster_block_exception")))
+                && !WriteRouter.mayEndNodes(failure);
+    }
+}

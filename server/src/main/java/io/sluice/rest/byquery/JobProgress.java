@@ -1,0 +1,101 @@
+package io.sluice.rest.byquery;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.write.JobCounts;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** What a job's next runner needs to know. Only the job's own thread uses it. */
+final class JobProgress {
+    enum Phase {
+        LISTING,
+        WRITING,
+        /** It has decided to end, and must be told so: the tallies that it has closed look as if they had everything. */
+        CLOSING
+    }
+
+    Phase phase = Phase.LISTING;
+
+    /** Names the parts of the list of matches. */
+    long listing;
+
+    List<Long> partSizes = List.of();
+    long total;
+
+    /** Every match at a lower position is done with. */
+    long done;
+
+    /** Of those that no shard has counted, and the job's own failures. */
+    JobCounts unwritten = JobCounts.NONE;
+
+    boolean cancelled;
+    boolean createdAnIndex;
+    long retries;
+    long throttledMillis;
+
+    /** What each shard last said. A shard is stored here before it is sent anything, so that the last runner can close them all. */
+    final SortedMap<ShardId, JobCounts> shards = new TreeMap<>();
+
+    /** The uuid of the index that each name of a reindex first led to. In another, a repeated write would meet no tally. */
+    final SortedMap<String, String> destinations = new TreeMap<>();
+
+    /**
+     * A match that one runner copied may be gone when the next comes to it, and would then count as a no-op too. So no-ops are at most
+     * what the other counts leave.
+     */
+    JobCounts counts() {
+        JobCounts sum = shards.values().stream().reduce(unwritten, JobCounts::plus);
+        long excess = sum.written() + sum.conflicts() + sum.noops() - total;
+        return excess > 0 ? sum.plus(JobCounts.ofNoops(-Math.min(excess, sum.noops()))) : sum;
+    }
+
+    /** Only the first failure of the job itself is kept, since the others follow from it. */
+    void fail(QueryOrder order, SluiceException cause) {
+        if (!unwritten.hasFailed())
+            unwritten = unwritten.plus(
+                    JobCounts.failed(String.join(",", order.indices().parts()), null, cause));
+    }
+
+    String partName(int number) {
+        return HexFormat.of().toHexDigits(listing) + "-" + number;
+    }
+
+    static JobProgress decode(byte[] state) {
+        JobProgress progress = new JobProgress();
+        if (state.length == 0) return progress;
+        Decoder in = new Decoder(state);
+        progress.phase = in.choice(Phase.values());
+        progress.listing = in.fixedLong();
+        progress.partSizes = in.list(Decoder::number);
+        progress.total = in.number();
+        progress.done = in.number();
+        progress.unwritten = JobCounts.readFrom(in);
+        progress.cancelled = in.flag();
+        progress.createdAnIndex = in.flag();
+        progress.retries = in.number();
+        progress.throttledMillis = in.number();
+        for (int left = in.count(); left > 0; left--) progress.shards.put(ShardId.readFrom(in), JobCounts.readFrom(in));
+        for (int left = in.count(); left > 0; left--) progress.destinations.put(in.string(), in.string());
+        return progress;
+    }
+
+    byte[] encode() {
+        Encoder out = new Encoder().number(phase.ordinal()).fixedLong(listing);
+        unwritten.writeTo(
+                out.list(partSizes, (size, _) -> out.number(size)).number(total).number(done));
+        out.flag(cancelled).flag(createdAnIndex).number(retries).number(throttledMillis);
+        out.list(shards.entrySet(), (shard, _) -> {
+            shard.getKey().writeTo(out);
+            shard.getValue().writeTo(out);
+        });
+        return out.list(
+                        destinations.entrySet(),
+                        (to, _) -> out.string(to.getKey()).string(to.getValue()))
+                .toBytes();
+    }
+}

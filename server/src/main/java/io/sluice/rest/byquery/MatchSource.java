@@ -1,0 +1,81 @@
+package io.sluice.rest.byquery;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.json.Json;
+import io.sluice.rest.IndexTarget;
+import io.sluice.write.Routing;
+import io.sluice.write.SeqNos;
+import io.sluice.write.message.Addressing;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard in which a job looks for matches, and how the request's names reached it.
+ *
+ * @param filter that of its aliases, as JSON
+ * @param chosen the matches, if the query must not run again
+ */
+record MatchSource(
+        String index,
+        ShardId shard,
+        @Nullable String filter,
+        List<String> routing,
+        @Nullable SeqNos chosen) {
+    static Stream<MatchSource> allOf(IndexTarget target, List<String> requested) {
+        IndexMetadata index = target.index();
+        List<String> keys = target.searchRouting(requested);
+        Stream<ShardId> shards = keys.isEmpty()
+                ? index.shardIds().stream()
+                : keys.stream()
+                        .map(key -> index.shard(Routing.shardOf(index, key)))
+                        .distinct();
+        String filter = filterOf(target);
+        return shards.map(shard -> new MatchSource(index.name(), shard, filter, keys, null));
+    }
+
+    /** It is read back first, since the node that took the alias from a client may hold its numbers in other types. */
+    private static @Nullable String filterOf(IndexTarget target) {
+        JsonNode filter = target.filter();
+        return filter == null ? null : text(Json.parse(Json.toBytes(filter)));
+    }
+
+    static String text(JsonNode json) {
+        return new String(Json.toBytes(json), StandardCharsets.UTF_8);
+    }
+
+    MatchSource keepingTo(SeqNos matches) {
+        return new MatchSource(index, shard, filter, routing, matches);
+    }
+
+    /** Throws unless one of the targets still shows the same documents. */
+    IndexTarget among(List<IndexTarget> targets, QueryOrder order) {
+        return targets.stream()
+                .filter(now -> now.index().uuid().equals(shard.indexUuid())
+                        && Objects.equals(filterOf(now), filter)
+                        && now.searchRouting(order.routing()).equals(routing))
+                .findFirst()
+                .orElseThrow(() -> new SluiceException(
+                        503,
+                        Addressing.ALIAS_CHANGED,
+                        order.indices().parts() + " no longer stands for the documents that were chosen in [" + index
+                                + "]"));
+    }
+
+    static MatchSource readFrom(Decoder in) {
+        return new MatchSource(
+                in.string(), ShardId.readFrom(in), in.optionalString(), in.strings(), in.optional(SeqNos::readFrom));
+    }
+
+    void writeTo(Encoder out) {
+        shard.writeTo(out.string(index));
+        out.optionalString(filter).strings(routing).optional(chosen, SeqNos::writeTo);
+    }
+}

@@ -1,0 +1,183 @@
+package io.sluice.rest.byquery;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.StoredScripts;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.json.JsonSize;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.byquery.QueryOrder.Verb;
+import io.sluice.rest.document.Checks;
+import io.sluice.rest.search.BodyParameters;
+import io.sluice.script.Purpose;
+import io.sluice.script.Script;
+import io.sluice.source.SourceFilter;
+import io.sluice.write.WriteCondition;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the three requests. */
+final class OrderParser {
+    /** From {@code slices} on, they say how OpenSearch would go about it, and change nothing that is written. */
+    static final List<String> PARAMS = List.of(
+            "max_docs",
+            "refresh",
+            "wait_for_completion",
+            "requests_per_second",
+            "timeout",
+            "slices",
+            "scroll",
+            "wait_for_active_shards");
+
+    /** Those that a reindex lacks. */
+    static final List<String> BY_QUERY_PARAMS = Stream.of(
+                    List.of("routing", "conflicts", "scroll_size", "request_cache"),
+                    IndexExpression.PARAMS,
+                    BodyParameters.QUERY_STRING)
+            .flatMap(List::stream)
+            .toList();
+
+    private static final int DEFAULT_BATCH = 1_000;
+
+    private final RestRequest request;
+    private final Catalog catalog;
+    private final long startMillis;
+
+    OrderParser(RestRequest request, Catalog catalog, long startMillis) {
+        this.startMillis = startMillis;
+        this.request = request;
+        this.catalog = catalog;
+    }
+
+    QueryOrder parse(Verb verb) {
+        request.memory().add(JsonSize.of(request.body()).treeBytes());
+        if (!request.param("slices", "auto").matches("auto|0*[1-9]\\d{0,8}"))
+            throw SluiceException.illegalArgument(
+                    "[slices] must be a positive integer or the string \"auto\", but was [" + request.param("slices")
+                            + "]");
+        return verb == Verb.REINDEX ? reindex() : inPlace(verb);
+    }
+
+    private QueryOrder inPlace(Verb verb) {
+        ObjectNode json = request.json();
+        BodyParameters.addSoleQueryString(request, json);
+        JsonOptions body = new JsonOptions(json, "[_" + verb.label + "]", SluiceException::parsing);
+        // The high-level Java client sends the search that OpenSearch would run, whose size is only that of a page. One
+        // that comes alone is refused: whoever wrote it may mean max_docs.
+        int batch =
+                body.get("_source") == null ? DEFAULT_BATCH : body.integer("size", DEFAULT_BATCH, 1, Integer.MAX_VALUE);
+        JsonNode query = body.get("query");
+        QueryOrder order = order(
+                verb,
+                body,
+                IndexExpression.explicit(request).withOptions(request),
+                query,
+                request.integer("scroll_size", batch),
+                null);
+        if (query == null && verb == Verb.DELETE) throw SluiceException.invalid("query is missing");
+        return order;
+    }
+
+    private QueryOrder reindex() {
+        var _ = request.requiredBody();
+        ObjectNode json = request.json();
+        // Its older name.
+        if (json.has("size") && !json.has("max_docs")) json.set("max_docs", json.remove("size"));
+        JsonOptions body = options(json, "reindex");
+        JsonOptions source = options(body.get("source"), "source");
+        JsonOptions dest = options(body.get("dest"), "dest");
+        List<String> indices = source.texts("index").stream()
+                .flatMap(names -> Stream.of(names.split(",", -1)))
+                .filter(name -> !name.isEmpty())
+                .toList();
+        JsonNode query = source.get("query");
+        JsonNode fields = source.get("_source");
+        int batch = source.integer("size", DEFAULT_BATCH, 1, Integer.MAX_VALUE);
+        source.finish();
+        if (indices.isEmpty())
+            throw SluiceException.invalid("use _all if you really want to copy from all existing indexes");
+        SourceFilter filter = fields == null ? SourceFilter.ALL : SourceFilter.fromJson(fields);
+        if (!filter.enabled()) throw SluiceException.invalid("_source:false is not supported in this context");
+        return order(Verb.REINDEX, body, IndexExpression.of(indices), query, batch, copy(dest, filter));
+    }
+
+    private QueryOrder.Copy copy(JsonOptions dest, SourceFilter fields) {
+        String index = dest.text("index", "");
+        String opType = dest.text("op_type", "index");
+        String routing = dest.text("routing", "keep");
+        String versions = Checks.versionType(dest.text("version_type", "internal"));
+        dest.finish();
+        if (index.isEmpty()) throw SluiceException.invalid("index must be specified");
+        if (!opType.equals("index") && !opType.equals("create"))
+            throw SluiceException.illegalArgument("opType must be 'create' or 'index', found: [" + opType + "]");
+        if (!routing.equals("keep") && !routing.equals("discard") && !routing.startsWith("="))
+            throw SluiceException.invalid("routing must be unset, [keep], [discard] or [=<some new value>]");
+        if (opType.equals("create") && !versions.equals("internal"))
+            throw SluiceException.invalid("create operations only support internal versioning. use index instead");
+        if (request.flag("require_alias", false) && catalog.byAlias(index).isEmpty())
+            throw new SluiceException(
+                    404,
+                    SluiceException.INDEX_NOT_FOUND,
+                    "[require_alias] request flag is [true] and [" + index + "] is not an alias");
+        WriteCondition.Kind condition = switch (versions) {
+            case "external" -> WriteCondition.Kind.EXTERNAL;
+            case "external_gte" -> WriteCondition.Kind.EXTERNAL_GTE;
+            default -> opType.equals("create") ? WriteCondition.Kind.ABSENT : WriteCondition.Kind.NONE;
+        };
+        return new QueryOrder.Copy(index, condition, routing, fields);
+    }
+
+    private static JsonOptions options(@Nullable JsonNode json, String name) {
+        return new JsonOptions(
+                json == null ? Json.object() : json,
+                "[" + name + "]",
+                reason -> new SluiceException(400, "x_content_parse_exception", reason));
+    }
+
+    private QueryOrder order(
+            Verb verb,
+            JsonOptions body,
+            IndexExpression indices,
+            @Nullable JsonNode query,
+            int batch,
+            QueryOrder.@Nullable Copy copy) {
+        String onConflict = request.param("conflicts", body.text("conflicts", "abort"));
+        long maxDocs = request.number(
+                "max_docs", RestRequest.parseNumber("max_docs", body.text("max_docs", Long.toString(Long.MAX_VALUE))));
+        JsonNode script = verb == Verb.DELETE ? null : body.get("script");
+        body.finish();
+        if (!onConflict.equals("abort") && !onConflict.equals("proceed"))
+            throw SluiceException.illegalArgument(
+                    "conflicts may only be \"proceed\" or \"abort\" but was [" + onConflict + "]");
+        if (maxDocs < 1) throw SluiceException.illegalArgument("[max_docs] must be at least 1");
+        if (batch < 1) throw SluiceException.illegalArgument("[scroll_size] must be at least 1");
+        return new QueryOrder(
+                verb,
+                indices,
+                request.routingKeys(),
+                query == null ? "{\"match_all\":{}}" : MatchSource.text(query),
+                script == null ? null : compiled(script),
+                maxDocs,
+                onConflict.equals("proceed"),
+                request.flag("refresh", false),
+                batch,
+                startMillis,
+                ThreadLocalRandom.current().nextLong(),
+                copy);
+    }
+
+    private Script compiled(JsonNode json) {
+        Script script = Script.parse(
+                json,
+                id -> Optional.ofNullable(catalog.scripts().source(id)).orElseThrow(() -> StoredScripts.missing(id)));
+        var _ = script.compile(Purpose.WRITE);
+        return script;
+    }
+}

@@ -1,0 +1,290 @@
+package io.sluice.rest.byquery;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.job.JobRecord;
+import io.sluice.job.JobRun;
+import io.sluice.job.JobService;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.Errors;
+import io.sluice.rest.Survivors;
+import io.sluice.rest.byquery.JobProgress.Phase;
+import io.sluice.rest.byquery.Treatment.WriteRound;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
+import io.sluice.write.JobCounts;
+import io.sluice.write.MatchPage;
+import io.sluice.write.Outcome;
+import io.sluice.write.route.Age;
+import io.sluice.write.route.WriteRouter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One runner's work on a job that is in the bucket: it lists the matches, writes them in rounds, and closes the shards' tallies. */
+final class QueryJob {
+    /** So many are no more than one bulk. */
+    static final int FEW_MATCHES = 1_000;
+
+    /** A round ends with a wait for the log, so it must give each shard several times as long to work. */
+    private static final long ROUND_BYTES_PER_SHARD = 32 << 20;
+
+    /** Of the node's memory for requests. */
+    private static final int ROUNDS_PER_BUDGET = 8;
+
+    private static final long RETRY_MILLIS = 250;
+
+    private final JobMeans means;
+    private final QueryOrder order;
+    private final List<MatchSource> sources;
+    private final JobRun run;
+    private final JobProgress progress;
+    private final Treatment treatment;
+    private final TalliedWrites writes;
+
+    /** The part of the list that is in memory, and its first position. */
+    private List<ListedMatch> part = List.of();
+
+    private long partStart;
+    private int roundSize = FEW_MATCHES;
+
+    /** A round that is being written while the next is prepared. */
+    private record Flight(long end, JobCounts unwritten, CompletableFuture<TalliedWrites.Sent> sent) {}
+
+    private @Nullable Flight flight;
+
+    QueryJob(JobMeans means, QueryOrder order, List<MatchSource> sources, JobRun run) {
+        this.means = means;
+        this.order = order;
+        this.sources = sources;
+        this.run = run;
+        progress = JobProgress.decode(run.state());
+        treatment = Treatment.of(means, order, sources, progress);
+        writes = new TalliedWrites(means, run, order.proceeds());
+    }
+
+    /** The first runner brings the listing that the request has begun. */
+    ObjectNode run(@Nullable MatchListing begun) {
+        try {
+            // Its catalog may not have the job's indices yet, which would then pass for deleted.
+            while (begun == null
+                    && attempt(() -> JobMeans.await(means.resolver().latest())).isEmpty()) run.requireLease();
+            if (progress.phase == Phase.LISTING) list(begun);
+            if (progress.phase == Phase.WRITING) write();
+        } catch (CancellationException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            progress.fail(order, Errors.explain(e));
+        }
+        land();
+        if (progress.phase != Phase.CLOSING) {
+            progress.cancelled = run.wishes().cancelled();
+            progress.phase = Phase.CLOSING;
+            run.save(snapshot());
+        }
+        progress.shards.putAll(writes.close(progress.shards.keySet()));
+        try {
+            while (attempt(() -> means.conclude(order, progress)).isEmpty()) run.requireLease();
+        } catch (SluiceException e) {
+            progress.fail(order, e);
+        }
+        run.report(snapshot());
+        return new JobAnswers(order, progress, run.wishes().rate()).result();
+    }
+
+    /** Empty, after a pause, if the work fails in a way that passes. */
+    private <T> Optional<T> attempt(Supplier<T> work) {
+        try {
+            return Optional.of(work.get());
+        } catch (SluiceException e) {
+            if (!JobMeans.passes(e)) throw e;
+            JobRun.sleep(RETRY_MILLIS);
+            return Optional.empty();
+        }
+    }
+
+    /** Nothing has been written yet, so a listing that a primary has lost can start again. */
+    private void list(@Nullable MatchListing begun) {
+        for (MatchListing listing = begun; progress.phase == Phase.LISTING && goesOn(); listing = null) {
+            try {
+                store(listing != null ? listing : new MatchListing(means, order, sources, Age.NONE));
+            } catch (SluiceException e) {
+                if (!JobMeans.passes(e) && !e.type().equals(MatchPage.LOST) && !Survivors.lostAnIndex(e)) throw e;
+                JobRun.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    private void store(MatchListing listing) {
+        progress.listing = ThreadLocalRandom.current().nextLong();
+        progress.total = listing.total();
+        run.report(snapshot());
+        List<Long> sizes = new ArrayList<>();
+        CompletableFuture<?> stored = CompletableFuture.completedFuture(true);
+        long listed = 0;
+        while (listed < order.mostMatches()) {
+            if (!goesOn()) return;
+            List<ListedMatch> next = listing.next();
+            if (next.isEmpty()) break;
+            String name = progress.partName(sizes.size());
+            JobMeans.await(stored);
+            stored = JobService.aside(() -> {
+                run.putPart(name, ListedMatch.encode(next));
+                return true;
+            });
+            if (sizes.isEmpty()) part = next;
+            sizes.add((long) next.size());
+            listed += next.size();
+        }
+        JobMeans.await(stored);
+        // A deleted index lists nothing, which must not pass for a whole copy.
+        for (MatchSource source : sources) {
+            if (order.copy() != null && means.indexOf(source.shard()) == null)
+                progress.fail(order, SluiceException.indexNotFound(source.index()));
+        }
+        progress.total = listed;
+        progress.partSizes = sizes;
+        // It is saved along with the first round's shards.
+        progress.phase = Phase.WRITING;
+    }
+
+    private boolean goesOn() {
+        run.requireLease();
+        return !run.wishes().cancelled() && !progress.counts().hasFailed();
+    }
+
+    private void write() {
+        try (MemoryClaim listMemory = means.memory().open()) {
+            while (goesOn()) {
+                long from = flight == null ? progress.done : flight.end();
+                long wanted = limit() - from;
+                if (wanted <= 0 && flight == null) return;
+                if (wanted <= 0) land();
+                else writeRound(from, wanted, listMemory);
+            }
+        }
+    }
+
+    /**
+     * The position up to which it may write. That only grows, and by no more than the matches before it that were left unwritten, so
+     * however runners overlap they write no more than {@code max_docs}.
+     */
+    private long limit() {
+        JobCounts counts = progress.counts();
+        return Math.min(
+                progress.total, Math.min(progress.total, order.maxDocs()) + counts.conflicts() + counts.noops());
+    }
+
+    private void writeRound(long from, long wanted, MemoryClaim listMemory) {
+        Moment began = Moment.now(Clock.SYSTEM);
+        double rate = run.wishes().rate();
+        // A round cannot be much shorter than a second, so a high rate needs more than one batch in it.
+        long size = rate == JobRecord.Wishes.UNLIMITED
+                ? roundSize
+                : Math.min(roundSize, Math.max(1, (long) rate / order.batchSize()) * order.batchSize());
+        List<ListedMatch> matches = matches(from, (int) Math.min(size, wanted), listMemory);
+        try (MemoryClaim memory = means.memory().open()) {
+            WriteRound round = prepare(matches, from, memory);
+            land();
+            if (round == null || progress.done != from || !goesOn()) return;
+            enlist(round);
+            flight = new Flight(
+                    from + matches.size(), round.unwritten(), JobService.aside(() -> writes.send(round.writes())));
+            memory.holdUntil(flight.sent());
+            long bytes = Math.min(
+                    ROUND_BYTES_PER_SHARD * Math.max(1, progress.shards.size()),
+                    means.memory().limitBytes() / ROUNDS_PER_BUDGET);
+            roundSize = Math.clamp(
+                    bytes * matches.size() / Math.max(1, round.costBytes()),
+                    1,
+                    Math.min(4 * roundSize, MatchListing.PART_MATCHES));
+        }
+        throttle(began, matches.size());
+    }
+
+    /** Null if it has to be tried again, which is then done with fewer. */
+    private @Nullable WriteRound prepare(List<ListedMatch> matches, long from, MemoryClaim memory) {
+        try {
+            WriteRound round = treatment.prepare(matches, from);
+            memory.add(round.costBytes());
+            return round;
+        } catch (SluiceException e) {
+            if (!JobMeans.passes(e) && (e.status() != 413 || matches.size() == 1)) throw e;
+            roundSize = Math.max(1, matches.size() / 4);
+            JobRun.sleep(RETRY_MILLIS);
+            return null;
+        }
+    }
+
+    /** Up to so many, and fewer at the end of a part. */
+    private List<ListedMatch> matches(long from, int most, MemoryClaim memory) {
+        if (from < partStart || from >= partStart + part.size()) {
+            int number = 0;
+            for (partStart = 0; partStart + progress.partSizes.get(number) <= from; number++)
+                partStart += progress.partSizes.get(number);
+            part = ListedMatch.decode(run.part(progress.partName(number)));
+            memory.force(ListedMatch.memoryBytes(part) - memory.bytes());
+        }
+        int offset = (int) (from - partStart);
+        return part.subList(offset, Math.min(part.size(), offset + most));
+    }
+
+    private void enlist(WriteRound round) {
+        int known = progress.shards.size();
+        round.writes().stream()
+                .map(write -> write.item().shard())
+                .distinct()
+                .forEach(shard -> progress.shards.putIfAbsent(shard, JobCounts.NONE));
+        if (progress.shards.size() > known) run.save(snapshot());
+    }
+
+    /** Waits for the round that is being written. One that was misdirected is prepared again, from a newer catalog. */
+    private void land() {
+        Flight landing = flight;
+        if (landing == null) return;
+        flight = null;
+        TalliedWrites.Sent sent = JobMeans.await(landing.sent());
+        progress.shards.putAll(sent.counts());
+        progress.retries += sent.retries();
+        if (sent.isWhole()) {
+            progress.done = landing.end();
+            progress.unwritten = progress.unwritten.plus(landing.unwritten());
+        }
+        SluiceException refusal = sent.refusal();
+        if (refusal != null && WriteRouter.isMisdirected(new Outcome.Failed(refusal))) {
+            var _ = attempt(() -> JobMeans.await(means.resolver().latest()));
+        } else if (refusal != null) progress.fail(order, refusal);
+        run.report(snapshot());
+    }
+
+    /** A new rate takes effect at once. */
+    private void throttle(Moment began, int matches) {
+        BooleanSupplier early =
+                () -> began.ageMillis() < matches * 1_000.0 / run.wishes().rate();
+        if (!early.getAsBoolean()) return;
+        land();
+        if (progress.done == progress.total || progress.counts().written() >= order.maxDocs() || !goesOn()) return;
+        long before = began.ageMillis();
+        while (early.getAsBoolean() && goesOn()) {
+            double rate = run.wishes().rate();
+            run.report(snapshot((long) (matches * 1_000.0 / rate + System.currentTimeMillis() - began.ageMillis())));
+            run.pauseWhile(() -> early.getAsBoolean() && run.wishes().rate() == rate);
+        }
+        progress.throttledMillis += began.ageMillis() - before;
+    }
+
+    private JobRecord.Progress snapshot() {
+        return snapshot(0);
+    }
+
+    private JobRecord.Progress snapshot(long pausedUntilMillis) {
+        return new JobRecord.Progress(
+                progress.encode(), new JobAnswers(order, progress, run.wishes().rate()).status(), pausedUntilMillis);
+    }
+}

@@ -1,0 +1,111 @@
+package io.sluice.rest.byquery;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.error.SluiceException;
+import io.sluice.job.JobRecord;
+import io.sluice.job.JobRun;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.byquery.Treatment.PlacedWrite;
+import io.sluice.rest.byquery.Treatment.WriteRound;
+import io.sluice.write.JobCounts;
+import io.sluice.write.MatchPage;
+import io.sluice.write.Outcome;
+import io.sluice.write.message.Addressing;
+import io.sluice.write.route.WriteRouter;
+import io.sluice.write.route.WriteRouter.Item;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a few matches as one bulk, for a client that waits. Shops send such a request for every edit of a product, and keeping each
+ * in the bucket and in its shards' tallies would cost more than its work.
+ */
+final class ShortJob {
+    /** For how long it waits out a primary that is overloaded. */
+    private static final int MAX_REFUSED_SECONDS = 90;
+
+    private final JobMeans means;
+    private final QueryOrder order;
+    private final Duration timeout;
+    private final JobProgress progress = new JobProgress();
+
+    ShortJob(JobMeans means, QueryOrder order, Duration timeout) {
+        this.means = means;
+        this.order = order;
+        this.timeout = timeout;
+    }
+
+    /** Null, with nothing written, if the documents are too large to take at once. */
+    @Nullable
+    ObjectNode run(List<MatchSource> sources, MatchListing listing) {
+        List<ListedMatch> matches = new ArrayList<>();
+        progress.total = Math.min(listing.total(), order.mostMatches());
+        try (MemoryClaim memory = means.memory().open()) {
+            WriteRound round;
+            try {
+                for (List<ListedMatch> part = listing.next(); !part.isEmpty(); part = listing.next()) {
+                    matches.addAll(part.subList(0, (int) Math.min(part.size(), progress.total - matches.size())));
+                    if (matches.size() == progress.total) break;
+                }
+                round = Treatment.of(means, order, sources, progress).prepare(matches, 0);
+                memory.add(round.costBytes());
+                // The router counts them from here on.
+                memory.release(round.costBytes());
+            } catch (SluiceException e) {
+                if (e.status() == 429 || e.status() == 413 || e.type().equals(MatchPage.LOST)) return null;
+                throw e;
+            }
+            progress.done = matches.size();
+            progress.unwritten = round.unwritten();
+            try {
+                round.writes().stream()
+                        .collect(Collectors.groupingBy(PlacedWrite::views, LinkedHashMap::new, Collectors.toList()))
+                        .forEach(this::write);
+                var _ = means.conclude(order, progress);
+            } catch (SluiceException e) {
+                progress.fail(order, e);
+            }
+        }
+        return new JobAnswers(order, progress, JobRecord.Wishes.UNLIMITED).result();
+    }
+
+    private void write(List<Addressing.View> views, List<PlacedWrite> writes) {
+        List<Item> left = writes.stream().map(PlacedWrite::item).toList();
+        for (int waited = 0; !left.isEmpty(); waited++) {
+            if (waited > 0) {
+                progress.retries++;
+                JobRun.sleep(1_000);
+            }
+            List<Outcome> outcomes = JobMeans.await(
+                            means.router().execute(left, views, WriteRouter.Refresh.NO, timeout))
+                    .outcomes();
+            List<Item> refused = new ArrayList<>();
+            for (int i = 0; i < left.size(); i++) {
+                Outcome outcome = outcomes.get(i);
+                if (outcome.isRefusal() && !WriteRouter.isMisdirected(outcome) && waited < MAX_REFUSED_SECONDS)
+                    refused.add(left.get(i));
+                else count(left.get(i), outcome);
+            }
+            left = refused;
+        }
+    }
+
+    /** What a deleted index fails with is no failure, since its documents are gone too. Its name is judged at the end. */
+    private void count(Item item, Outcome outcome) {
+        if (outcome instanceof Outcome.Failed(SluiceException cause)) {
+            if (means.indexOf(item.shard()) == null) return;
+            if (cause.type().equals(Addressing.ALIAS_CHANGED)) {
+                progress.fail(order, new SluiceException(503, cause.type(), cause.reason()));
+                return;
+            }
+        }
+        progress.shards.merge(
+                item.shard(),
+                JobCounts.of(item.index().name(), item.operation(), outcome, order.proceeds()),
+                JobCounts::plus);
+    }
+}

@@ -1,0 +1,38 @@
+package io.sluice.rest.byquery;
+
+import io.sluice.write.JobCounts;
+import io.sluice.write.message.Addressing;
+import io.sluice.write.route.WriteRouter.Item;
+import java.util.List;
+
+/** What a job does to its matches. One thread at a time calls it, and may wait in it. */
+interface Treatment {
+    /**
+     * The write for the match at a position.
+     *
+     * @param views what its primary must find unchanged. They are the same for all writes of a round to one index
+     */
+    record PlacedWrite(long position, Item item, List<Addressing.View> views) {}
+
+    /**
+     * The writes for some matches, by position.
+     *
+     * @param unwritten counts the matches that need no write or can have none
+     * @param readBytes of the sources that were read for it
+     */
+    record WriteRound(List<PlacedWrite> writes, JobCounts unwritten, long readBytes) {
+        long costBytes() {
+            return readBytes
+                    + writes.stream()
+                            .mapToLong(write -> write.item().operation().costBytes())
+                            .sum();
+        }
+    }
+
+    static Treatment of(JobMeans means, QueryOrder order, List<MatchSource> sources, JobProgress progress) {
+        return order.copy() == null ? new InPlace(means, order, sources) : new Copying(means, order, sources, progress);
+    }
+
+    /** It writes no document, so it can be called again after a failure that {@link JobMeans#passes}. */
+    WriteRound prepare(List<ListedMatch> matches, long firstPosition);
+}
