@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the terms of one shard that a fuzzy word stands for: the same that Lucene would, with the same boosts. */
 final class Neighbours {
     /** Running a fuzzy word's automaton on a segment costs about as much as reading one in so many of its terms. */
-    private static final int TERMS_A_TERM_READ = 16;
+    private static final int TERMS_A_TERM_READ = 32;
 
     private static final int TERMS_AN_AUTOMATON = 4_096;
 

@@ -47,6 +47,9 @@ final class Vocabularies {
         /** What searches have spent on the file, in terms read. Counts that race may be lost. */
         private long spent;
 
+        /** Only reading it tells, so it is not tried again. */
+        private volatile boolean tooLarge;
+
         private Slot(Key key) {
             this.key = key;
         }
@@ -60,7 +63,8 @@ final class Vocabularies {
         Vocabulary after(long work, LeafReader segment) throws IOException {
             long count = Terms.getTerms(segment, key.field).size();
             spent += work;
-            if (held != null || count < 0 || spent < count || !reading.compareAndSet(false, true)) return held;
+            if (held != null || tooLarge || count < 0 || spent < count || !reading.compareAndSet(false, true))
+                return held;
             if (count <= MOST_TERMS_READ_AT_ONCE) read(segment);
             else LiveSegment.of(segment).buildAside(this::read);
             return held;
@@ -72,7 +76,9 @@ final class Vocabularies {
                 long maxBytes = Math.min(1 << 30, slots.limitBytes() / LEAST_VOCABULARIES);
                 long bytes = Math.min(maxBytes, Vocabulary.guessBytes(terms.size()));
                 try (HeapCache.Room room = slots.roomToBuild(bytes)) {
-                    if (room != null) held = Vocabulary.read(terms, key.ofCodes, Math.min(maxBytes, 4 * bytes));
+                    if (room == null) return;
+                    held = Vocabulary.read(terms, key.ofCodes, Math.min(maxBytes, 4 * bytes));
+                    tooLarge = held == null;
                 }
                 slots.put(key, this);
             } finally {
