@@ -52,6 +52,8 @@ find_flags_of_a_node() {
   heap_bytes=$("$JAVA_HOME/bin/java" ${1:+"-Xmx$1"} -XX:+PrintFlagsFinal -version 2>/dev/null | awk '$2 == "MaxHeapSize" { print $4 }') || true
   if ((${heap_bytes:-0} > 8 << 30)) && [[ $OSTYPE != linux* || $(nproc) -ge 4 ]]; then
     collector=(-XX:+UseZGC)
+    # Its heap is shared memory. Where the host gives that no huge pages, asking would only print a warning.
+    if grep -qsF '[advise]' /sys/kernel/mm/transparent_hugepage/shmem_enabled; then collector+=(-XX:+UseTransparentHugePages); fi
     return
   fi
   # A pause takes about as long however small the young generation is, so G1 gets the whole heap and a goal that it meets.

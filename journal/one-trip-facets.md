@@ -32,7 +32,8 @@ Faceted searches alone, which are 38% of the mix. The first and third rows gave 
 | After both, with the same checksum | 0.55 | 0.16 | 0.05 | 0.08 | 0.003 |
 
 The standard traffic is unchanged. On `bench/thin` with 4M listings and no repeats, side by side, facets with words took 13.3 and 16.6 ms before, and 13.2 and 16.7 after. Those without took 5.2 and 6.2, and then 5.2 and 6.4.
-Nested facets and small heaps were tested for their answers, and not timed.
+With a heap of 600 MB on 4M listings, a faceted search took 2.63 ms against 2.47 before, with the new code for matching as well. The model found none wrong of 600 answers there, and of 1,500 on real product text.
+Nested facets were tested for their answers, and not timed.
 
 **Around the counts.** Hash tables, and listing and copying counts for each tier of segments, were a fifth. An array now begins after a twenty-fourth as many steps as there are terms, and not a half. Its best terms are found in one scan.
 A kept count is a list and not a table. Tiers are measured from the largest segment, since a fixed boundary at 1M documents had cut this shard in two.
@@ -92,8 +93,19 @@ We had expected 40 µs a segment, or a tenth. What looked like the cost of enter
 Weighed by their matches, 35% of the large counts were found kept, 47% were of a new query, 17% of a known query with other facets, and 1% had been evicted. None was too old to correct. So more room would gain nothing in the first minutes,
 and keeping each facet apart 0.05 ms at most.
 
+## Huge pages and the collector
+
+| The mix, in two pairs on the same four cores | A search | Reading rows |
+|---|---|---|
+| G1 on huge pages, which is what a heap of up to 8 GB gets | 3.74; 4.03 | 0.25; 0.27 |
+| ZGC, which a larger one gets, in the first pair | **4.95** | 0.44 |
+| G1 without huge pages, in the second | 4.68 | 0.47 |
+
+**So a full-size node's searches cost a third more than these figures**, and about half of that is the size of pages. ZGC's heap is shared memory, which gets huge pages only if the host's `shmem_enabled` allows it.
+A node now asks for them where it does. This machine does not, so that was never run.
+
 ## Next
 
 1. Keep each request's last sort key or score, start the next ranking just below it, and rank again if the page comes out short. That is exact with no log of changes. By estimate it gains 0.06 ms of the mix, and keeping the finalists too twice that.
-2. A heap of over 8 GB runs ZGC, whose shared memory gets no huge pages unless the host sets `shmem_enabled`. By the first table, every scattered read there costs three to five times as much. No search was timed so.
+2. Time ZGC with huge pages, and G1's pauses with a heap of 24 GB under this traffic. Full-size nodes have more to gain there than from anything else here.
 3. With 62 updates a second and no searches, a node took 47 ms a second compiling, 37 in its fibers and the S3 client, 11 patrolling files, 8 flushing, 5 applying writes and 5 as the controller. That was two minutes after a load. None of it was changed.
