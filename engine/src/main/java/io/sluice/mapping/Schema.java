@@ -14,6 +14,7 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedObject;
 import io.sluice.mapping.field.MappedText;
+import io.sluice.mapping.field.Similarities;
 import io.sluice.source.Wildcards;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.similarities.Similarity;
 import org.jspecify.annotations.Nullable;
 
 /** One version of an index's mapping, compiled. Immutable. Whatever is wrong with a mapping is a 400. */
@@ -35,6 +37,7 @@ public final class Schema {
     private final Map<String, MappedField> fields;
     private final Map<String, MappedObject> nested;
     private final int roomForFields;
+    private final Similarity similarity;
     private final Map<String, MappedField> metadataFields;
     private final Map<String, List<String>> copySources = new HashMap<>();
     private final Shapes shapes = new Shapes(this);
@@ -46,6 +49,7 @@ public final class Schema {
         root = compiler.root(expanded);
         fields = compiler.fields();
         nested = compiler.nested();
+        similarity = Similarities.of(fields.values());
         roomForFields = rules.maxFields() - compiler.counted();
         for (MappedField field : fields.values()) {
             for (String target : field.copyTo())
@@ -191,6 +195,11 @@ public final class Schema {
 
     public boolean routingRequired() {
         return mappings().has("_routing");
+    }
+
+    /** Scores each field's terms as its mapping says. */
+    public Similarity similarity() {
+        return similarity;
     }
 
     public IndexRules rules() {

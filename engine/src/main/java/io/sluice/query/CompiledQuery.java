@@ -1,5 +1,6 @@
 package io.sluice.query;
 
+import java.util.Map;
 import org.apache.lucene.search.Query;
 
 /**
@@ -7,5 +8,6 @@ import org.apache.lucene.search.Query;
  *
  * @param phraseBytes what its long phrases take each time that it runs, which only compiling it claims
  * @param lists about how many other lists of documents it reads at once. One query has too few to count.
+ * @param named its parts that have a {@code _name}
  */
-public record CompiledQuery(Query query, boolean usesNow, long phraseBytes, int lists) {}
+public record CompiledQuery(Query query, boolean usesNow, long phraseBytes, int lists, Map<String, Query> named) {}

@@ -36,7 +36,8 @@ record GeoQueries(QueryScope scope) {
     Query distance(JsonNode body, JsonOptions options) {
         String name = fieldName(body, options);
         GeoPoint centre = GeoPoint.parse(options.require(name));
-        double metres = metres(options);
+        double metres = metres(options, "distance");
+        if (metres <= 0) throw options.invalid("distance", "must be greater than zero");
         options.choice("distance_type", DistanceType.ARC);
         return on(name, options, LatLonPoint.newDistanceQuery(name, centre.latitude(), centre.longitude(), metres));
     }
@@ -95,12 +96,12 @@ record GeoQueries(QueryScope scope) {
         return names.getFirst();
     }
 
-    private static double metres(JsonOptions options) {
-        Matcher distance = DISTANCE.matcher(options.requireText("distance").strip());
-        if (!distance.matches()) throw options.invalid("distance", "must be a number and a unit");
+    static double metres(JsonOptions options, String name) {
+        Matcher distance = DISTANCE.matcher(options.requireText(name).strip());
+        if (!distance.matches()) throw options.invalid(name, "must be a number and a unit");
         double metres = Double.parseDouble(distance.group(1)) * DistanceUnit.metres(distance.group(2));
-        if (Double.isNaN(metres)) throw options.invalid("distance", "must have a known unit");
-        if (metres <= 0) throw options.invalid("distance", "must be greater than zero");
+        if (Double.isNaN(metres)) throw options.invalid(name, "must have a known unit");
+
         return metres;
     }
 

@@ -21,8 +21,10 @@ import io.sluice.query.text.MatchType;
 import io.sluice.query.text.MinimumShouldMatch;
 import io.sluice.script.Purpose;
 import io.sluice.script.Script;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -42,6 +44,7 @@ public final class QueryCompiler {
 
     private final QueryScope scope;
     private final NestedQueries nested;
+    private Map<String, Query> named = Map.of();
     private int depth;
 
     private QueryCompiler(QueryScope scope) {
@@ -56,12 +59,13 @@ public final class QueryCompiler {
 
     private static CompiledQuery compile(Schema schema, JsonNode query, long nowMillis, boolean compact) {
         var scope = new QueryScope(schema, nowMillis, compact);
+        var compiler = new QueryCompiler(scope);
         try {
-            Query compiled =
-                    Queries.requireFiniteBoosts(Automatons.sharingEffort(() -> new QueryCompiler(scope).query(query)));
+            Query compiled = Queries.requireFiniteBoosts(Automatons.sharingEffort(() -> compiler.query(query)));
             if (scope.phrases().mostBytes() > 0)
                 RequestWork.claim(scope.phrases().bytesFor(compiled));
-            return new CompiledQuery(compiled, scope.usedNow(), scope.phrases().mostBytes(), scope.lists());
+            return new CompiledQuery(
+                    compiled, scope.usedNow(), scope.phrases().mostBytes(), scope.lists(), compiler.named);
         } catch (IndexSearcher.TooManyClauses e) {
             if (scope.hasSpelledOut()) return compile(schema, query, nowMillis, true);
             throw new SluiceException(
@@ -93,8 +97,11 @@ public final class QueryCompiler {
             case "dis_max" -> boosted(type, body, this::disMax);
             case "boosting" -> boosted(type, body, this::boosting);
             case "function_score" -> boosted(type, body, new ScoreFunctionParser(this, scope)::functionScore);
-            case "script_score" -> new ScoreFunctionParser(this, scope).scriptScore(QueryScope.options(body, type));
+            case "script_score" ->
+                named(QueryScope.options(body, type), new ScoreFunctionParser(this, scope)::scriptScore);
             case "script" -> boosted(type, body, this::script);
+            case "rank_feature" -> boosted(type, body, new FeatureQueries(scope)::rankFeature);
+            case "more_like_this" -> boosted(type, body, options -> new LikenessParser(scope, options).query());
             case "match_all" -> boosted(type, body, _ -> leaf(MatchAllDocsQuery.INSTANCE));
             case "match_none" -> boosted(type, body, _ -> leaf(MatchNoDocsQuery.INSTANCE));
             case "ids" -> boosted(type, body, new TermQueries(scope)::ids);
@@ -179,7 +186,7 @@ public final class QueryCompiler {
     }
 
     /** A query of the shape {field: {options}}, or {field: value} if one option may stand alone. */
-    private static Query onField(
+    private Query onField(
             String type, JsonNode body, @Nullable String mainOption, BiFunction<String, JsonOptions, Query> compiler) {
         if (!body.isObject() || body.size() != 1)
             throw SluiceException.parsing("[" + type + "] query must name exactly one field");
@@ -191,10 +198,19 @@ public final class QueryCompiler {
         return boosted(type, full, options -> compiler.apply(field, options));
     }
 
-    private static Query boosted(String type, JsonNode body, Function<JsonOptions, Query> compiler) {
-        JsonOptions options = QueryScope.options(body, type);
-        Query query = Queries.boost(compiler.apply(options), Queries.factor(options, "boost", 1));
+    private Query boosted(String type, JsonNode body, Function<JsonOptions, Query> compiler) {
+        return named(
+                QueryScope.options(body, type),
+                options -> Queries.boost(compiler.apply(options), Queries.factor(options, "boost", 1)));
+    }
+
+    private Query named(JsonOptions options, Function<JsonOptions, Query> compiler) {
+        String name = options.text("_name");
+        Query query = compiler.apply(options);
         options.finish();
+        if (name == null) return query;
+        if (named.isEmpty()) named = new HashMap<>();
+        named.put(name, query);
         return query;
     }
 }

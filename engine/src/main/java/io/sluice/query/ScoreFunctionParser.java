@@ -3,11 +3,15 @@ package io.sluice.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.ValueFormat;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.QueryScope;
+import io.sluice.query.score.DistanceDecay;
 import io.sluice.query.score.FunctionScoreQuery;
+import io.sluice.query.score.RandomScore;
 import io.sluice.query.score.ScoreFunction;
 import io.sluice.query.score.ScoreFunction.Curve;
 import io.sluice.query.score.ScoreFunction.Modifier;
@@ -35,6 +39,8 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
             JsonOptions function = QueryScope.options(entry, "function_score");
             JsonNode filter = function.get("filter");
             Scoring.Part part = part(function, filter == null ? null : filter(filter));
+            // It would show only in an explanation.
+            function.text("_name");
             function.finish();
             if (part == null) throw options.error("has an entry in [functions] with no function");
             parts.add(part);
@@ -94,6 +100,8 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
             functions.add(scripted(inner));
             inner.finish();
         }
+        JsonNode random = options.get("random_score");
+        if (random != null) functions.add(random(QueryScope.options(random, "random_score")));
         for (Curve curve : Curve.values()) {
             String name = curve.name().toLowerCase(Locale.ROOT);
             JsonNode decay = options.get(name);
@@ -106,6 +114,19 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
                 filter,
                 functions.isEmpty() ? new ScoreFunction.Constant(1) : functions.getFirst(),
                 Queries.factor(options, "weight", 1));
+    }
+
+    private ScoreFunction random(JsonOptions options) {
+        String seed = options.text("seed");
+        String name = options.text("field", "_id");
+        options.finish();
+        if (seed == null) return new RandomScore(Long.hashCode(scope.now()), null);
+        MappedField field = scope.field(name);
+        if (field == null)
+            throw QueryScope.failure(
+                    "Field [" + name + "] is not mapped and cannot be used as a source of random numbers.");
+        field.requireDocValues();
+        return new RandomScore(seed.hashCode(), field);
     }
 
     private ScoreFunction fieldValue(JsonOptions options) {
@@ -129,6 +150,7 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
         JsonOptions options =
                 QueryScope.options(outer.require(name), curve.name().toLowerCase(Locale.ROOT));
         outer.finish();
+        if (scope.field(name) instanceof MappedGeoPoint places) return byDistance(places, curve, options);
         MappedField field = numeric(name);
         ValueFormat format = field.format(null, null);
         boolean date = field.type().equals("date");
@@ -137,11 +159,22 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
                 : format.parse(format.asInDocuments(options.require("origin")), scope::now);
         double scale = distance(format, date, options.require("scale"));
         double offset = options.text("offset", "0").equals("0") ? 0 : distance(format, date, options.require("offset"));
+        return new ScoreFunction.Decay(field, curve, origin, offset, scale, decayOf(options, scale, offset));
+    }
+
+    private static ScoreFunction byDistance(MappedGeoPoint places, Curve curve, JsonOptions options) {
+        GeoPoint origin = GeoPoint.parse(options.require("origin"));
+        double scale = GeoQueries.metres(options, "scale");
+        double offset = options.get("offset") == null ? 0 : GeoQueries.metres(options, "offset");
+        return new DistanceDecay(places, curve, origin, offset, scale, decayOf(options, scale, offset));
+    }
+
+    private static double decayOf(JsonOptions options, double scale, double offset) {
         double decay = options.number("decay", 0.5);
         options.finish();
         if (!(scale > 0 && offset >= 0 && decay > 0 && decay < 1))
             throw options.error("needs scale > 0, offset >= 0 and 0 < decay < 1");
-        return new ScoreFunction.Decay(field, curve, origin, offset, scale, decay);
+        return decay;
     }
 
     /** A span of time such as {@code 10d} is the date that long after the epoch. */

@@ -41,7 +41,9 @@ public class StoppableSearcher extends IndexSearcher {
 
     /** One for the same request. */
     public StoppableSearcher on(IndexReader reader) {
-        return new StoppableSearcher(reader, open);
+        var other = new StoppableSearcher(reader, open);
+        other.setSimilarity(getSimilarity());
+        return other;
     }
 
     @Override

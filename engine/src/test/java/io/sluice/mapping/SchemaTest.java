@@ -66,7 +66,7 @@ class SchemaTest {
             {'': {'type': 'long'}}                                        | illegal_argument | empty
             {'x': {'type': 'geo_shape'}}                                  | mapper_parsing   | [geo_shape]
             {'x': {'type': 'long', 'colour': 1}}                          | mapper_parsing   | [colour]
-            {'x': {'type': 'text', 'fielddata': true}}                    | mapper_parsing   | [fielddata]
+            {'x': {'type': 'text', 'similarity': 'flat'}} | mapper_parsing | [flat]
             {'x': {'type': 'text', 'analyzer': 'klingon'}}                | mapper_parsing   | [klingon]
             {'x': {'type': 'long', 'null_value': 'none'}}                 | mapper_parsing   | [null_value]
             {'x': {'type': 'date', 'format': 'nonsense'}}                 | mapper_parsing   | [nonsense]

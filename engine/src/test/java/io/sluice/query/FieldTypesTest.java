@@ -66,7 +66,7 @@ class FieldTypesTest {
             {'geo_bounding_box': {'at': {'top_left': '0,0', 'bottom_right': '1,1'}}}    | top below
             {'term': {'at': '0,0'}}                                                     | geo query
             {'term': {'kept': 'YQ=='}}                                                  | does not support searching
-            {'function_score': {'exp': {'at': {'origin': '0,0', 'scale': '5km'}}}}      | do not support field [at] of type [geo_point]
+            {'function_score': {'field_value_factor': {'field': 'at'}}}      | do not support field [at] of type [geo_point]
             {'term': {'half': 70000}}                                                   | finite
             """)
     void refuses(String query, String words) {

@@ -141,7 +141,7 @@ class QueryCompilerTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             {'span_term': {'title': 'a'}}                            ; parsing_exception          ; [span_term]
-            {'match_all': {'_name': 'a'}}                            ; parsing_exception          ; [_name]
+            {'match_all': {'_name': ['a']}} ; parsing_exception ; [_name]
             {'match': {'title': {'query': 'a', 'slop': 1}}}          ; parsing_exception          ; [slop]
             {'term': {'a': 1, 'b': 2}}                               ; parsing_exception          ; one field
             {'term': {'_index': 'a'}}                                ; query_shard_exception      ; [_index]

@@ -43,6 +43,11 @@ final class Answers {
                     .flatMap(key -> difference(path + "." + key, ours.path(key), theirs.path(key)).stream())
                     .findFirst();
         }
+        // Both list them in the order of a hash table.
+        if (path.endsWith(".matched_queries")
+                && ours.isArray()
+                && ours.size() == theirs.size()
+                && ours.valueStream().toList().containsAll(theirs.valueStream().toList())) return Optional.empty();
         if (ours.isArray() && theirs.isArray()) {
             return IntStream.range(0, Math.max(ours.size(), theirs.size()))
                     .boxed()

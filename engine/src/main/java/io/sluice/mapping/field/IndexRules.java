@@ -30,6 +30,7 @@ public record IndexRules(
         int maxTerms,
         List<String> defaultFields,
         IndexOrder order,
+        Similarities similarities,
         boolean corrected) {
     public static IndexRules of(ObjectNode settings) {
         JsonOptions index = group(settings, "");
@@ -55,6 +56,7 @@ public record IndexRules(
                 index.integer("max_terms_count", 65_536, 1, Integer.MAX_VALUE),
                 defaultFields.isEmpty() ? List.of("*") : defaultFields,
                 IndexOrder.of(group(settings, "/sort")),
+                new Similarities(settings.path("similarity")),
                 edition.includes(Edition.SINCE_0_3));
     }
 

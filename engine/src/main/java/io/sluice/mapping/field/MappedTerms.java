@@ -9,6 +9,7 @@ import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermRangeQuery;
+import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +18,13 @@ public abstract class MappedTerms extends MappedField {
     /** Lucene builds an automaton for a range's bounds, and refuses to run a longer one. */
     private static final int MAX_BOUND_BYTES = 1000;
 
+    final Similarity similarity;
+
     MappedTerms(FieldSpec spec) {
         super(spec);
-        spec.options().onlyDefault("similarity", "BM25");
+        similarity = spec.rules()
+                .similarities()
+                .require(spec.options().text("similarity", Similarities.DEFAULT), spec.name());
         spec.options().flag("eager_global_ordinals", false);
     }
 

@@ -15,6 +15,7 @@ import org.apache.lucene.analysis.StopwordAnalyzerBase;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.document.FieldType;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.Term;
@@ -75,7 +76,8 @@ public final class MappedText extends MappedTerms {
         luceneType.freeze();
         // Highlighting analyzes the source again, so neither these nor offsets need to be indexed.
         options.choice("term_vector", TermVector.NO);
-        options.onlyDefault("fielddata", "false");
+        // A sort or an aggregation of the field is refused all the same.
+        options.flag("fielddata", false);
         options.onlyDefault("doc_values", "false");
         options.onlyDefault("index_phrases", "false");
     }

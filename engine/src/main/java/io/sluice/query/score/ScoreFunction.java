@@ -7,6 +7,7 @@ import io.sluice.query.script.SearchScript;
 import io.sluice.query.script.SegmentScript;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
@@ -17,7 +18,7 @@ import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.IOFunction;
 
 /** A number for each document, which {@code function_score} folds into its score. */
-public sealed interface ScoreFunction {
+public interface ScoreFunction {
     /** Documents must be asked for in order. */
     interface Values {
         double of(int doc, float queryScore) throws IOException;
@@ -163,7 +164,17 @@ public sealed interface ScoreFunction {
     enum Curve {
         GAUSS,
         EXP,
-        LINEAR
+        LINEAR;
+
+        /** Its value so many scales away, where one scale gives the decay. */
+        DoubleUnaryOperator fallingTo(double decay) {
+            double logDecay = Math.log(decay);
+            return switch (this) {
+                case GAUSS -> scales -> Math.exp(logDecay * scales * scales);
+                case EXP -> scales -> Math.exp(logDecay * scales);
+                case LINEAR -> scales -> Math.max(0, 1 - (1 - decay) * scales);
+            };
+        }
     }
 
     /** Falls from 1 within {@code offset} of the origin to {@code decay} at {@code scale} beyond. The nearest value counts. */
@@ -177,19 +188,14 @@ public sealed interface ScoreFunction {
         @Override
         public Values open(LeafReader segment, IOFunction<String, Numbers> fields) throws IOException {
             Numbers values = fields.apply(field.name());
-            double logDecay = Math.log(decay);
+            DoubleUnaryOperator fall = curve.fallingTo(decay);
             return (doc, _) -> {
                 int count = values.moveTo(doc);
                 if (count == 0) return 1;
                 double nearest = Double.POSITIVE_INFINITY;
                 for (int i = count; i > 0; i--)
                     nearest = Math.min(nearest, Math.abs(field.decode(values.next()) - origin));
-                double scales = Math.max(0, nearest - offset) / scale;
-                return switch (curve) {
-                    case GAUSS -> Math.exp(logDecay * scales * scales);
-                    case EXP -> Math.exp(logDecay * scales);
-                    case LINEAR -> Math.max(0, 1 - (1 - decay) * scales);
-                };
+                return fall.applyAsDouble(Math.max(0, nearest - offset) / scale);
             };
         }
     }

@@ -24,6 +24,7 @@ final class BucketHits implements HitPicker {
     private final Query query;
     private final ShardScanner shard;
     private final Pulse pulse;
+    private final MatchedNames names;
     private @Nullable Weight weight;
     private @Nullable StoredDocuments documents;
     private InnerHits.@Nullable Finder innerHits;
@@ -33,6 +34,7 @@ final class BucketHits implements HitPicker {
         this.query = query;
         this.shard = shard;
         this.pulse = pulse;
+        this.names = new MatchedNames(shard);
     }
 
     @Override
@@ -100,7 +102,8 @@ final class BucketHits implements HitPicker {
     public Hit fetch(Hit hit) throws IOException {
         pulse.beat();
         if (documents == null) documents = new StoredDocuments(shard.getIndexReader());
-        byte[] json = plan.renderer.render(hit, shard.getIndexReader(), documents, null, pulse);
+        byte[] json =
+                names.added(plan, plan.renderer.render(hit, shard.getIndexReader(), documents, null, pulse), hit.doc());
         if (plan.innerHits == null) return hit.withJson(json);
         if (innerHits == null) innerHits = new InnerHits.Finder(shard, documents, pulse);
         return hit.withJson(innerHits.added(plan.innerHits, json, hit.doc()));

@@ -76,12 +76,14 @@ final class InnerHits {
         private final ShardScanner shard;
         private final StoredDocuments documents;
         private final Pulse pulse;
+        private final MatchedNames names;
         private final IdentityHashMap<Entry, Weight> weights = new IdentityHashMap<>();
 
         Finder(ShardScanner shard, StoredDocuments documents, Pulse pulse) {
             this.shard = shard;
             this.documents = documents;
             this.pulse = pulse;
+            this.names = new MatchedNames(shard);
         }
 
         /** A rendered hit, with its {@code inner_hits} as a last member. */
@@ -116,6 +118,7 @@ final class InnerHits {
                         ? shard.explain(entry.query().children(), hit.doc())
                         : null;
                 byte[] rendered = entry.plan().renderer.render(hit, shard.getIndexReader(), documents, why, pulse);
+                rendered = names.added(entry.plan(), rendered, hit.doc());
                 pulse.hold(2L * rendered.length);
                 out.raw(added(entry.inner(), rendered, hit.doc()));
             }

@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Encoder;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.memory.MemoryLedger;
@@ -26,6 +27,7 @@ import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.search.message.Task;
 import io.sluice.search.request.SearchRequest;
+import io.sluice.search.suggest.SuggestShard;
 import io.sluice.search.term.Glossary;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -119,6 +121,7 @@ public final class LuceneSearch {
             case FETCH_LATER -> matches.hits();
         };
         Encoder buckets = new Encoder();
+        if (firstPage && !request.refinements().suggesters().isEmpty()) run.suggest(buckets);
         if (root != null) root.writeTo(buckets, share == Share.WHOLE);
         // A scroll's later pages do not aggregate, so their plans have not shown whether they read the clock.
         if (firstPage) run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
@@ -154,6 +157,7 @@ public final class LuceneSearch {
         final ShardScanner scanner;
         private @Nullable StoredDocuments documents;
         private InnerHits.@Nullable Finder innerHits;
+        private @Nullable MatchedNames names;
 
         Part(OpenShard shard, Plan plan, ShardScanner scanner) {
             this.identity = List.of(shard.index(), shard.reader().directory());
@@ -166,10 +170,18 @@ public final class LuceneSearch {
             return documents;
         }
 
+        boolean hasMatch(JsonNode query) throws IOException {
+            return scanner.count(new Conjunction(plan.passing(query), false, null), 0) > 0;
+        }
+
         Hit fetch(Hit hit, Pulse pulse) throws IOException {
             Explanation explanation =
                     plan.request.contents().explain() ? scanner.explain(plan.query.whole, hit.doc()) : null;
             byte[] json = plan.renderer.render(hit, scanner.getIndexReader(), documents(), explanation, pulse);
+            if (!plan.named.isEmpty()) {
+                if (names == null) names = new MatchedNames(scanner);
+                json = names.added(plan, json, hit.doc());
+            }
             if (plan.innerHits == null) return hit.withJson(json);
             if (innerHits == null) innerHits = new InnerHits.Finder(scanner, documents(), pulse);
             return hit.withJson(innerHits.added(plan.innerHits, json, hit.doc()));
@@ -200,6 +212,7 @@ public final class LuceneSearch {
                         new ShardScanner(shard.rank(), shard.reader(), glossary, keptHits, columns, open, pulse);
                 scanner.setQueryCache(filters.claimingIn(open));
                 scanner.setQueryCachingPolicy(frequentFilters);
+                scanner.setSimilarity(shard.schema().similarity());
                 for (LeafReaderContext segment : scanner.getLeafContexts())
                     largestSegment = Math.max(largestSegment, segment.reader().maxDoc());
                 byRank.put(
@@ -287,6 +300,14 @@ public final class LuceneSearch {
                     hits -> new BucketHits(new Plan(hits, plan), counted, part.scanner, pulse));
         }
 
+        void suggest(Encoder out) throws IOException {
+            List<SuggestShard> shards = new ArrayList<>();
+            for (Part part : byRank.values())
+                shards.add(new SuggestShard(
+                        part.plan.schema, part.scanner.getIndexReader(), part::hasMatch, pulse::beatAndHold));
+            request.refinements().suggesters().write(shards, out);
+        }
+
         Matches find(int countLimit) throws IOException {
             pulse.enter(Pulse.Step.FIND);
             List<Matches> found = new ArrayList<>();
@@ -296,10 +317,11 @@ public final class LuceneSearch {
                     long docs = 0;
                     for (ShardScanner shard : shards)
                         docs += shard.getIndexReader().maxDoc();
-                    pulse.hold(Math.min(request.window(), docs)
+                    pulse.hold(Math.min(plan.request.window(), docs)
                             * Hit.memoryBytes(request.sort().size()));
                     try (ShardGroup group = new ShardGroup(shards)) {
-                        found.add(new HitFinder(plan, group, task.after(), task.mixedSort()).find(countLimit));
+                        Matches first = new HitFinder(plan, group, task.after(), task.mixedSort()).find(countLimit);
+                        found.add(SecondRanking.of(first, plan, shards.getFirst(), request.window()));
                     }
                     // Every group's hits are kept until they are merged.
                     if (hasValues)
@@ -315,7 +337,9 @@ public final class LuceneSearch {
         }
 
         private List<List<ShardScanner>> groups(Plan plan) {
-            long room = HitFinder.needsSingleShards(request, task.after()) ? -1 : IndexWriter.MAX_DOCS;
+            long room = HitFinder.needsSingleShards(request, task.after()) || !plan.rescorers.isEmpty()
+                    ? -1
+                    : IndexWriter.MAX_DOCS;
             List<List<ShardScanner>> groups = new ArrayList<>();
             long docs = 0;
             for (Part part : byRank.values()) {

@@ -8,11 +8,14 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.query.CompiledQuery;
 import io.sluice.query.QueryCompiler;
 import io.sluice.query.clause.FilterClause;
+import io.sluice.query.clause.Queries;
 import io.sluice.search.message.IndexRef;
+import io.sluice.search.request.Rescore;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +49,12 @@ final class Plan {
     final @Nullable MappedField collapse;
     final HitRenderer renderer;
 
+    /** The queries that have a {@code _name}. */
+    final Map<String, Query> named;
+
+    /** One for each of the request's {@code rescore}s. */
+    final List<Query> rescorers;
+
     /** Null if the search has none, and for inner hits themselves, whose plans are made before this is set. */
     final @Nullable InnerHits innerHits;
 
@@ -58,16 +67,21 @@ final class Plan {
     volatile boolean remembered;
 
     Plan(SearchRequest request, IndexRef index, Schema schema, long nowMillis) {
-        this.request = request;
+        this.request = request.beforeRescoring();
         this.index = index;
         this.schema = schema;
         this.nowMillis = nowMillis;
         JsonNode aliasFilter =
                 index.filter() == null ? null : Json.parse(index.filter().getBytes(StandardCharsets.UTF_8));
         this.everything = compile(aliasFilter);
-        Query counted = scoringAtLeast(request.minScore(), filtered(compile(request.query()), aliasFilter));
+        this.named = new HashMap<>();
+        Query boosted = Queries.boost(
+                compile(request.query(), named), request.refinements().boostOf(index.name()));
+        Query counted = scoringAtLeast(request.minScore(), filtered(boosted, aliasFilter));
+        this.rescorers = new ArrayList<>(0);
+        for (Rescore rescore : request.refinements().rescores()) rescorers.add(compile(rescore.query(), named));
         this.sort = columns(request);
-        Query postFilter = request.postFilter() == null ? null : compile(request.postFilter());
+        Query postFilter = request.postFilter() == null ? null : compile(request.postFilter(), named);
         this.query = new Conjunction(counted, postFilter == null && needsScores(), null);
         this.hitQuery = postFilter == null
                 ? query
@@ -90,6 +104,9 @@ final class Plan {
         this.hitQuery = search.query;
         this.sort = search.columns(request);
         this.collapse = null;
+        this.rescorers = List.of();
+        this.named = request.query() == null ? search.named : new HashMap<>();
+        if (request.query() != null) search.compile(request.query(), named);
         this.innerHits = search.innerHits;
         this.renderer = new HitRenderer(
                 index,
@@ -115,6 +132,13 @@ final class Plan {
 
     private Query compile(@Nullable JsonNode json) {
         return json == null ? MatchAllDocsQuery.INSTANCE : compiled(json).query();
+    }
+
+    private Query compile(@Nullable JsonNode json, Map<String, Query> names) {
+        if (json == null) return MatchAllDocsQuery.INSTANCE;
+        CompiledQuery compiled = compiled(json);
+        names.putAll(compiled.named());
+        return compiled.query();
     }
 
     private CompiledQuery compiled(JsonNode json) {
@@ -149,6 +173,13 @@ final class Plan {
         return field;
     }
 
+    /** A query that the plan does not keep. */
+    Query passing(JsonNode json) {
+        CompiledQuery compiled = QueryCompiler.compile(schema, json, nowMillis);
+        if (compiled.usesNow()) usesClock = true;
+        return compiled.query();
+    }
+
     /** The query of a filter aggregation. */
     CompiledQuery filter(JsonNode json) {
         return filters.computeIfAbsent(json, this::compiled);
@@ -157,7 +188,7 @@ final class Plan {
     /** What its queries take, those of its aggregations included. The request and the schema are not its own. */
     long memoryBytes() {
         return Stream.concat(
-                                        Stream.of(hitQuery.whole),
+                                        Stream.concat(Stream.of(hitQuery.whole), rescorers.stream()),
                                         filters.values().stream().map(CompiledQuery::query))
                                 .mapToLong(RamUsageEstimator::sizeOf)
                                 .sum()

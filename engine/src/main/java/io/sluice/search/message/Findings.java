@@ -8,7 +8,7 @@ import io.sluice.search.hit.Matches;
 /**
  * What a search found in one node's shards. It holds no view, and stays true of their checkpoints for ever.
  *
- * @param aggregations the outermost bucket as bytes; empty if there is none
+ * @param aggregations any suggestions and then the outermost bucket, as bytes; empty if there is neither
  */
 public record Findings(Matches matches, byte[] aggregations) {
     public static final Findings NONE = new Findings(Matches.NONE, new byte[0]);

@@ -1,7 +1,6 @@
 package io.sluice.search.message;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
@@ -13,10 +12,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A {@code terms} query whose values are those of a field in another document. */
+/**
+ * A {@code terms} query whose values are those of a field in another document, or a document that {@code more_like_this} names.
+ *
+ * @param index empty for the one that is searched
+ * @param path empty for the whole source
+ */
 public record TermsLookup(String index, String id, @Nullable String routing, String path) {
     private static final int MAX_PER_SEARCH = 16;
     private static final int MAX_SOURCE_BYTES = 2 << 20;
@@ -24,9 +29,10 @@ public record TermsLookup(String index, String id, @Nullable String routing, Str
     /** The lookups in a search body, wherever it holds a query. */
     static List<TermsLookup> in(JsonNode body) {
         List<TermsLookup> lookups = new ArrayList<>(0);
-        visit(body, (terms, field) -> lookups.add(parse(terms.get(field))));
+        visit(body, (lookup, _) -> lookups.add(lookup));
         if (lookups.size() > MAX_PER_SEARCH)
-            throw SluiceException.illegalArgument("a search may have at most " + MAX_PER_SEARCH + " terms lookups");
+            throw SluiceException.illegalArgument(
+                    "a search may have at most " + MAX_PER_SEARCH + " terms lookups and liked documents");
         return lookups;
     }
 
@@ -40,22 +46,23 @@ public record TermsLookup(String index, String id, @Nullable String routing, Str
             throw SluiceException.illegalArgument("the documents of the terms lookups have " + bytes
                     + " bytes, and the limit is " + MAX_SOURCE_BYTES);
         JsonNode json = Json.parse(body.bytes());
-        visit(json, (terms, field) -> {
-            TermsLookup lookup = parse(terms.get(field));
-            ArrayNode values = terms.putArray(field);
-            sources.apply(lookup)
-                    .ifPresent(source -> values.addAll(SourcePaths.values(Json.parse(source), lookup.path)));
-        });
+        visit(
+                json,
+                (lookup, filler) ->
+                        filler.accept(sources.apply(lookup).map(Json::parse).orElseGet(Json::object)));
         return new SearchBody(Json.toBytes(json));
     }
 
-    /** Calls the action with the body of each such query and its field's name. A {@code terms} aggregation has no {@code path}. */
-    private static void visit(JsonNode node, BiConsumer<ObjectNode, String> action) {
+    /** Calls the action with each lookup, and with what puts its document into the body. A {@code terms} aggregation has no {@code path}. */
+    private static void visit(JsonNode node, BiConsumer<TermsLookup, Consumer<JsonNode>> action) {
         if (node.get("terms") instanceof ObjectNode terms) {
             terms.forEachEntry((field, value) -> {
-                if (value.path("path").isTextual() && value.has("index")) action.accept(terms, field);
+                if (!value.path("path").isTextual() || !value.has("index")) return;
+                TermsLookup lookup = parse(value);
+                action.accept(lookup, source -> terms.putArray(field).addAll(SourcePaths.values(source, lookup.path)));
             });
         }
+        if (node.get("more_like_this") instanceof ObjectNode query) visitLiked(query, action);
         if (node.get("wrapper") instanceof ObjectNode wrapper
                 && wrapper.path("query").isTextual()) visitWrapped(wrapper, action);
         for (JsonNode child : node) {
@@ -63,7 +70,20 @@ public record TermsLookup(String index, String id, @Nullable String routing, Str
         }
     }
 
-    private static void visitWrapped(ObjectNode wrapper, BiConsumer<ObjectNode, String> action) {
+    private static void visitLiked(ObjectNode query, BiConsumer<TermsLookup, Consumer<JsonNode>> action) {
+        for (String option : List.of("like", "unlike")) {
+            for (JsonNode example : JsonOptions.oneOrMany(query.get(option))) {
+                if (!(example instanceof ObjectNode item) || item.has("doc") || !item.has("_id")) continue;
+                JsonOptions options = Options.of("more_like_this", item);
+                var lookup = new TermsLookup(
+                        options.text("_index", ""), options.requireText("_id"), options.text("routing"), "");
+                // As text, so that nothing in a document is taken for a lookup or a stored script.
+                action.accept(lookup, source -> item.put("doc", source.toString()));
+            }
+        }
+    }
+
+    private static void visitWrapped(ObjectNode wrapper, BiConsumer<TermsLookup, Consumer<JsonNode>> action) {
         JsonNode query;
         try {
             query = WrappedQuery.unwrap(wrapper.path("query").asText());
@@ -85,6 +105,7 @@ public record TermsLookup(String index, String id, @Nullable String routing, Str
                 options.text("routing"),
                 options.requireText("path"));
         options.finish();
+        if (lookup.index.isEmpty()) throw options.error("requires [index]");
         if (lookup.id.isEmpty()) throw options.error("requires [id]");
         return lookup;
     }

@@ -2,6 +2,7 @@ package io.sluice.search.request;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.search.syntax.Options;
 import java.util.LinkedHashMap;
@@ -32,7 +33,8 @@ public record SearchRequest(
         boolean trackScores,
         HitContents contents,
         @Nullable String timeout,
-        @Nullable PointInTime pointInTime) {
+        @Nullable PointInTime pointInTime,
+        Refinements refinements) {
     public static final int COUNT_NONE = -1;
     public static final int COUNT_ALL = Integer.MAX_VALUE;
     private static final int DEFAULT_COUNT = 10_000;
@@ -44,6 +46,13 @@ public record SearchRequest(
             throw SluiceException.illegalArgument("[from] parameter cannot be negative, found [" + from + "]");
         if (size < 0)
             throw SluiceException.illegalArgument("[size] parameter cannot be negative, found [" + size + "]");
+        if (!refinements.rescores().isEmpty()) {
+            if (!sort.isEmpty())
+                throw SluiceException.illegalArgument("Cannot use [sort] option in conjunction with [rescore].");
+            if (collapse != null || contents.explain())
+                throw SluiceException.illegalArgument(
+                        "cannot use [collapse] or [explain] in conjunction with [rescore]");
+        }
         if (!searchAfter.isEmpty()) {
             if (sort.isEmpty()) throw SluiceException.illegalArgument("Sort must contain at least one field.");
             if (searchAfter.size() != sort.size()) {
@@ -68,10 +77,15 @@ public record SearchRequest(
 
         body.onlyDefault("terminate_after", "0");
         body.onlyDefault("verbose_pipeline", "false");
-        // No query can have a name.
-        body.flag("include_named_queries_score", false);
+        Refinements refinements = Refinements.parse(body);
+        JsonNode query = body.get("query");
+        // As in OpenSearch, a body that asks only for suggestions has no hits.
+        if (query == null
+                && body.get("suggest") != null
+                && body.get("aggs") == null
+                && body.get("aggregations") == null) query = Json.object().set("match_none", Json.object());
         return new SearchRequest(
-                body.get("query"),
+                query,
                 body.get("post_filter"),
                 (float) body.number("min_score", Double.NaN),
                 body.integer("from", 0, Integer.MIN_VALUE, Integer.MAX_VALUE),
@@ -84,7 +98,8 @@ public record SearchRequest(
                 body.flag("track_scores", false),
                 HitContents.parse(body),
                 body.text("timeout"),
-                pointInTime(body.get("pit")));
+                pointInTime(body.get("pit")),
+                refinements);
     }
 
     private static List<JsonNode> searchAfter(@Nullable JsonNode values) {
@@ -139,6 +154,28 @@ public record SearchRequest(
     /** How many of the best hits decide the page. */
     public int window() {
         return size == 0 ? 0 : (int) Math.min(Integer.MAX_VALUE, (long) from + size);
+    }
+
+    /** What a shard must find first, so that it has enough hits to rescore. */
+    public SearchRequest beforeRescoring() {
+        if (refinements.rescores().isEmpty() || size == 0) return this;
+        int wanted = refinements.rescores().stream().mapToInt(Rescore::window).reduce(window(), Math::max);
+        return new SearchRequest(
+                query,
+                postFilter,
+                minScore,
+                0,
+                wanted,
+                sort,
+                searchAfter,
+                collapse,
+                groupHits,
+                countUpTo,
+                trackScores,
+                contents,
+                timeout,
+                pointInTime,
+                refinements);
     }
 
     public int countLimit() {

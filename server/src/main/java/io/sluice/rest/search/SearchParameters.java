@@ -55,6 +55,7 @@ record SearchParameters(RestRequest request, @Nullable Duration fallback) {
         request.onlyDefault("search_pipeline", "_none");
         request.onlyDefault("phase_took", "false");
         request.onlyDefault("verbose_pipeline", "false");
+        request.onlyDefault("include_named_queries_score", "false");
         String searchType = request.param("search_type", "query_then_fetch");
         if (!searchType.equals("query_then_fetch"))
             throw SluiceException.illegalArgument("[search_type] does not support [" + searchType + "]");

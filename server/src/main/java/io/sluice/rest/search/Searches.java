@@ -28,6 +28,7 @@ import io.sluice.search.message.TermsLookup;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
 import io.sluice.search.request.SortTypes;
+import io.sluice.source.Wildcards;
 import io.sluice.write.Routing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,8 +99,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
                     });
         }
         if (!body.lookups().isEmpty())
-            return lookUpTerms(body, parameters.request().memory())
-                    .thenCompose(filled -> resolve(parameters, filled, started));
+            return lookUpTerms(body, parameters.request()).thenCompose(filled -> resolve(parameters, filled, started));
         SearchRequest.PointInTime pointInTime = body.request().pointInTime();
         return pointInTime == null
                 ? inIndices(parameters, body, started)
@@ -107,10 +107,12 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
     }
 
     /** One node fetches the values, so every shard filters by the same ones. */
-    private CompletableFuture<SearchBody> lookUpTerms(SearchBody body, MemoryClaim memory) {
+    private CompletableFuture<SearchBody> lookUpTerms(SearchBody body, RestRequest request) {
+        MemoryClaim memory = request.memory();
         Map<TermsLookup, CompletableFuture<Optional<byte[]>>> documents = new HashMap<>();
         for (TermsLookup lookup : body.lookups())
-            documents.computeIfAbsent(lookup, _ -> sources.get(lookup.index(), lookup.id(), lookup.routing(), memory));
+            documents.computeIfAbsent(
+                    lookup, _ -> sources.get(indexOf(lookup, request), lookup.id(), lookup.routing(), memory));
         // A large source must not be parsed on an I/O thread.
         return CompletableFuture.allOf(documents.values().toArray(CompletableFuture<?>[]::new))
                 .thenApplyAsync(_ -> TermsLookup.inline(body, lookup -> {
@@ -119,6 +121,15 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
                     source.ifPresent(json -> memory.add(JsonSize.of(json).treeBytes()));
                     return source;
                 }));
+    }
+
+    private static String indexOf(TermsLookup lookup, RestRequest request) {
+        if (!lookup.index().isEmpty()) return lookup.index();
+        List<String> searched = request.list("index");
+        if (searched.size() == 1 && !Wildcards.isPattern(searched.getFirst()) && !searched.contains("_all"))
+            return searched.getFirst();
+        throw SluiceException.illegalArgument(
+                "a document of [more_like_this] needs an [_index], unless the search names exactly one");
     }
 
     private CompletableFuture<Search> inIndices(SearchParameters parameters, SearchBody body, Moment started) {
@@ -197,7 +208,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
             boolean mixedSort,
             Moment started) {
         Task task = new Task(
-                body,
+                BoostedAliases.resolved(body, resolver),
                 System.currentTimeMillis(),
                 maxAgeMillis,
                 shards.size() > Search.MAX_NARROW_SHARDS,

@@ -98,7 +98,12 @@ public record Answer(
         if (!style.countOnly() || gathered.timedOut()) json.writeBooleanField("timed_out", gathered.timedOut());
         writeShards(json);
         if (!style.countOnly()) writeHits(request, out);
-        if (!gathered.aggregations().isEmpty()) writeAggregations(json);
+        if (!gathered.aggregations().isEmpty()) {
+            List<Decoder> parts =
+                    gathered.aggregations().stream().map(Decoder::new).toList();
+            request.refinements().suggesters().render(parts, style.typedKeys(), search.memory()::add, json);
+            if (!search.task().body().aggregations().isEmpty()) writeAggregations(parts, json);
+        }
         if (search.task().body().profiled())
             json.writeObjectField("profile", Profiles.of(search.task().body(), gathered.sources()));
         if (style.checkpoints()) writeCheckpoints(json);
@@ -158,12 +163,12 @@ public record Answer(
         json.writeEndObject();
     }
 
-    private void writeAggregations(JsonGenerator json) throws IOException {
+    private void writeAggregations(List<Decoder> parts, JsonGenerator json) throws IOException {
         TallyBucket root = search.task()
                 .body()
                 .aggregations()
                 .newBucket(new Workspace(SearchLimits.ofThisProcess().oneSearch(), search.memory()::add));
-        for (byte[] part : gathered.aggregations()) root.add(new Decoder(part));
+        for (Decoder part : parts) root.add(part);
         json.writeObjectFieldStart("aggregations");
         root.renderChildren(new Output(
                         json,

@@ -121,10 +121,6 @@ final class CopiedSettings {
     private static Stream<Setting> onlyAsSluiceWorks() {
         return Stream.of(
                 always("routing_partition_size", "1"),
-                always("similarity.default.type", "BM25"),
-                always("similarity.default.k1", "1.2"),
-                always("similarity.default.b", "0.75"),
-                always("similarity.default.discount_overlaps", "true"),
                 always("default_pipeline", "_none"),
                 always("final_pipeline", "_none"),
                 always("search.default_pipeline", "_none"),

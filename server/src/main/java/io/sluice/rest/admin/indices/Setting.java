@@ -54,6 +54,7 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
             new Setting("sort.order", null, false, (_, _) -> {}),
             new Setting("sort.mode", null, false, (_, _) -> {}),
             new Setting("sort.missing", null, false, (_, _) -> {}),
+            new Setting("similarity.*", null, false, (_, _) -> {}),
             new Setting("analysis.*", null, false, (_, _) -> {}));
 
     /** The first that matches a name counts. */

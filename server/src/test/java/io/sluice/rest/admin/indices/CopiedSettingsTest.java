@@ -47,8 +47,7 @@ class CopiedSettingsTest {
     @ParameterizedTest
     @CsvSource({
         "routing_partition_size, 2",
-        "similarity.default.type, boolean",
-        "similarity.default.b, 0",
+        "similarity.default, DFR",
         "default_pipeline, enrich",
         "blocks.read, true",
         "store.type, remote_snapshot",

@@ -1,0 +1,52 @@
+package io.sluice.query.score;
+
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.field.GeoPoint;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedGeoPoint;
+import io.sluice.query.score.ScoreFunction.Curve;
+import java.io.IOException;
+import java.util.function.DoubleUnaryOperator;
+import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.SloppyMath;
+
+/** A {@link ScoreFunction.Decay} by the metres from an origin to a document's nearest place. */
+public record DistanceDecay(
+        MappedGeoPoint field, Curve curve, GeoPoint origin, double offset, double scale, double decay)
+        implements ScoreFunction {
+    @Override
+    public double most(IndexReader shard) {
+        return 1;
+    }
+
+    @Override
+    public Values open(LeafReader segment, IOFunction<String, Numbers> fields) throws IOException {
+        Numbers places = Numbers.inFile(segment, field.sortField());
+        PostingsEnum placed = segment.postings(new Term(MappedField.FIELD_NAMES, field.name()), PostingsEnum.NONE);
+        DoubleUnaryOperator fall = curve.fallingTo(decay);
+        return (doc, _) -> {
+            int count = places.moveTo(doc);
+            if (count == 0) {
+                if (placed == null || (placed.docID() < doc ? placed.advance(doc) : placed.docID()) != doc) return 1;
+                throw SluiceException.illegalArgument(
+                        "a decay cannot read " + field + " of a document that release 0.1.0 indexed. Index it again");
+            }
+            double nearest = Double.POSITIVE_INFINITY;
+            for (int i = count; i > 0; i--) nearest = Math.min(nearest, metresTo(places.next()));
+            return fall.applyAsDouble(Math.max(0, nearest - offset) / scale);
+        };
+    }
+
+    private double metresTo(long place) {
+        return SloppyMath.haversinMeters(
+                origin.latitude(),
+                origin.longitude(),
+                GeoEncodingUtils.decodeLatitude((int) (place >> Integer.SIZE)),
+                GeoEncodingUtils.decodeLongitude((int) place));
+    }
+}

@@ -1,0 +1,52 @@
+package io.sluice.search.request;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.json.JsonOptions;
+import io.sluice.query.clause.Queries;
+import io.sluice.search.suggest.Suggesters;
+import io.sluice.search.syntax.Options;
+import io.sluice.source.Wildcards;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The parts of a search body that few searches have.
+ *
+ * @param indexBoosts of which the first that matches an index counts
+ * @param namedScores whether a hit's {@code matched_queries} show their scores
+ */
+public record Refinements(
+        List<Rescore> rescores, List<IndexBoost> indexBoosts, Suggesters suggesters, boolean namedScores) {
+    private static final int MAX_RESCORES = 16;
+
+    public record IndexBoost(String pattern, float boost) {}
+
+    static Refinements parse(JsonOptions body) {
+        List<JsonNode> rescores = body.list("rescore");
+        if (rescores.size() > MAX_RESCORES) throw body.error("may have at most " + MAX_RESCORES + " of [rescore]");
+        List<JsonNode> boosts = body.list("indices_boost");
+        return new Refinements(
+                rescores.isEmpty()
+                        ? List.of()
+                        : rescores.stream().map(Rescore::parse).toList(),
+                boosts.isEmpty()
+                        ? List.of()
+                        : boosts.stream().flatMap(Refinements::boosts).toList(),
+                Suggesters.parse(body.get("suggest")),
+                body.flag("include_named_queries_score", false));
+    }
+
+    private static Stream<IndexBoost> boosts(JsonNode entry) {
+        JsonOptions options = Options.of("indices_boost", entry);
+        return entry.propertyStream()
+                .map(each -> new IndexBoost(each.getKey(), Queries.factor(options, each.getKey(), 1)));
+    }
+
+    /** The node that takes a search has replaced aliases by their indices. */
+    public float boostOf(String index) {
+        for (IndexBoost each : indexBoosts) {
+            if (Wildcards.matches(each.pattern(), index)) return each.boost();
+        }
+        return 1;
+    }
+}

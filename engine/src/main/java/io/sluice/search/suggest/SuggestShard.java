@@ -1,0 +1,42 @@
+package io.sluice.search.suggest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.AnalyzedWord;
+import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedTerms;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard as suggesters see it.
+ *
+ * @param hasMatch tells whether a query finds any document
+ * @param pulse is told of further bytes, or of none, and throws if the search is to stop
+ */
+public record SuggestShard(
+        Schema schema, IndexReader reader, IOFunction<JsonNode, Boolean> hasMatch, LongConsumer pulse) {
+    MappedTerms field(String name) {
+        MappedField field = schema.field(name);
+        if (field instanceof MappedTerms terms) return terms;
+        throw SluiceException.illegalArgument(
+                field == null ? "no mapping found for field [" + name + "]" : "[suggest] does not support " + field);
+    }
+
+    /** By the analyzer of that name, or else by the field's own for searches. */
+    List<AnalyzedWord> words(String text, String field, @Nullable String analyzer) {
+        Analyzer usual = field(field).searchAnalyzer(false);
+        return AnalyzedWord.of(
+                analyzer == null
+                        ? usual
+                        : schema.rules().analyzers().requireAnalyzer(analyzer, SluiceException::illegalArgument),
+                text,
+                Meter.forTexts(pulse));
+    }
+}
