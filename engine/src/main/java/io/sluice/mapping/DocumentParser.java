@@ -190,8 +190,7 @@ public final class DocumentParser {
         if (token.isStructStart() && mapped instanceof MappedGeoPoint places) {
             for (JsonNode place : GeoPoint.values(meteredTree()).toList())
                 index(places, place.asToken(), place.isContainerNode() ? place.toString() : place.asText());
-        } else if (token == JsonToken.START_OBJECT && mapped instanceof MappedFeature features) {
-            index(features, token, meteredTree().toString());
+        } else if (token == JsonToken.START_OBJECT && mapped instanceof MappedField whole && whole.takesObjects()) { index(whole, token, meteredTree().toString());
         } else if (token == JsonToken.START_ARRAY && mapped == null && isTemplatedPlace(parent, name)) {
             newObject(parent, name);
             json.skipChildren();

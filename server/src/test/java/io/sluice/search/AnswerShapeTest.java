@@ -232,7 +232,7 @@ class AnswerShapeTest {
             {'sort':'price','search_after':['cheap']} | cheap
             {'collapse':{'field':'sizes'}} | several values
             {'collapse':{'field':'brand','inner_hits':{}}} | [inner_hits]
-            {'aggs':{'a':{'percentiles':{'field':'price'}}}} | [percentiles]
+            {'aggs':{'a':{'percentiles':{'field':'price','hdr':{}}}}} | [hdr]
             {'aggs':{'a':{'avg':{'field':'brand'}}}} | not supported for aggregation [avg]
             {'aggs':{'a':{'terms':{'field':'brand','order':{'b':'asc'}}}}} | order path [b]
             {'aggs':{'a':{'histogram':{'field':'price','interval':0.0001}}}} | too_many_buckets_exception

@@ -27,11 +27,11 @@ class FindingTest {
         rig = new SearchRig(root, 2, 2, new IndexResources(), """
                 {"properties": {"title": {"type": "text"}, "note": {"type": "text", "similarity": "boolean"},
                   "price": {"type": "integer"}, "brand": {"type": "keyword"}, "place": {"type": "geo_point"},
-                  "sales": {"type": "rank_feature"}, "clicks": {"type": "rank_features"}}}""");
+                  "sales": {"type": "rank_feature"}, "clicks": {"type": "rank_features"}, "hint": {"type": "completion"}}}""");
         rig.load(
-                "{'title':'black leather boots','note':'new new','price':40,'brand':'b','sales':8,'place':'0,0'}",
-                "{'title':'brown leather boots','note':'new and boxed','price':30,'brand':'a','sales':24,'place':'0,1'}",
-                "{'title':'black leather belt','price':20,'brand':['a','c'],'clicks':{'belt':4}}",
+                "{'title':'black leather boots','note':'new new','price':40,'brand':'b','sales':8,'hint':['Boots','Bootees'],'place':'0,0'}",
+                "{'title':'brown leather boots','note':'new and boxed','price':30,'brand':'a','sales':24,'hint':{'input':'Boots','weight':900},'place':'0,1'}",
+                "{'title':'black leather belt','price':20,'hint':'Belt','brand':['a','c'],'clicks':{'belt':4}}",
                 "{'title':'feather pillow','price':10}");
     }
 
@@ -120,7 +120,37 @@ class FindingTest {
                 .isNotEqualTo(scores(body.formatted(4, 2)));
     }
 
-    @ParameterizedTest
+    @Test
+void completionsComeHeaviestFirstAndOnceForADocument() {
+JsonNode options = search("{'suggest':{'s':{'prefix':'BOO','completion':{'field':'hint'}}}}").at("/suggest/s/0/options");
+assertThat(options.findValuesAsText("text")).containsExactly("Boots", "Bootees");
+assertThat(options.findValuesAsText("_id")).containsExactly("1", "0");
+}
+
+@Test
+void compositePagesFollowEachOtherAcrossShards() {
+String body = """
+                {'aggs':{'a':{'composite':{'size':2,'after':%s,'sources':[{'b':{'terms':{'field':'brand','missing_bucket':true}}}]},
+                 'aggs':{'p':{'percentiles':{'field':'price','percents':[100]}}}}}}""";
+JsonNode first = search(body.formatted("null")).at("/aggregations/a");
+assertThat(first.findValuesAsText("doc_count")).containsExactly("1", "2");
+assertThat(first.findValuesAsText("100.0")).containsExactly("10.0", "30.0");
+assertThat(search(body.formatted(first.get("after_key"))).at("/aggregations/a/buckets").findValuesAsText("b")).containsExactly("b", "c");
+}
+
+@Test
+void aQueryIsValidatedOrExplainedAndFieldsAreDescribed() {
+RigNode node = rig.node("client");
+String cheap = "{'query':{'range':{'price':{'lte':%s,'boost':2}}}}";
+assertThat(node.request("validate_query", "", cheap.formatted(20)).get("valid").asBoolean()).isTrue();
+assertThat(node.request("validate_query", "explain=true", cheap.formatted("'few'")).get("error").asText()).contains("few");
+String id = "index=" + search("{}").findValue("_index").asText() + "&id=";
+assertThat(node.request("explain", id + 2, cheap.formatted(20)).at("/explanation/value").asInt()).isEqualTo(2);
+assertThat(node.request("explain", id + 1, cheap.formatted(20)).get("matched").asBoolean()).isFalse();
+assertThat(node.request("field_caps", "fields=tit*", "").get("fields")).isEqualTo(json("{'title':{'text':{'type':'text','searchable':true,'aggregatable':false}}}"));
+}
+
+@ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             {'sort':'price','rescore':{'query':{'rescore_query':{'match_all':{}}}}} | [rescore]
             {'rescore':{'window_size':10001}} | [window_size]

@@ -39,7 +39,8 @@ public final class MappedFeature extends MappedOpaque {
         return hasMany() ? name() : SINGLES;
     }
 
-    /** An object comes as its JSON text. */
+    @Override public boolean takesObjects() { return true; }
+
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
         if (hasMany() != (token == JsonToken.START_OBJECT))

@@ -192,7 +192,10 @@ public abstract non-sealed class MappedField implements Mapped {
         return this instanceof MappedNumber number && number.kind() == DocValues.DOUBLE;
     }
 
-    public boolean ignoresMalformed() {
+    /** Whether an object is one value, which {@link #index} is given as its JSON text. */
+public boolean takesObjects() { return false; }
+
+public boolean ignoresMalformed() {
         return false;
     }
 

@@ -45,7 +45,7 @@ public record FieldWeights(Map<MappedField, Float> boosts, boolean everything) {
             List<MappedField> alone = named == null ? List.of() : List.of(named);
             for (MappedField field : wildcard ? scope.schema().fieldsMatching(pattern) : alone) {
                 if (!wildcard
-                        || (field.searchable() && !(field instanceof MappedGeoPoint || field instanceof MappedFeature)))
+                        || (field.searchable() && !(field instanceof MappedGeoPoint || field.takesObjects())))
                     boosts.merge(field, boost, (one, other) -> one * other);
             }
         });

@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Encoder;
 import io.sluice.index.document.StoredDocuments;
@@ -170,7 +171,12 @@ public final class LuceneSearch {
             return documents;
         }
 
-        boolean hasMatch(JsonNode query) throws IOException {
+        String render(int doc, float score) throws IOException {
+var hit = new Hit(scanner.rank, doc, score, List.of(), null, Hit.NOT_FETCHED);
+return new String(plan.renderer.render(hit, scanner.getIndexReader(), documents(), null, scanner.pulse), StandardCharsets.UTF_8);
+}
+
+boolean hasMatch(JsonNode query) throws IOException {
             return scanner.count(new Conjunction(plan.passing(query), false, null), 0) > 0;
         }
 
@@ -304,7 +310,7 @@ public final class LuceneSearch {
             List<SuggestShard> shards = new ArrayList<>();
             for (Part part : byRank.values())
                 shards.add(new SuggestShard(
-                        part.plan.schema, part.scanner.getIndexReader(), part::hasMatch, pulse::beatAndHold));
+                        part.plan.schema, part.scanner.getIndexReader(), part::hasMatch, part::render, pulse::beatAndHold));
             request.refinements().suggesters().write(shards, out);
         }
 

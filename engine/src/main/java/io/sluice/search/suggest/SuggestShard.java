@@ -1,5 +1,6 @@
 package io.sluice.search.suggest;
 
+import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schema;
@@ -21,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  * @param pulse is told of further bytes, or of none, and throws if the search is to stop
  */
 public record SuggestShard(
-        Schema schema, IndexReader reader, IOFunction<JsonNode, Boolean> hasMatch, LongConsumer pulse) {
+        Schema schema, IndexReader reader, IOFunction<JsonNode, Boolean> hasMatch, HitJson hits, LongConsumer pulse) {
+/** Shows a document as the search shows its hits. */
+@FunctionalInterface
+public interface HitJson { String render(int doc, float score) throws IOException; }
+
+
     MappedTerms field(String name) {
         MappedField field = schema.field(name);
         if (field instanceof MappedTerms terms) return terms;

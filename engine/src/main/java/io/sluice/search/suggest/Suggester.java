@@ -28,6 +28,9 @@ interface Suggester {
 
     List<Suggestion> suggest(Basics basics, SuggestShard shard) throws IOException;
 
-    /** The best first. */
+    /** Equal for the options of several shards that are shown as one. */
+default Object identityOf(Suggestion.Proposal option) { return option.text(); }
+
+/** The best first. */
     Comparator<Suggestion.Proposal> order();
 }

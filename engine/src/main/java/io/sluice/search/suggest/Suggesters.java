@@ -41,19 +41,19 @@ public final class Suggesters {
     }
 
     private static Named named(String name, JsonOptions outer, @Nullable String sharedText) {
-        String own = outer.text("text");
+        String own = outer.text(outer.get("prefix") != null ? "prefix" : "text");
         String text = own != null ? own : sharedText;
-        String type = outer.get("term") != null ? "term" : "phrase";
+        String type = outer.get("term") != null ? "term" : outer.get("phrase") != null ? "phrase" : "completion";
         JsonNode body = outer.get(type);
         outer.finish();
-        if (body == null) throw outer.error("needs a [term] or a [phrase] suggester");
+        if (body == null) throw outer.error("needs a [term], [phrase] or [completion] suggester");
         if (text == null) throw SluiceException.illegalArgument("The required text option is missing");
         JsonOptions options = Options.of(type, body);
         var named = new Named(
                 name,
                 type,
                 Suggester.Basics.parse(text, options),
-                type.equals("term") ? new TermSuggester(new Speller(options)) : new PhraseSuggester(options));
+                switch (type) { case "term" -> new TermSuggester(new Speller(options)); case "phrase" -> new PhraseSuggester(options); default -> new CompletionSuggester(options.flag("skip_duplicates", false)); });
         options.finish();
         return named;
     }
@@ -68,7 +68,7 @@ public final class Suggesters {
             List<List<Suggestion>> found = new ArrayList<>();
             for (SuggestShard shard : shards) found.add(member.suggester().suggest(member.basics(), shard));
             out.optional(
-                    found.isEmpty() ? null : Suggestion.merge(found),
+                    found.isEmpty() ? null : Suggestion.merge(found, member.suggester()),
                     (merged, to) -> to.list(merged, Suggestion::writeTo));
         }
     }
@@ -87,7 +87,7 @@ public final class Suggesters {
                 found.add(ofNode);
             }
             json.writeArrayFieldStart(typedKeys ? member.type() + "#" + member.name() : member.name());
-            for (Suggestion merged : Suggestion.merge(found))
+            for (Suggestion merged : Suggestion.merge(found, member.suggester()))
                 merged.render(member.suggester().order(), member.basics().size(), json);
             json.writeEndArray();
         }

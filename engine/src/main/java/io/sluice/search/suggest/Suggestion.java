@@ -1,5 +1,8 @@
 package io.sluice.search.suggest;
 
+import io.sluice.json.Json;
+import io.sluice.json.RawJson;
+import java.util.LinkedHashMap;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -23,13 +26,14 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
     /**
      * @param docFreq 0 if it is not shown
      * @param collated whether its query found a document, if that is shown
+     * @param hit the JSON of a completion's document
      */
     record Proposal(
             String text,
             float score,
             long docFreq,
             @Nullable String highlighted,
-            @Nullable Boolean collated) {
+            @Nullable Boolean collated, @Nullable String hit) {
         /** With the same text from another shard. */
         Proposal plus(Proposal other) {
             return new Proposal(
@@ -37,7 +41,7 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
                     Math.max(score, other.score),
                     docFreq + other.docFreq,
                     highlighted,
-                    Objects.equals(collated, true) ? collated : other.collated);
+                    Objects.equals(collated, true) ? collated : other.collated, score >= other.score ? hit : other.hit);
         }
 
         static Proposal readFrom(Decoder in) {
@@ -46,7 +50,7 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
                     Float.intBitsToFloat(in.fixedInt()),
                     in.number(),
                     in.optionalString(),
-                    in.optional(Decoder::flag));
+                    in.optional(Decoder::flag), in.optionalString());
         }
 
         void writeTo(Encoder out) {
@@ -54,10 +58,16 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
                     .fixedInt(Float.floatToIntBits(score))
                     .number(docFreq)
                     .optionalString(highlighted)
-                    .optional(collated, (flag, to) -> to.flag(flag));
+                    .optional(collated, (flag, to) -> to.flag(flag)).optionalString(hit);
         }
 
         void render(JsonGenerator json) throws IOException {
+if (hit != null) {
+Map<String, RawJson> members = new LinkedHashMap<>(Map.of("text", RawJson.of(Json.MAPPER.writeValueAsBytes(text))));
+members.putAll(RawJson.of(hit).members());
+json.writeRawValue(RawJson.object(members).toString());
+return;
+}
             json.writeStartObject();
             json.writeStringField("text", text);
             if (highlighted != null) json.writeStringField("highlighted", highlighted);
@@ -83,18 +93,18 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
         for (Proposal option : options)
             bytes += 160
                     + 6L
-                            * (option.text().length()
+                            * (option.text().length() + Objects.requireNonNullElse(option.hit(), "").length()
                                     + Objects.requireNonNullElse(option.highlighted(), "")
                                             .length());
         return bytes;
     }
 
     /** Those of several shards, or of several nodes, as one. No option is dropped, since a later part may add to its count. */
-    static List<Suggestion> merge(List<List<Suggestion>> parts) {
+    static List<Suggestion> merge(List<List<Suggestion>> parts, Suggester suggester) {
         List<Suggestion> merged = new ArrayList<>();
         int stretches = parts.stream().mapToInt(List::size).max().orElse(0);
         for (int i = 0; i < stretches; i++) {
-            Map<String, Proposal> options = new HashMap<>();
+            Map<Object, Proposal> options = new LinkedHashMap<>();
             double cutoff = Double.NEGATIVE_INFINITY;
             for (List<Suggestion> part : parts) {
                 if (part.size() != stretches
@@ -102,7 +112,7 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
                     throw SluiceException.illegalArgument(
                             "the indices analyze the text of a suggester differently. Give it an [analyzer]");
                 cutoff = Math.max(cutoff, part.get(i).cutoff);
-                for (Proposal option : part.get(i).options) options.merge(option.text(), option, Proposal::plus);
+                for (Proposal option : part.get(i).options) options.merge(suggester.identityOf(option), option, Proposal::plus);
             }
             Suggestion first = parts.getFirst().get(i);
             merged.add(new Suggestion(first.text, first.offset, first.length, cutoff, List.copyOf(options.values())));

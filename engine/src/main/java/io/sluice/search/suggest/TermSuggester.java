@@ -18,7 +18,7 @@ record TermSuggester(Speller speller) implements Suggester {
         for (AnalyzedWord word : shard.words(basics.text(), basics.field(), basics.analyzer())) {
             List<Proposal> options = Arrays.stream(
                             speller.near(new Term(basics.field(), word.text()), basics.shardSize(), shard.reader()))
-                    .map(near -> new Proposal(near.string, near.score, near.freq, null, null))
+                    .map(near -> new Proposal(near.string, near.score, near.freq, null, null, null))
                     .toList();
             found.add(new Suggestion(
                     word.text(), word.start(), word.end() - word.start(), Double.NEGATIVE_INFINITY, options));

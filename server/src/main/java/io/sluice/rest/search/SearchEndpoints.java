@@ -65,7 +65,9 @@ public final class SearchEndpoints {
                 // Only its body says what it searches.
                 .shedUnless(_ -> true)
                 .to(request -> MultiSearch.run(searches, request)));
-        return routes;
+        routes.addAll(new QueryEndpoints(searches).routes());
+routes.add(new FieldCapsEndpoint(searches.resolver(), searches.service().schemas()).route());
+return routes;
     }
 
     private CompletableFuture<RestResponse> search(RestRequest request) {

@@ -1,0 +1,151 @@
+package io.sluice.mapping.field;
+
+import com.fasterxml.jackson.core.JsonToken;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.Meter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.apache.lucene.analysis.miscellaneous.ConcatenateGraphFilter;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.SmallFloat;
+
+/**
+ * Weighted texts that a prefix completes to. Each is one ordinary term: a byte for its weight's <i>grade</i>, the heaviest first, then
+ * the analyzed text, a zero, the weight and the text as it was written. So the best completions of a prefix are the first terms that have it.
+ */
+public final class MappedCompletion extends MappedOpaque {
+    public static final int GRADES = 256;
+    private static final int MAX_FORMS = 256;
+    private static final int MAX_INPUT_LENGTH = 1_000;
+
+    private final Analyzer analyzer;
+    private final Analyzer searchAnalyzer;
+    private final boolean keepsSeparators;
+    private final boolean keepsGaps;
+    private final int maxLength;
+
+    /** A term taken apart. */
+    public record Completion(BytesRef form, int weight, String text) {
+        public static Completion of(BytesRef term) {
+            int zero = zeroIn(term);
+            int text = zero + 1 + Integer.BYTES;
+            return new Completion(new BytesRef(Arrays.copyOfRange(term.bytes, term.offset + 1, zero)), weightOf(term),
+                    new BytesRef(term.bytes, text, term.offset + term.length - text).utf8ToString());
+        }
+
+        public static int weightOf(BytesRef term) {
+            return ByteBuffer.wrap(term.bytes).getInt(zeroIn(term) + 1);
+        }
+
+        private static int zeroIn(BytesRef term) {
+            int at = term.offset + 1;
+            while (term.bytes[at] != 0) at++;
+            return at;
+        }
+
+        private BytesRef term() {
+            var term = new BytesRefBuilder();
+            term.append((byte) gradeOf(weight));
+            term.append(form);
+            term.append(new BytesRef(ByteBuffer.allocate(1 + Integer.BYTES).putInt(1, weight).array()));
+            term.append(new BytesRef(text));
+            if (term.length() > IndexWriter.MAX_TERM_LENGTH || zeroIn(term.get()) <= form.length)
+                throw new IllegalArgumentException("the analyzed input is too long, or has a reserved character");
+            return term.get();
+        }
+    }
+
+    MappedCompletion(FieldSpec spec) {
+        super(spec, "can be searched only with a [completion] suggester");
+        JsonOptions options = spec.options();
+        String name = options.text("analyzer", "simple");
+        analyzer = spec.rules().analyzers().requireAnalyzer(name, SluiceException::mapping);
+        searchAnalyzer = spec.rules().analyzers().requireAnalyzer(options.text("search_analyzer", name), SluiceException::mapping);
+        keepsSeparators = options.flag("preserve_separators", true);
+        keepsGaps = options.flag("preserve_position_increments", true);
+        maxLength = options.integer("max_input_length", 50, 1, MAX_INPUT_LENGTH);
+        if (!indexed || !subfields().isEmpty() || !copyTo().isEmpty()) throw options.error("does not support [index], [fields] or [copy_to]");
+        // OpenSearch shows these even when they are the defaults.
+        definition().put("analyzer", name).put("preserve_separators", keepsSeparators).put("preserve_position_increments", keepsGaps).put("max_input_length", maxLength);
+    }
+
+    private static int gradeOf(int weight) {
+        return GRADES - 1 - Byte.toUnsignedInt(SmallFloat.intToByte4(weight));
+    }
+
+    public static int heaviestOf(int grade) {
+        return grade == 0 ? Integer.MAX_VALUE : SmallFloat.byte4ToInt((byte) (GRADES - grade)) - 1;
+    }
+
+    @Override
+    public boolean takesObjects() {
+        return true;
+    }
+
+    @Override
+    void indexValue(JsonToken token, String text, List<IndexableField> out) {
+        if (token != JsonToken.START_OBJECT) {
+            add(text, 1, out);
+            return;
+        }
+        var options = new JsonOptions(Json.parse(text.getBytes(StandardCharsets.UTF_8)), toString(), SluiceException::mapping);
+        int weight = options.integer("weight", 1, 0, Integer.MAX_VALUE);
+        List<String> inputs = options.texts("input");
+        options.finish();
+        for (String input : inputs) add(input, weight, out);
+    }
+
+    private void add(String input, int weight, List<IndexableField> out) {
+        String text = shortened(input, maxLength);
+        if (text.chars().anyMatch(c -> c == 0 || c == 0x1E || c == ConcatenateGraphFilter.SEP_LABEL))
+            throw new IllegalArgumentException("the input has a reserved control character");
+        for (BytesRef form : forms(analyzer, text, Meter.current()))
+            out.add(new StringField(name(), new Completion(form, weight, text).term(), Field.Store.NO));
+    }
+
+    private static String shortened(String text, int length) {
+        if (text.length() <= length) return text;
+        return text.substring(0, Character.isHighSurrogate(text.charAt(length - 1)) ? length + 1 : length);
+    }
+
+    /** What the analyzed texts that complete it begin with. Synonyms give it several. */
+    public List<BytesRef> formsOfPrefix(String prefix, Meter meter) {
+        if (prefix.length() > MAX_INPUT_LENGTH) return List.of();
+        return meter.run(() -> forms(searchAnalyzer, prefix, meter));
+    }
+
+    private List<BytesRef> forms(Analyzer used, String text, Meter meter) {
+        meter.addText(used, text.length());
+        List<BytesRef> forms = new ArrayList<>(1);
+        try (TokenStream paths = new ConcatenateGraphFilter(used.tokenStream(name(), text), keepsSeparators, keepsGaps, MAX_FORMS)) {
+            TermToBytesRefAttribute path = paths.getAttribute(TermToBytesRefAttribute.class);
+            paths.reset();
+            while (paths.incrementToken()) {
+                meter.addBytes(Meter.bytesOfKeptToken(path.getBytesRef().length));
+                if (path.getBytesRef().length > 0) forms.add(BytesRef.deepCopyOf(path.getBytesRef()));
+            }
+            paths.end();
+        } catch (TooComplexToDeterminizeException e) {
+            throw SluiceException.illegalArgument("a text for " + this + " has too many forms");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return forms;
+    }
+}

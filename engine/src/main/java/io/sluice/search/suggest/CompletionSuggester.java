@@ -1,0 +1,128 @@
+package io.sluice.search.suggest;
+
+import io.sluice.error.SluiceException;
+import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.field.MappedCompletion;
+import io.sluice.search.syntax.Scalars;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import io.sluice.mapping.field.MappedCompletion.Completion;
+import io.sluice.search.suggest.Suggestion.Proposal;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.util.BytesRefBuilder;
+
+/**
+ * Proposes the heaviest texts that begin with a prefix, each with its document.
+ *
+ * @param distinct whether a text is shown only once
+ */
+record CompletionSuggester(boolean distinct) implements Suggester {
+    private static final Comparator<Find> BEST_FIRST = Comparator.<Find>comparingInt(find -> find.completion().weight()).reversed()
+            .thenComparing(find -> find.completion().form()).thenComparing(find -> find.completion().text(), Scalars::compare).thenComparingInt(Find::doc);
+
+    private record Find(Completion completion, int doc) {}
+
+    @Override
+    public Comparator<Proposal> order() {
+        return Comparator.comparingDouble(Proposal::score).reversed().thenComparing(Proposal::text);
+    }
+
+    @Override
+    public Object identityOf(Proposal option) {
+        return distinct ? option.text() : new Object();
+    }
+
+    @Override
+    public List<Suggestion> suggest(Basics basics, SuggestShard shard) throws IOException {
+        if (!(shard.schema().field(basics.field()) instanceof MappedCompletion field))
+            throw SluiceException.illegalArgument("Field [" + basics.field() + "] is not a completion suggest field");
+        if (basics.analyzer() != null || !shard.schema().levelOf(field.name()).isEmpty())
+            throw SluiceException.illegalArgument("[completion] does not support [analyzer], or a field of a [nested] object");
+        var best = new Best(basics.size(), distinct, shard.pulse());
+        for (BytesRef prefix : field.formsOfPrefix(basics.text(), Meter.forTexts(shard.pulse()))) {
+            for (LeafReaderContext segment : shard.reader().leaves())
+                best.search(Terms.getTerms(segment.reader(), field.name()).iterator(), prefix, segment);
+        }
+        List<Proposal> options = new ArrayList<>();
+        for (Find find : best.kept) {
+            float score = (float) find.completion().weight();
+            options.add(new Proposal(find.completion().text(), score, 0, null, null, shard.hits().render(find.doc(), score)));
+        }
+        var suggestion = new Suggestion(basics.text(), 0, basics.text().length(), Double.NEGATIVE_INFINITY, options);
+        shard.pulse().accept(suggestion.memoryBytes());
+        return List.of(suggestion);
+    }
+
+    /** The best so far, with at most one for each document, or for each text if those are distinct. */
+    private static final class Best {
+        private final NavigableSet<Find> kept = new TreeSet<>(BEST_FIRST);
+        private final int size;
+        private final boolean distinct;
+        private final LongConsumer pulse;
+
+        Best(int size, boolean distinct, LongConsumer pulse) {
+            this.size = size;
+            this.distinct = distinct;
+            this.pulse = pulse;
+        }
+
+        private int leastWeight() {
+            return kept.size() < size ? 0 : kept.last().completion().weight();
+        }
+
+        void search(TermsEnum terms, BytesRef prefix, LeafReaderContext segment) throws IOException {
+            var start = new BytesRefBuilder();
+            start.append((byte) 0);
+            start.append(prefix);
+            int grade = 0;
+            while (grade < MappedCompletion.GRADES && MappedCompletion.heaviestOf(grade) >= leastWeight()) {
+                start.setByteAt(0, (byte) grade);
+                if (terms.seekCeil(start.get()) == TermsEnum.SeekStatus.END) return;
+                BytesRef term = terms.term();
+                int next = Math.max(grade + 1, Byte.toUnsignedInt(term.bytes[term.offset]));
+                for (; term != null && StringHelper.startsWith(term, start.get()); term = terms.next()) {
+                    pulse.accept(0);
+                    int weight = Completion.weightOf(term);
+                    // If the grade's heaviest loses, so does every later term of the grade.
+                    if (weight >= leastWeight() && !offer(Completion.of(term), terms, segment) && weight == MappedCompletion.heaviestOf(grade)) break;
+                }
+                grade = next;
+            }
+        }
+
+        /** Returns false if it is too weak. */
+        private boolean offer(Completion completion, TermsEnum terms, LeafReaderContext segment) throws IOException {
+            Bits live = segment.reader().getLiveDocs();
+            PostingsEnum docs = terms.postings(null, PostingsEnum.NONE);
+            while (docs.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+                var find = new Find(completion, segment.docBase + docs.docID());
+                if (kept.size() == size && BEST_FIRST.compare(find, kept.last()) > 0) return false;
+                if (live != null && !live.get(docs.docID())) continue;
+keep(find);
+if (distinct) break;
+            }
+            return true;
+        }
+
+        private void keep(Find find) {
+            Predicate<Find> rival = other -> distinct ? other.completion().text().equals(find.completion().text()) : other.doc() == find.doc();
+            if (kept.headSet(find, true).stream().anyMatch(rival)) return;
+            kept.removeIf(rival);
+            kept.add(find);
+            if (kept.size() > size) kept.pollLast();
+        }
+    }
+}
