@@ -14,7 +14,6 @@ import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.MeteredPattern;
 import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.Mapped;
-import io.sluice.mapping.field.MappedFeature;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.MappedObject;
@@ -190,7 +189,8 @@ public final class DocumentParser {
         if (token.isStructStart() && mapped instanceof MappedGeoPoint places) {
             for (JsonNode place : GeoPoint.values(meteredTree()).toList())
                 index(places, place.asToken(), place.isContainerNode() ? place.toString() : place.asText());
-        } else if (token == JsonToken.START_OBJECT && mapped instanceof MappedField whole && whole.takesObjects()) { index(whole, token, meteredTree().toString());
+        } else if (token == JsonToken.START_OBJECT && mapped instanceof MappedField whole && whole.takesObjects()) {
+            index(whole, token, meteredTree().toString());
         } else if (token == JsonToken.START_ARRAY && mapped == null && isTemplatedPlace(parent, name)) {
             newObject(parent, name);
             json.skipChildren();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.error.SluiceException;
+import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.ValueFormat;
@@ -46,6 +47,14 @@ public record ShownField(MappedField field, @Nullable ValueFormat format) {
         if (field instanceof MappedGeoPoint places) {
             for (String path : schema.sourcePaths(field))
                 places.inSource(source, path).forEach(place -> action.accept(place.toGeoJson()));
+            return;
+        }
+        if (field.takesObjects()) {
+            schema.sourcePaths(field).stream()
+                    .flatMap(path -> SourcePaths.follow(source, path))
+                    .flatMap(value -> JsonOptions.oneOrMany(value).stream())
+                    .filter(value -> !value.isNull())
+                    .forEachOrdered(action);
             return;
         }
         schema.sourcePaths(field).stream()

@@ -60,6 +60,7 @@ public final class Comparison {
                 var comparison = new Comparison(http, arguments[0], arguments[1], seed);
                 comparison.run();
                 comparison.runVariants();
+                comparison.runFinding();
                 comparison.differences.forEach(System.out::println);
                 requests += comparison.requests;
                 refused += comparison.refusedByBoth;
@@ -192,6 +193,30 @@ public final class Comparison {
                     object("query", variants.rareQuery()));
             for (int i = 0; i < 100; i++) compare("POST", SEARCH, variants.search());
             compare("GET", "/_count", null);
+        } finally {
+            compare("DELETE", "", null);
+        }
+    }
+
+    private void runFinding() throws Exception {
+        var finding = new RandomFinding(dice);
+        ObjectNode settings = finding.settings()
+                .put("number_of_shards", dice.between(1, 3))
+                .put("number_of_replicas", 0)
+                .put("refresh_interval", -1);
+        compare("PUT", "", object("settings", settings, "mappings", Dice.json(RandomFinding.MAPPINGS)));
+        try {
+            bulk(IntStream.range(0, DOCUMENTS)
+                    .mapToObj(n -> object("index", object("_id", "d" + n)) + "\n" + finding.listing(n))
+                    .toList());
+            compare("GET", "/_mapping", null);
+            for (int i = 0; i < 150; i++) compare("POST", SEARCH, finding.search());
+            bulk(dice.some(
+                    20,
+                    40,
+                    () -> object("update", object("_id", "d" + dice.between(0, DOCUMENTS - 1))) + "\n"
+                            + object("doc", finding.change())));
+            for (int i = 0; i < 50; i++) compare("POST", SEARCH, finding.steadySearch());
         } finally {
             compare("DELETE", "", null);
         }

@@ -51,7 +51,9 @@ final class RandomFinding {
                 "at",
                 dice.between(1, 900) * 36_000_000L,
                 "title",
-                words(2, 6), "hint", object("input", words(1, 3), "weight", 37 * n % 101 * 9),
+                words(2, 6),
+                "hint",
+                object("input", words(1, 3), "weight", 37 * n % 101 * 9),
                 "about",
                 words(5, 20),
                 "note",
@@ -98,8 +100,9 @@ final class RandomFinding {
                         dice.maybe(object("p", object("max", object("field", "price")))),
                         "suggest",
                         object("text", typed(), "b", object("phrase", phrase())));
-            case 6 -> completion(); case 7 -> aggregated();
-case 3 -> object("query", alike());
+            case 6 -> completion();
+            case 7 -> aggregated();
+            case 3 -> object("query", alike());
             case 4 ->
                 object(
                         "query",
@@ -121,7 +124,8 @@ case 3 -> object("query", alike());
     }
 
     /** Its answer depends on no statistics, which replaced documents change. */
-    ObjectNode steadySearch() { if (dice.oneIn(2)) return dice.pick(completion(), aggregated());
+    ObjectNode steadySearch() {
+        if (dice.oneIn(2)) return dice.pick(completion(), aggregated());
         return object(
                 "query",
                 dice.pick(feature(false), near(), object("constant_score", object("filter", cheap()))),
@@ -130,23 +134,59 @@ case 3 -> object("query", alike());
     }
 
     private ObjectNode completion() {
-String text = words(1, 2);
-return object("_source", dice.maybe("price"), "suggest", object("c", object("prefix", text.substring(0, dice.between(1, text.length())),
- "completion", object("field", "hint", "size", dice.maybe(2, 20), "skip_duplicates", dice.maybe(true)))));
-}
+        String text = words(1, 2);
+        return object(
+                "_source",
+                dice.maybe("price"),
+                "suggest",
+                object(
+                        "c",
+                        object(
+                                "prefix",
+                                text.substring(0, dice.between(1, text.length())),
+                                "completion",
+                                object(
+                                        "field",
+                                        "hint",
+                                        "size",
+                                        dice.maybe(2, 20),
+                                        "skip_duplicates",
+                                        dice.maybe(true)))));
+    }
 
-private ObjectNode aggregated() {
-ObjectNode spread = Dice.clause("percentiles", "field", "price", "percents", dice.maybe(List.of(50, 99.9)), "keyed", dice.maybe(false), "tdigest", object("compression", 1_000));
-ObjectNode tags = Dice.clause("terms", "field", "tags", "order", dice.maybe("desc"), "missing_bucket", dice.maybe(true));
-ObjectNode other = dice.pick(Dice.clause("terms", "field", "price"), Dice.clause("histogram", "field", "price", "interval", 50),
- Dice.clause("date_histogram", "field", "at", "calendar_interval", "month", "order", dice.maybe("desc")));
-ObjectNode pages = Dice.clause("composite", "size", dice.maybe(3, 40), "after", dice.maybe(object("tag", word(), "other", 100)),
- "sources", dice.pick(List.of(object("tag", tags), object("other", other)), List.of(object("other", other), object("tag", tags))));
-if (dice.oneIn(2)) pages.set("aggs", object("spread", spread));
-return object("size", 0, "query", dice.maybe(cheap()), "aggs", object("a", dice.pick(spread, pages, pages)));
-}
+    private ObjectNode aggregated() {
+        ObjectNode spread = Dice.clause(
+                "percentiles",
+                "field",
+                "price",
+                "percents",
+                dice.maybe(List.of(50, 99.9)),
+                "keyed",
+                dice.maybe(false),
+                "tdigest",
+                object("compression", 1_000));
+        ObjectNode tags =
+                Dice.clause("terms", "field", "tags", "order", dice.maybe("desc"), "missing_bucket", dice.maybe(true));
+        ObjectNode other = dice.pick(
+                Dice.clause("terms", "field", "price"),
+                Dice.clause("histogram", "field", "price", "interval", 50),
+                Dice.clause(
+                        "date_histogram", "field", "at", "calendar_interval", "month", "order", dice.maybe("desc")));
+        ObjectNode pages = Dice.clause(
+                "composite",
+                "size",
+                dice.maybe(3, 40),
+                "after",
+                dice.maybe(object("tag", word(), "other", 100)),
+                "sources",
+                dice.pick(
+                        List.of(object("tag", tags), object("other", other)),
+                        List.of(object("other", other), object("tag", tags))));
+        if (dice.oneIn(2)) pages.set("aggs", object("spread", spread));
+        return object("size", 0, "query", dice.maybe(cheap()), "aggs", object("a", dice.pick(spread, pages, pages)));
+    }
 
-private String word() {
+    private String word() {
         return dice.among(WORDS);
     }
 

@@ -79,6 +79,11 @@ class FindingTest {
                  'like':{'_id':'0','doc':{'title':'Black boots'}},'unlike':'%s'}}}""";
         assertThat(ids(search(body.formatted("")))).containsExactly("2", "1");
         assertThat(ids(search(body.formatted("black")))).containsExactly("1");
+        assertThat(ids(search(body.formatted("")
+                        .replace(
+                                "'doc':{'title':'Black boots'}",
+                                "'_index':" + search("{}").findValue("_index")))))
+                .containsExactly("2", "1");
     }
 
     @Test
@@ -121,36 +126,53 @@ class FindingTest {
     }
 
     @Test
-void completionsComeHeaviestFirstAndOnceForADocument() {
-JsonNode options = search("{'suggest':{'s':{'prefix':'BOO','completion':{'field':'hint'}}}}").at("/suggest/s/0/options");
-assertThat(options.findValuesAsText("text")).containsExactly("Boots", "Bootees");
-assertThat(options.findValuesAsText("_id")).containsExactly("1", "0");
-}
+    void completionsComeHeaviestFirstAndOnceForADocument() {
+        JsonNode options = search("{'suggest':{'s':{'prefix':'BOO','completion':{'field':'hint'}}}}")
+                .at("/suggest/s/0/options");
+        assertThat(options.findValuesAsText("text")).containsExactly("Boots", "Bootees");
+        assertThat(options.findValuesAsText("_id")).containsExactly("1", "0");
+    }
 
-@Test
-void compositePagesFollowEachOtherAcrossShards() {
-String body = """
+    @Test
+    void compositePagesFollowEachOtherAcrossShards() {
+        String body = """
                 {'aggs':{'a':{'composite':{'size':2,'after':%s,'sources':[{'b':{'terms':{'field':'brand','missing_bucket':true}}}]},
                  'aggs':{'p':{'percentiles':{'field':'price','percents':[100]}}}}}}""";
-JsonNode first = search(body.formatted("null")).at("/aggregations/a");
-assertThat(first.findValuesAsText("doc_count")).containsExactly("1", "2");
-assertThat(first.findValuesAsText("100.0")).containsExactly("10.0", "30.0");
-assertThat(search(body.formatted(first.get("after_key"))).at("/aggregations/a/buckets").findValuesAsText("b")).containsExactly("b", "c");
-}
+        JsonNode first = search(body.formatted("null")).at("/aggregations/a");
+        assertThat(first.findValuesAsText("doc_count")).containsExactly("1", "2");
+        assertThat(first.findValuesAsText("100.0")).containsExactly("10.0", "30.0");
+        assertThat(search(body.formatted(first.get("after_key")))
+                        .at("/aggregations/a/buckets")
+                        .findValuesAsText("b"))
+                .containsExactly("b", "c");
+    }
 
-@Test
-void aQueryIsValidatedOrExplainedAndFieldsAreDescribed() {
-RigNode node = rig.node("client");
-String cheap = "{'query':{'range':{'price':{'lte':%s,'boost':2}}}}";
-assertThat(node.request("validate_query", "", cheap.formatted(20)).get("valid").asBoolean()).isTrue();
-assertThat(node.request("validate_query", "explain=true", cheap.formatted("'few'")).get("error").asText()).contains("few");
-String id = "index=" + search("{}").findValue("_index").asText() + "&id=";
-assertThat(node.request("explain", id + 2, cheap.formatted(20)).at("/explanation/value").asInt()).isEqualTo(2);
-assertThat(node.request("explain", id + 1, cheap.formatted(20)).get("matched").asBoolean()).isFalse();
-assertThat(node.request("field_caps", "fields=tit*", "").get("fields")).isEqualTo(json("{'title':{'text':{'type':'text','searchable':true,'aggregatable':false}}}"));
-}
+    @Test
+    void aQueryIsValidatedOrExplainedAndFieldsAreDescribed() {
+        RigNode node = rig.node("client");
+        String cheap = "{'query':{'range':{'price':{'lte':%s,'boost':2}}}}";
+        assertThat(node.request("validate_query", "", cheap.formatted(20))
+                        .get("valid")
+                        .asBoolean())
+                .isTrue();
+        assertThat(node.request("validate_query", "explain=true", cheap.formatted("'few'"))
+                        .get("error")
+                        .asText())
+                .contains("few");
+        String id = "index=" + search("{}").findValue("_index").asText() + "&id=";
+        assertThat(node.request("explain", id + 2, cheap.formatted(20))
+                        .at("/explanation/value")
+                        .asInt())
+                .isEqualTo(2);
+        assertThat(node.request("explain", id + 1, cheap.formatted(20))
+                        .get("matched")
+                        .asBoolean())
+                .isFalse();
+        assertThat(node.request("field_caps", "fields=tit*", "").get("fields"))
+                .isEqualTo(json("{'title':{'text':{'type':'text','searchable':true,'aggregatable':false}}}"));
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             {'sort':'price','rescore':{'query':{'rescore_query':{'match_all':{}}}}} | [rescore]
             {'rescore':{'window_size':10001}} | [window_size]

@@ -90,7 +90,9 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
                 .map(pair -> pair.split("=", 2))
                 .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
         assertThat(params.keySet())
-                .allMatch(key -> key.equals("index") || route.params().contains(key));
+                .allMatch(key -> key.equals("index")
+                        || key.equals("id")
+                        || route.params().contains(key));
         RestRequest request =
                 new RestRequest("POST", params, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
         request = new RestRequest(

@@ -14,16 +14,16 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.miscellaneous.ConcatenateGraphFilter;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
-import org.apache.lucene.analysis.miscellaneous.ConcatenateGraphFilter;
-import org.apache.lucene.document.Field;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.SmallFloat;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 
 /**
  * Weighted texts that a prefix completes to. Each is one ordinary term: a byte for its weight's <i>grade</i>, the heaviest first, then
@@ -45,7 +45,9 @@ public final class MappedCompletion extends MappedOpaque {
         public static Completion of(BytesRef term) {
             int zero = zeroIn(term);
             int text = zero + 1 + Integer.BYTES;
-            return new Completion(new BytesRef(Arrays.copyOfRange(term.bytes, term.offset + 1, zero)), weightOf(term),
+            return new Completion(
+                    new BytesRef(Arrays.copyOfRange(term.bytes, term.offset + 1, zero)),
+                    weightOf(term),
                     new BytesRef(term.bytes, text, term.offset + term.length - text).utf8ToString());
         }
 
@@ -63,7 +65,8 @@ public final class MappedCompletion extends MappedOpaque {
             var term = new BytesRefBuilder();
             term.append((byte) gradeOf(weight));
             term.append(form);
-            term.append(new BytesRef(ByteBuffer.allocate(1 + Integer.BYTES).putInt(1, weight).array()));
+            term.append(new BytesRef(
+                    ByteBuffer.allocate(1 + Integer.BYTES).putInt(1, weight).array()));
             term.append(new BytesRef(text));
             if (term.length() > IndexWriter.MAX_TERM_LENGTH || zeroIn(term.get()) <= form.length)
                 throw new IllegalArgumentException("the analyzed input is too long, or has a reserved character");
@@ -76,13 +79,20 @@ public final class MappedCompletion extends MappedOpaque {
         JsonOptions options = spec.options();
         String name = options.text("analyzer", "simple");
         analyzer = spec.rules().analyzers().requireAnalyzer(name, SluiceException::mapping);
-        searchAnalyzer = spec.rules().analyzers().requireAnalyzer(options.text("search_analyzer", name), SluiceException::mapping);
+        searchAnalyzer = spec.rules()
+                .analyzers()
+                .requireAnalyzer(options.text("search_analyzer", name), SluiceException::mapping);
         keepsSeparators = options.flag("preserve_separators", true);
         keepsGaps = options.flag("preserve_position_increments", true);
         maxLength = options.integer("max_input_length", 50, 1, MAX_INPUT_LENGTH);
-        if (!indexed || !subfields().isEmpty() || !copyTo().isEmpty()) throw options.error("does not support [index], [fields] or [copy_to]");
+        if (!indexed || !subfields().isEmpty() || !copyTo().isEmpty())
+            throw options.error("does not support [index], [fields] or [copy_to]");
         // OpenSearch shows these even when they are the defaults.
-        definition().put("analyzer", name).put("preserve_separators", keepsSeparators).put("preserve_position_increments", keepsGaps).put("max_input_length", maxLength);
+        definition()
+                .put("analyzer", name)
+                .put("preserve_separators", keepsSeparators)
+                .put("preserve_position_increments", keepsGaps)
+                .put("max_input_length", maxLength);
     }
 
     private static int gradeOf(int weight) {
@@ -104,7 +114,8 @@ public final class MappedCompletion extends MappedOpaque {
             add(text, 1, out);
             return;
         }
-        var options = new JsonOptions(Json.parse(text.getBytes(StandardCharsets.UTF_8)), toString(), SluiceException::mapping);
+        var options = new JsonOptions(
+                Json.parse(text.getBytes(StandardCharsets.UTF_8)), toString(), SluiceException::mapping);
         int weight = options.integer("weight", 1, 0, Integer.MAX_VALUE);
         List<String> inputs = options.texts("input");
         options.finish();
@@ -133,7 +144,8 @@ public final class MappedCompletion extends MappedOpaque {
     private List<BytesRef> forms(Analyzer used, String text, Meter meter) {
         meter.addText(used, text.length());
         List<BytesRef> forms = new ArrayList<>(1);
-        try (TokenStream paths = new ConcatenateGraphFilter(used.tokenStream(name(), text), keepsSeparators, keepsGaps, MAX_FORMS)) {
+        try (TokenStream paths =
+                new ConcatenateGraphFilter(used.tokenStream(name(), text), keepsSeparators, keepsGaps, MAX_FORMS)) {
             TermToBytesRefAttribute path = paths.getAttribute(TermToBytesRefAttribute.class);
             paths.reset();
             while (paths.incrementToken()) {

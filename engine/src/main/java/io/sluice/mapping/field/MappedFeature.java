@@ -39,7 +39,10 @@ public final class MappedFeature extends MappedOpaque {
         return hasMany() ? name() : SINGLES;
     }
 
-    @Override public boolean takesObjects() { return true; }
+    @Override
+    public boolean takesObjects() {
+        return true;
+    }
 
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {

@@ -193,9 +193,11 @@ public abstract non-sealed class MappedField implements Mapped {
     }
 
     /** Whether an object is one value, which {@link #index} is given as its JSON text. */
-public boolean takesObjects() { return false; }
+    public boolean takesObjects() {
+        return false;
+    }
 
-public boolean ignoresMalformed() {
+    public boolean ignoresMalformed() {
         return false;
     }
 

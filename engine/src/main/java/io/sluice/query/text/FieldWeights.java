@@ -3,7 +3,6 @@ package io.sluice.query.text;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
-import io.sluice.mapping.field.MappedFeature;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.MappedTerms;
@@ -44,8 +43,7 @@ public record FieldWeights(Map<MappedField, Float> boosts, boolean everything) {
             MappedField named = wildcard ? null : scope.field(pattern);
             List<MappedField> alone = named == null ? List.of() : List.of(named);
             for (MappedField field : wildcard ? scope.schema().fieldsMatching(pattern) : alone) {
-                if (!wildcard
-                        || (field.searchable() && !(field instanceof MappedGeoPoint || field.takesObjects())))
+                if (!wildcard || (field.searchable() && !(field instanceof MappedGeoPoint || field.takesObjects())))
                     boosts.merge(field, boost, (one, other) -> one * other);
             }
         });

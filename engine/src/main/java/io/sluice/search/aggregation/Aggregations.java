@@ -159,8 +159,8 @@ public final class Aggregations {
                 childless(type, children, new Metric(type, options));
             case "extended_stats" -> childless(type, children, new ExtendedStats(type, options));
             case "percentiles" -> childless(type, children, new Percentiles(options));
-case "composite" -> new Composite(options, children);
-case "top_hits" -> childless(type, children, new TopHits(options));
+            case "composite" -> new Composite(options, children);
+            case "top_hits" -> childless(type, children, new TopHits(options));
             case "cardinality" -> childless(type, children, new Cardinality(options));
             default -> throw SluiceException.parsing("the aggregation type [" + type + "] is not supported");
         };

@@ -8,13 +8,13 @@ import io.sluice.json.JsonOptions;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 
 /**
  * One page of the combinations of several sources' values, in order. Only a page of buckets is held at any time: a key that has
@@ -34,10 +34,13 @@ final class Composite implements Aggregation {
         this.children = children;
         this.size = options.integer("size", 10, 1, Workspace.MAX_BUCKETS);
         this.after = options.get("after");
-        if (parts.isEmpty() || parts.size() > MAX_SOURCES || parts.stream().map(part -> part.name).distinct().count() < parts.size())
+        if (parts.isEmpty()
+                || parts.size() > MAX_SOURCES
+                || parts.stream().map(part -> part.name).distinct().count() < parts.size())
             throw options.error("needs 1 to " + MAX_SOURCES + " [sources], with different names");
         if (after != null && after.size() != parts.size())
-            throw SluiceException.illegalArgument("[after] has " + after.size() + " value(s) but [sources] has " + parts.size());
+            throw SluiceException.illegalArgument(
+                    "[after] has " + after.size() + " value(s) but [sources] has " + parts.size());
     }
 
     @Override
@@ -54,7 +57,8 @@ final class Composite implements Aggregation {
     public Binding bind(Scope scope) throws IOException {
         List<Column> columns = parts.stream().map(part -> part.column(scope)).toList();
         @Nullable Object[] start = new Object[after == null ? 0 : parts.size()];
-        for (int i = 0; i < start.length; i++) start[i] = parts.get(i).keyIn(Objects.requireNonNull(after), columns.get(i));
+        for (int i = 0; i < start.length; i++)
+            start[i] = parts.get(i).keyIn(Objects.requireNonNull(after), columns.get(i));
         Aggregations.Bound bound = children.bind(scope);
         return segment -> new Combiner(columns, segment, start, bound.open(segment), scope.pulse());
     }
@@ -84,7 +88,13 @@ final class Composite implements Aggregation {
         private @Nullable Tally first;
         private int steps;
 
-        Combiner(List<Column> columns, LeafReaderContext segment, @Nullable Object[] start, Aggregations.Filler filler, Runnable pulse) throws IOException {
+        Combiner(
+                List<Column> columns,
+                LeafReaderContext segment,
+                @Nullable Object[] start,
+                Aggregations.Filler filler,
+                Runnable pulse)
+                throws IOException {
             this.columns = columns;
             this.start = start;
             this.filler = filler;
@@ -146,7 +156,8 @@ final class Composite implements Aggregation {
 
     private final class FirstKeys implements Tally {
         private final Workspace workspace;
-        private final NavigableMap<@Nullable Object[], TallyBucket> buckets = new TreeMap<>((one, other) -> compare(one, other, one.length));
+        private final NavigableMap<@Nullable Object[], TallyBucket> buckets =
+                new TreeMap<>((one, other) -> compare(one, other, one.length));
 
         /** The last key, once the page is full. */
         private @Nullable Object @Nullable [] end;

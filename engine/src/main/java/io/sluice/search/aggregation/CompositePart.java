@@ -9,6 +9,7 @@ import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+
 /** One of the {@code sources} of a {@link Composite}. Its key is null for a document without a value. */
 final class CompositePart {
     final String name;
@@ -29,7 +30,8 @@ final class CompositePart {
             case "date_histogram" -> DateGrid.parse(options);
             default -> throw SluiceException.parsing("[composite] does not support the source [" + type + "]");
         };
-        source = new FieldSource(type, options, grid == null ? "keyword" : grid instanceof DateGrid ? "date" : "double");
+        source =
+                new FieldSource(type, options, grid == null ? "keyword" : grid instanceof DateGrid ? "date" : "double");
         formatted = options.get("format") != null;
         descending = "desc".equals(Options.choice(options, "order", "asc", "desc"));
         keepsMissing = options.flag("missing_bucket", false);
@@ -39,12 +41,14 @@ final class CompositePart {
     }
 
     private static String onlyKey(String owner, JsonNode object) {
-        if (!object.isObject() || object.size() != 1) throw SluiceException.parsing("[" + owner + "] of [composite] needs an object with one key");
+        if (!object.isObject() || object.size() != 1)
+            throw SluiceException.parsing("[" + owner + "] of [composite] needs an object with one key");
         return object.fieldNames().next();
     }
 
     int compare(@Nullable Object one, @Nullable Object other) {
-        if (one == null || other == null) return Boolean.compare((one == null) != missingFirst, (other == null) != missingFirst);
+        if (one == null || other == null)
+            return Boolean.compare((one == null) != missingFirst, (other == null) != missingFirst);
         if (one.equals(other)) return 0;
         return descending ? Scalars.compare(other, one) : Scalars.compare(one, other);
     }
@@ -57,7 +61,8 @@ final class CompositePart {
     Object nextKey(Column column, Column.Cursor values) throws IOException {
         if (grid == null) return values.nextKey();
         double value = ((NumberColumn.Numbers) values).next();
-        if (!Double.isFinite(value)) throw SluiceException.illegalArgument("[composite] has no bucket for a script's " + value);
+        if (!Double.isFinite(value))
+            throw SluiceException.illegalArgument("[composite] has no bucket for a script's " + value);
         NumberColumn numbers = (NumberColumn) column;
         double key = grid.keyOf(grid.stepOf(value, numbers::round));
         numbers.requireClearSide(value, key);
@@ -65,13 +70,16 @@ final class CompositePart {
     }
 
     /** The inverse of {@link #render}. */
-    @Nullable Object keyIn(JsonNode after, Column column) {
+    @Nullable
+    Object keyIn(JsonNode after, Column column) {
         JsonNode value = after.path(name);
         if (!value.isValueNode() || (value.isNull() && !keepsMissing))
             throw SluiceException.illegalArgument("[after] needs a value for the source [" + name + "]");
         if (value.isNull()) return null;
         // A date's number is in milliseconds, whatever the field's format.
-        return column instanceof NumberColumn numbers && (grid != null || !numbers.blurs(numbers.parse(value))) ? Scalars.key(numbers.parse(value)) : column.keyOf(value);
+        return column instanceof NumberColumn numbers && (grid != null || !numbers.blurs(numbers.parse(value)))
+                ? Scalars.key(numbers.parse(value))
+                : column.keyOf(value);
     }
 
     void render(@Nullable Object key, Output output) throws IOException {
@@ -80,7 +88,8 @@ final class CompositePart {
         if (!(key instanceof Number number)) Scalars.render(key, json);
         else if (source.shown(output).type().equals("boolean")) json.writeBoolean(number.intValue() != 0);
         else if (formatted) json.writeString(source.format(output).exactText(number));
-        else if (grid instanceof EvenGrid || source.keyKind(output) == MappedField.DocValues.DOUBLE) json.writeNumber(number.doubleValue());
+        else if (grid instanceof EvenGrid || source.keyKind(output) == MappedField.DocValues.DOUBLE)
+            json.writeNumber(number.doubleValue());
         else Scalars.render(key, json);
     }
 }

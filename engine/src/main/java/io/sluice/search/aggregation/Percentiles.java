@@ -1,6 +1,8 @@
 package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.tdunning.math.stats.Centroid;
+import com.tdunning.math.stats.MergingDigest;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
@@ -15,10 +17,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
-import com.tdunning.math.stats.Centroid;
-import com.tdunning.math.stats.MergingDigest;
 import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates from a t-digest. A bucket with few values only lists them, since a digest takes tens of kilobytes. */
 final class Percentiles implements Aggregation {
@@ -39,12 +39,17 @@ final class Percentiles implements Aggregation {
         keyed = options.flag("keyed", true);
         JsonOptions digest = Options.of("tdigest", Objects.requireNonNullElse(options.get("tdigest"), Json.object()));
         compression = digest.number("compression", 100);
-        if (compression < 0 || compression > MAX_COMPRESSION) throw digest.invalid("compression", "must be from 0 to " + MAX_COMPRESSION);
+        if (compression < 0 || compression > MAX_COMPRESSION)
+            throw digest.invalid("compression", "must be from 0 to " + MAX_COMPRESSION);
         digest.finish();
     }
 
     private static double[] percents(JsonOptions options) {
-        double[] given = options.list("percents").stream().mapToDouble(percent -> percent.asDouble(Double.NaN)).distinct().sorted().toArray();
+        double[] given = options.list("percents").stream()
+                .mapToDouble(percent -> percent.asDouble(Double.NaN))
+                .distinct()
+                .sorted()
+                .toArray();
         if (given.length == 0 || given.length > MAX_PERCENTS || !(given[0] >= 0 && given[given.length - 1] <= 100))
             throw options.invalid("percents", "must be 1 to " + MAX_PERCENTS + " numbers from 0 to 100");
         return given;
@@ -91,7 +96,8 @@ final class Percentiles implements Aggregation {
         }
 
         void take(double value, int times) {
-            if (!Double.isFinite(value)) throw SluiceException.illegalArgument("[percentiles] has no place for a script's " + value);
+            if (!Double.isFinite(value))
+                throw SluiceException.illegalArgument("[percentiles] has no place for a script's " + value);
             if (digest == null && times == 1 && size < MAX_LISTED) {
                 if (size == listed.length) {
                     listed = ArrayUtil.grow(listed);

@@ -1,6 +1,5 @@
 package io.sluice.search.lucene;
 
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Encoder;
 import io.sluice.index.document.StoredDocuments;
@@ -31,6 +30,7 @@ import io.sluice.search.request.SearchRequest;
 import io.sluice.search.suggest.SuggestShard;
 import io.sluice.search.term.Glossary;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -172,11 +172,13 @@ public final class LuceneSearch {
         }
 
         String render(int doc, float score) throws IOException {
-var hit = new Hit(scanner.rank, doc, score, List.of(), null, Hit.NOT_FETCHED);
-return new String(plan.renderer.render(hit, scanner.getIndexReader(), documents(), null, scanner.pulse), StandardCharsets.UTF_8);
-}
+            var hit = new Hit(scanner.rank, doc, score, List.of(), null, Hit.NOT_FETCHED);
+            return new String(
+                    plan.renderer.render(hit, scanner.getIndexReader(), documents(), null, scanner.pulse),
+                    StandardCharsets.UTF_8);
+        }
 
-boolean hasMatch(JsonNode query) throws IOException {
+        boolean hasMatch(JsonNode query) throws IOException {
             return scanner.count(new Conjunction(plan.passing(query), false, null), 0) > 0;
         }
 
@@ -310,7 +312,11 @@ boolean hasMatch(JsonNode query) throws IOException {
             List<SuggestShard> shards = new ArrayList<>();
             for (Part part : byRank.values())
                 shards.add(new SuggestShard(
-                        part.plan.schema, part.scanner.getIndexReader(), part::hasMatch, part::render, pulse::beatAndHold));
+                        part.plan.schema,
+                        part.scanner.getIndexReader(),
+                        part::hasMatch,
+                        part::render,
+                        pulse::beatAndHold));
             request.refinements().suggesters().write(shards, out);
         }
 

@@ -3,6 +3,8 @@ package io.sluice.search.suggest;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.MappedCompletion;
+import io.sluice.mapping.field.MappedCompletion.Completion;
+import io.sluice.search.suggest.Suggestion.Proposal;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,15 +16,13 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
-import io.sluice.mapping.field.MappedCompletion.Completion;
-import io.sluice.search.suggest.Suggestion.Proposal;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.StringHelper;
 
 /**
  * Proposes the heaviest texts that begin with a prefix, each with its document.
@@ -30,8 +30,12 @@ import org.apache.lucene.util.BytesRefBuilder;
  * @param distinct whether a text is shown only once
  */
 record CompletionSuggester(boolean distinct) implements Suggester {
-    private static final Comparator<Find> BEST_FIRST = Comparator.<Find>comparingInt(find -> find.completion().weight()).reversed()
-            .thenComparing(find -> find.completion().form()).thenComparing(find -> find.completion().text(), Scalars::compare).thenComparingInt(Find::doc);
+    private static final Comparator<Find> BEST_FIRST = Comparator.<Find>comparingInt(
+                    find -> find.completion().weight())
+            .reversed()
+            .thenComparing(find -> find.completion().form())
+            .thenComparing(find -> find.completion().text(), Scalars::compare)
+            .thenComparingInt(Find::doc);
 
     private record Find(Completion completion, int doc) {}
 
@@ -50,7 +54,8 @@ record CompletionSuggester(boolean distinct) implements Suggester {
         if (!(shard.schema().field(basics.field()) instanceof MappedCompletion field))
             throw SluiceException.illegalArgument("Field [" + basics.field() + "] is not a completion suggest field");
         if (basics.analyzer() != null || !shard.schema().levelOf(field.name()).isEmpty())
-            throw SluiceException.illegalArgument("[completion] does not support [analyzer], or a field of a [nested] object");
+            throw SluiceException.illegalArgument(
+                    "[completion] does not support [analyzer], or a field of a [nested] object");
         var best = new Best(basics.size(), distinct, shard.pulse());
         for (BytesRef prefix : field.formsOfPrefix(basics.text(), Meter.forTexts(shard.pulse()))) {
             for (LeafReaderContext segment : shard.reader().leaves())
@@ -59,7 +64,8 @@ record CompletionSuggester(boolean distinct) implements Suggester {
         List<Proposal> options = new ArrayList<>();
         for (Find find : best.kept) {
             float score = (float) find.completion().weight();
-            options.add(new Proposal(find.completion().text(), score, 0, null, null, shard.hits().render(find.doc(), score)));
+            options.add(new Proposal(
+                    find.completion().text(), score, 0, null, null, shard.hits().render(find.doc(), score)));
         }
         var suggestion = new Suggestion(basics.text(), 0, basics.text().length(), Double.NEGATIVE_INFINITY, options);
         shard.pulse().accept(suggestion.memoryBytes());
@@ -97,7 +103,9 @@ record CompletionSuggester(boolean distinct) implements Suggester {
                     pulse.accept(0);
                     int weight = Completion.weightOf(term);
                     // If the grade's heaviest loses, so does every later term of the grade.
-                    if (weight >= leastWeight() && !offer(Completion.of(term), terms, segment) && weight == MappedCompletion.heaviestOf(grade)) break;
+                    if (weight >= leastWeight()
+                            && !offer(Completion.of(term), terms, segment)
+                            && weight == MappedCompletion.heaviestOf(grade)) break;
                 }
                 grade = next;
             }
@@ -111,14 +119,16 @@ record CompletionSuggester(boolean distinct) implements Suggester {
                 var find = new Find(completion, segment.docBase + docs.docID());
                 if (kept.size() == size && BEST_FIRST.compare(find, kept.last()) > 0) return false;
                 if (live != null && !live.get(docs.docID())) continue;
-keep(find);
-if (distinct) break;
+                keep(find);
+                if (distinct) break;
             }
             return true;
         }
 
         private void keep(Find find) {
-            Predicate<Find> rival = other -> distinct ? other.completion().text().equals(find.completion().text()) : other.doc() == find.doc();
+            Predicate<Find> rival = other -> distinct
+                    ? other.completion().text().equals(find.completion().text())
+                    : other.doc() == find.doc();
             if (kept.headSet(find, true).stream().anyMatch(rival)) return;
             kept.removeIf(rival);
             kept.add(find);

@@ -113,7 +113,8 @@ final class PhraseSuggester implements Suggester {
                             (float) phrase.score(),
                             0,
                             marks.isEmpty() ? null : marked(phrase.words(), places),
-                            shown ? finds : null, null));
+                            shown ? finds : null,
+                            null));
             }
         }
         return List.of(new Suggestion(basics.text(), 0, basics.text().length(), cutoff, options));
@@ -228,7 +229,8 @@ final class PhraseSuggester implements Suggester {
 
         /** Puts a word on the path, and returns the logarithm of how likely it is there. */
         private double step(int place, Candidate chosen) throws IOException {
-            String word = chosen.word(); path[place] = word;
+            String word = chosen.word();
+            path[place] = word;
             double likely = switch (Math.min(place + 1, grams)) {
                 case 1 -> smoothing.alone(counts, word);
                 case 2 -> smoothing.afterOne(counts, path[place - 1], word);

@@ -1,6 +1,5 @@
 package io.sluice.search.suggest;
 
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schema;
@@ -8,6 +7,7 @@ import io.sluice.mapping.analysis.AnalyzedWord;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
@@ -23,10 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record SuggestShard(
         Schema schema, IndexReader reader, IOFunction<JsonNode, Boolean> hasMatch, HitJson hits, LongConsumer pulse) {
-/** Shows a document as the search shows its hits. */
-@FunctionalInterface
-public interface HitJson { String render(int doc, float score) throws IOException; }
-
+    /** Shows a document as the search shows its hits. */
+    @FunctionalInterface
+    public interface HitJson {
+        String render(int doc, float score) throws IOException;
+    }
 
     MappedTerms field(String name) {
         MappedField field = schema.field(name);

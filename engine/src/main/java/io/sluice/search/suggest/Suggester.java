@@ -29,8 +29,10 @@ interface Suggester {
     List<Suggestion> suggest(Basics basics, SuggestShard shard) throws IOException;
 
     /** Equal for the options of several shards that are shown as one. */
-default Object identityOf(Suggestion.Proposal option) { return option.text(); }
+    default Object identityOf(Suggestion.Proposal option) {
+        return option.text();
+    }
 
-/** The best first. */
+    /** The best first. */
     Comparator<Suggestion.Proposal> order();
 }

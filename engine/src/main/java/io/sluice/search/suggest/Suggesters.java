@@ -53,7 +53,11 @@ public final class Suggesters {
                 name,
                 type,
                 Suggester.Basics.parse(text, options),
-                switch (type) { case "term" -> new TermSuggester(new Speller(options)); case "phrase" -> new PhraseSuggester(options); default -> new CompletionSuggester(options.flag("skip_duplicates", false)); });
+                switch (type) {
+                    case "term" -> new TermSuggester(new Speller(options));
+                    case "phrase" -> new PhraseSuggester(options);
+                    default -> new CompletionSuggester(options.flag("skip_duplicates", false));
+                });
         options.finish();
         return named;
     }

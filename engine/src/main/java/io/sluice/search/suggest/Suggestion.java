@@ -1,17 +1,16 @@
 package io.sluice.search.suggest;
 
-import io.sluice.json.Json;
-import io.sluice.json.RawJson;
-import java.util.LinkedHashMap;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.json.RawJson;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +32,8 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
             float score,
             long docFreq,
             @Nullable String highlighted,
-            @Nullable Boolean collated, @Nullable String hit) {
+            @Nullable Boolean collated,
+            @Nullable String hit) {
         /** With the same text from another shard. */
         Proposal plus(Proposal other) {
             return new Proposal(
@@ -41,7 +41,8 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
                     Math.max(score, other.score),
                     docFreq + other.docFreq,
                     highlighted,
-                    Objects.equals(collated, true) ? collated : other.collated, score >= other.score ? hit : other.hit);
+                    Objects.equals(collated, true) ? collated : other.collated,
+                    score >= other.score ? hit : other.hit);
         }
 
         static Proposal readFrom(Decoder in) {
@@ -50,7 +51,8 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
                     Float.intBitsToFloat(in.fixedInt()),
                     in.number(),
                     in.optionalString(),
-                    in.optional(Decoder::flag), in.optionalString());
+                    in.optional(Decoder::flag),
+                    in.optionalString());
         }
 
         void writeTo(Encoder out) {
@@ -58,16 +60,18 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
                     .fixedInt(Float.floatToIntBits(score))
                     .number(docFreq)
                     .optionalString(highlighted)
-                    .optional(collated, (flag, to) -> to.flag(flag)).optionalString(hit);
+                    .optional(collated, (flag, to) -> to.flag(flag))
+                    .optionalString(hit);
         }
 
         void render(JsonGenerator json) throws IOException {
-if (hit != null) {
-Map<String, RawJson> members = new LinkedHashMap<>(Map.of("text", RawJson.of(Json.MAPPER.writeValueAsBytes(text))));
-members.putAll(RawJson.of(hit).members());
-json.writeRawValue(RawJson.object(members).toString());
-return;
-}
+            if (hit != null) {
+                Map<String, RawJson> members =
+                        new LinkedHashMap<>(Map.of("text", RawJson.of(Json.MAPPER.writeValueAsBytes(text))));
+                members.putAll(RawJson.of(hit).members());
+                json.writeRawValue(RawJson.object(members).toString());
+                return;
+            }
             json.writeStartObject();
             json.writeStringField("text", text);
             if (highlighted != null) json.writeStringField("highlighted", highlighted);
@@ -93,7 +97,9 @@ return;
         for (Proposal option : options)
             bytes += 160
                     + 6L
-                            * (option.text().length() + Objects.requireNonNullElse(option.hit(), "").length()
+                            * (option.text().length()
+                                    + Objects.requireNonNullElse(option.hit(), "")
+                                            .length()
                                     + Objects.requireNonNullElse(option.highlighted(), "")
                                             .length());
         return bytes;
@@ -112,7 +118,8 @@ return;
                     throw SluiceException.illegalArgument(
                             "the indices analyze the text of a suggester differently. Give it an [analyzer]");
                 cutoff = Math.max(cutoff, part.get(i).cutoff);
-                for (Proposal option : part.get(i).options) options.merge(suggester.identityOf(option), option, Proposal::plus);
+                for (Proposal option : part.get(i).options)
+                    options.merge(suggester.identityOf(option), option, Proposal::plus);
             }
             Suggestion first = parts.getFirst().get(i);
             merged.add(new Suggestion(first.text, first.offset, first.length, cutoff, List.copyOf(options.values())));

@@ -18,8 +18,15 @@ public final class BodyParameters {
     public static final List<String> QUERY_STRING =
             List.of("q", "df", "default_operator", "analyzer", "analyze_wildcard", "lenient");
 
-    private static final List<String> SAME_NAME =
-            List.of("from", "size", "track_total_hits", "track_scores", "version", "seq_no_primary_term", "explain");
+    private static final List<String> SAME_NAME = List.of(
+            "from",
+            "size",
+            "track_total_hits",
+            "track_scores",
+            "version",
+            "seq_no_primary_term",
+            "explain",
+            "include_named_queries_score");
     private static final List<String> LISTS = List.of("stored_fields", "docvalue_fields");
 
     static final List<String> ALL = Stream.of(

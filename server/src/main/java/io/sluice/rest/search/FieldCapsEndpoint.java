@@ -27,34 +27,49 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /** {@code _field_caps}: each field's types across some indices, and what can be done with it. */
 record FieldCapsEndpoint(IndexResolver resolver, Schemas schemas) {
     private static final List<String> METADATA = List.of("_id", "_routing", "_seq_no");
     private static final int MAX_PATTERNS = 1_000;
-private static final int BYTES_A_USE = 96;
+    private static final int BYTES_A_USE = 96;
 
     /** A field in one index. */
     private record Use(String index, String type, boolean searchable, boolean aggregatable) {}
 
     Route route() {
-        return Route.named("field_caps", Role.READ).on("GET POST", "/_field_caps", "/{index}/_field_caps")
-                .params(IndexExpression.PARAMS).params("fields", "include_unmapped").body().to(this::answer);
+        return Route.named("field_caps", Role.READ)
+                .on("GET POST", "/_field_caps", "/{index}/_field_caps")
+                .params(IndexExpression.PARAMS)
+                .params("fields", "include_unmapped")
+                .body()
+                .to(this::answer);
     }
 
     private CompletableFuture<RestResponse> answer(RestRequest request) {
         JsonOptions body = Options.of("_field_caps", request.json());
-        List<String> patterns = Stream.concat(request.list("fields").stream(), body.texts("fields").stream()).distinct().toList();
+        List<String> patterns = Stream.concat(request.list("fields").stream(), body.texts("fields").stream())
+                .distinct()
+                .toList();
         body.finish();
-        if (patterns.isEmpty() || patterns.size() > MAX_PATTERNS) throw SluiceException.invalid("[fields] must name 1 to " + MAX_PATTERNS + " fields");
+        if (patterns.isEmpty() || patterns.size() > MAX_PATTERNS)
+            throw SluiceException.invalid("[fields] must name 1 to " + MAX_PATTERNS + " fields");
         // Mappings must not be compiled on an I/O thread.
         return resolver.resolve(IndexExpression.of(request)).thenApplyAsync(targets -> {
             Map<String, SortedMap<String, Use>> uses = new TreeMap<>();
             for (IndexTarget target : targets) {
                 Map<String, Use> own = usesIn(target.index(), patterns);
-                request.memory().add(own.keySet().stream().mapToLong(name -> BYTES_A_USE + 2L * name.length()).sum());
-                own.forEach((name, use) -> uses.computeIfAbsent(name, _ -> new TreeMap<>()).put(use.index(), use));
+                request.memory()
+                        .add(own.keySet().stream()
+                                .mapToLong(name -> BYTES_A_USE + 2L * name.length())
+                                .sum());
+                own.forEach((name, use) ->
+                        uses.computeIfAbsent(name, _ -> new TreeMap<>()).put(use.index(), use));
             }
-            List<String> indices = targets.stream().map(target -> target.index().name()).sorted().toList();
+            List<String> indices = targets.stream()
+                    .map(target -> target.index().name())
+                    .sorted()
+                    .toList();
             ObjectNode reply = Json.object().putPOJO("indices", indices);
             ObjectNode fields = reply.putObject("fields");
             uses.forEach((name, byIndex) -> {
@@ -71,30 +86,44 @@ private static final int BYTES_A_USE = 96;
     private Map<String, Use> usesIn(IndexMetadata index, List<String> patterns) {
         Schema schema = schemas.of(index);
         Map<String, Use> uses = new HashMap<>();
-        Stream.concat(Stream.of("*"), METADATA.stream()).flatMap(name -> schema.fieldsMatching(name).stream())
+        Stream.concat(Stream.of("*"), METADATA.stream())
+                .flatMap(name -> schema.fieldsMatching(name).stream())
                 .filter(field -> Wildcards.matchesAny(patterns, field.name()))
                 .forEach(field -> {
                     String name = field.name();
-                    uses.put(name, new Use(index.name(), METADATA.contains(name) ? name : field.type(), field.searchable(), field.docValues() != MappedField.DocValues.NONE));
+                    uses.put(
+                            name,
+                            new Use(
+                                    index.name(),
+                                    METADATA.contains(name) ? name : field.type(),
+                                    field.searchable(),
+                                    field.docValues() != MappedField.DocValues.NONE));
                     for (int dot = name.indexOf('.'); dot > 0; dot = name.indexOf('.', dot + 1)) {
                         String parent = name.substring(0, dot);
-                        if (schema.isObject(parent)) uses.put(parent, new Use(index.name(), schema.isNested(parent) ? "nested" : "object", false, false));
+                        if (schema.isObject(parent))
+                            uses.put(
+                                    parent,
+                                    new Use(index.name(), schema.isNested(parent) ? "nested" : "object", false, false));
                     }
                 });
         return uses;
     }
 
     private static void describe(Collection<Use> uses, ObjectNode field) {
-        uses.stream().collect(Collectors.groupingBy(Use::type, TreeMap::new, Collectors.toList())).forEach((type, alike) -> {
-            ObjectNode entry = field.putObject(type).put("type", type);
-            if (alike.size() < uses.size()) entry.putPOJO("indices", alike.stream().map(Use::index).toList());
-            describeAbility("searchable", Use::searchable, alike, entry);
-            describeAbility("aggregatable", Use::aggregatable, alike, entry);
-        });
+        uses.stream()
+                .collect(Collectors.groupingBy(Use::type, TreeMap::new, Collectors.toList()))
+                .forEach((type, alike) -> {
+                    ObjectNode entry = field.putObject(type).put("type", type);
+                    if (alike.size() < uses.size())
+                        entry.putPOJO("indices", alike.stream().map(Use::index).toList());
+                    describeAbility("searchable", Use::searchable, alike, entry);
+                    describeAbility("aggregatable", Use::aggregatable, alike, entry);
+                });
     }
 
     private static void describeAbility(String ability, Predicate<Use> has, List<Use> uses, ObjectNode entry) {
-        List<String> lacking = uses.stream().filter(has.negate()).map(Use::index).toList();
+        List<String> lacking =
+                uses.stream().filter(has.negate()).map(Use::index).toList();
         entry.put(ability, lacking.isEmpty());
         if (!lacking.isEmpty() && lacking.size() < uses.size()) entry.putPOJO("non_" + ability + "_indices", lacking);
     }

@@ -17,14 +17,24 @@ import io.sluice.search.message.SearchBody;
 import io.sluice.security.Role;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+
 /** {@code _explain} and {@code _validate/query}. Each is put as a search, so that a query means what it does there. */
 record QueryEndpoints(Searches searches) {
     List<Route> routes() {
         return List.of(
-                Route.named("explain", Role.READ).on("GET POST", "/{index}/_explain/{id}")
-                        .params(BodyParameters.QUERY_STRING).params("routing", "preference").body().to(this::explain),
-                Route.named("validate_query", Role.READ).on("GET POST", "/_validate/query", "/{index}/_validate/query")
-                        .params(BodyParameters.QUERY_STRING).params(IndexExpression.PARAMS).params("explain", "rewrite", "all_shards").body().to(this::validate));
+                Route.named("explain", Role.READ)
+                        .on("GET POST", "/{index}/_explain/{id}")
+                        .params(BodyParameters.QUERY_STRING)
+                        .params("routing", "preference")
+                        .body()
+                        .to(this::explain),
+                Route.named("validate_query", Role.READ)
+                        .on("GET POST", "/_validate/query", "/{index}/_validate/query")
+                        .params(BodyParameters.QUERY_STRING)
+                        .params(IndexExpression.PARAMS)
+                        .params("explain", "rewrite", "all_shards")
+                        .body()
+                        .to(this::validate));
     }
 
     private static JsonNode queryOf(RestRequest request) {
@@ -40,19 +50,35 @@ record QueryEndpoints(Searches searches) {
         JsonNode query = queryOf(request);
         if (query.isMissingNode()) throw SluiceException.invalid("query is missing");
         return Cancellable.then(searches.resolver().single(request.required("index")), target -> {
-            ObjectNode reply = Json.object().put("_index", target.index().name()).put("_id", request.required("id")).put("matched", false);
+            ObjectNode reply = Json.object()
+                    .put("_index", target.index().name())
+                    .put("_id", request.required("id"))
+                    .put("matched", false);
             ObjectNode itself = Json.object();
             itself.putObject("ids").putArray("values").add(request.required("id"));
-            ObjectNode explained = Json.object().put("explain", true).<ObjectNode>set("query", query).set("post_filter", itself);
-            return Cancellable.then(search(request, Json.object().set("query", itself)).answer(), found -> found.gathered().page().isEmpty()
-                    ? CompletableFuture.completedFuture(RestResponse.json(404, reply))
-                    : search(request, explained).respond((answer, _) -> withExplanation(reply, answer.gathered().page()), _ -> {}));
+            ObjectNode explained = Json.object()
+                    .put("explain", true)
+                    .<ObjectNode>set("query", query)
+                    .set("post_filter", itself);
+            return Cancellable.then(
+                    search(request, Json.object().set("query", itself)).answer(),
+                    found -> found.gathered().page().isEmpty()
+                            ? CompletableFuture.completedFuture(RestResponse.json(404, reply))
+                            : search(request, explained)
+                                    .respond(
+                                            (answer, _) -> withExplanation(
+                                                    reply, answer.gathered().page()),
+                                            _ -> {}));
         });
     }
 
     private static byte[] withExplanation(ObjectNode reply, List<Hit> hits) {
         reply.put("matched", !hits.isEmpty());
-        if (hits.isEmpty()) reply.putObject("explanation").put("value", 0.0).put("description", "the query does not match the document").putArray("details");
+        if (hits.isEmpty())
+            reply.putObject("explanation")
+                    .put("value", 0.0)
+                    .put("description", "the query does not match the document")
+                    .putArray("details");
         else reply.set("explanation", Json.parse(hits.getFirst().json()).get("_explanation"));
         return Json.toBytes(reply);
     }
@@ -71,18 +97,30 @@ record QueryEndpoints(Searches searches) {
         });
         return Cancellable.recover(Cancellable.map(tried, answer -> valid(answer, explains)), failure -> {
             SluiceException cause = Errors.explain(failure);
-            if (cause.status() != 400 || cause.type().equals("index_closed_exception")) return CompletableFuture.failedFuture(failure);
+            if (cause.status() != 400 || cause.type().equals("index_closed_exception"))
+                return CompletableFuture.failedFuture(failure);
             ObjectNode reply = Json.object().put("valid", false);
-            return CompletableFuture.completedFuture(RestResponse.ok(explains ? reply.put("error", cause.reason()) : reply));
+            return CompletableFuture.completedFuture(
+                    RestResponse.ok(explains ? reply.put("error", cause.reason()) : reply));
         });
     }
 
     private static RestResponse valid(Answer answer, boolean explains) {
-        List<String> indices = answer.search().shards().stream().map(shard -> shard.index().name()).distinct().toList();
+        List<String> indices = answer.search().shards().stream()
+                .map(shard -> shard.index().name())
+                .distinct()
+                .toList();
         ObjectNode reply = Json.object();
-        reply.putObject("_shards").put("total", indices.size()).put("successful", indices.size()).put("failed", 0);
+        reply.putObject("_shards")
+                .put("total", indices.size())
+                .put("successful", indices.size())
+                .put("failed", 0);
         reply.put("valid", true);
-        if (explains) indices.forEach(index -> reply.withArrayProperty("explanations").addObject().put("index", index).put("valid", true));
+        if (explains)
+            indices.forEach(index -> reply.withArrayProperty("explanations")
+                    .addObject()
+                    .put("index", index)
+                    .put("valid", true));
         return RestResponse.ok(reply);
     }
 }

@@ -66,8 +66,8 @@ public final class SearchEndpoints {
                 .shedUnless(_ -> true)
                 .to(request -> MultiSearch.run(searches, request)));
         routes.addAll(new QueryEndpoints(searches).routes());
-routes.add(new FieldCapsEndpoint(searches.resolver(), searches.service().schemas()).route());
-return routes;
+        routes.add(new FieldCapsEndpoint(searches.resolver(), searches.service().schemas()).route());
+        return routes;
     }
 
     private CompletableFuture<RestResponse> search(RestRequest request) {

@@ -44,8 +44,8 @@ record SearchParameters(RestRequest request, @Nullable Duration fallback) {
             "batched_reduce_size");
 
     /** Clients send these with the value that turns them off. */
-    static final List<String> TURNED_OFF = List.of(
-            "terminate_after", "search_pipeline", "phase_took", "verbose_pipeline", "include_named_queries_score");
+    static final List<String> TURNED_OFF =
+            List.of("terminate_after", "search_pipeline", "phase_took", "verbose_pipeline");
 
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration MAX_KEEP_ALIVE = Duration.ofHours(24);
@@ -55,7 +55,7 @@ record SearchParameters(RestRequest request, @Nullable Duration fallback) {
         request.onlyDefault("search_pipeline", "_none");
         request.onlyDefault("phase_took", "false");
         request.onlyDefault("verbose_pipeline", "false");
-        request.onlyDefault("include_named_queries_score", "false");
+
         String searchType = request.param("search_type", "query_then_fetch");
         if (!searchType.equals("query_then_fetch"))
             throw SluiceException.illegalArgument("[search_type] does not support [" + searchType + "]");

@@ -28,7 +28,6 @@ import io.sluice.search.message.TermsLookup;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
 import io.sluice.search.request.SortTypes;
-import io.sluice.source.Wildcards;
 import io.sluice.write.Routing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -112,7 +111,10 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
         Map<TermsLookup, CompletableFuture<Optional<byte[]>>> documents = new HashMap<>();
         for (TermsLookup lookup : body.lookups())
             documents.computeIfAbsent(
-                    lookup, _ -> sources.get(indexOf(lookup, request), lookup.id(), lookup.routing(), memory));
+                    lookup,
+                    _ -> lookup.path().isEmpty()
+                            ? new LikedDocuments(this, request).sourceOf(lookup)
+                            : sources.get(lookup.index(), lookup.id(), lookup.routing(), memory));
         // A large source must not be parsed on an I/O thread.
         return CompletableFuture.allOf(documents.values().toArray(CompletableFuture<?>[]::new))
                 .thenApplyAsync(_ -> TermsLookup.inline(body, lookup -> {
@@ -121,15 +123,6 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
                     source.ifPresent(json -> memory.add(JsonSize.of(json).treeBytes()));
                     return source;
                 }));
-    }
-
-    private static String indexOf(TermsLookup lookup, RestRequest request) {
-        if (!lookup.index().isEmpty()) return lookup.index();
-        List<String> searched = request.list("index");
-        if (searched.size() == 1 && !Wildcards.isPattern(searched.getFirst()) && !searched.contains("_all"))
-            return searched.getFirst();
-        throw SluiceException.illegalArgument(
-                "a document of [more_like_this] needs an [_index], unless the search names exactly one");
     }
 
     private CompletableFuture<Search> inIndices(SearchParameters parameters, SearchBody body, Moment started) {

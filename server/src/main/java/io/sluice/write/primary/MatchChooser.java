@@ -88,6 +88,7 @@ final class MatchChooser {
 
     /** It asks for scores, as a search does. Lucene drops the boosts of a query that does not, though a {@code min_score} needs them. */
     private Weight weigh(PublishedMatches wanted, Schema schema) throws IOException {
+        searcher.setSimilarity(schema.similarity());
         BooleanQuery.Builder shown = new BooleanQuery.Builder();
         switch (wanted) {
             case PublishedMatches.OfQuery matches -> {
