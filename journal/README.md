@@ -55,6 +55,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [One scheduler for searches](scheduling-searches.md): shares by measured cost, and admission by the expected wait.
 - [Seeing what searches cost](seeing-searches.md): tasks, the slow log and profiles.
 - [Choosing a copy by load](choosing-copies.md): quotes, lots and declines.
+- [Nodes that are slow and not dead](slow-nodes.md): stepping aside, and hedges that made an overload worse.
 - [Gathering in two levels](two-levels.md): relays, and what grows with the cluster.
 - [Losing a zone](lost-zone.md): how two nodes carry a group of four.
 - [Measuring large shards](measuring-large-shards.md): the rig, what misled us, and why 4M listings gain less than 31M.

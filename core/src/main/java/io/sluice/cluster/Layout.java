@@ -49,11 +49,21 @@ public record Layout(
         return member != null && member.searchOnly();
     }
 
-    /** How many of the replicas that a shard normally has are absent or loading. One that is only moving is not missed. */
+    /** Whether it is far slower than its peers, by its own report. */
+    public boolean isSlow(String node) {
+        Member member = nodes.get(node);
+        return member != null && member.seat().slow();
+    }
+
+    /** How many of the replicas that a shard normally has are absent, slow or loading. One that is only moving is not missed. */
     public int missingReplicas(Assignment shard) {
         int ready = 0;
         for (String node : shard.replicas()) {
-            if (isAlive(node) && !shard.loading().contains(node)) ready++;
+            Member member = nodes.get(node);
+            if (member != null
+                    && member.alive()
+                    && !member.seat().slow()
+                    && !shard.loading().contains(node)) ready++;
         }
         return Math.max(0, Math.min(shard.goal().replicas(), shard.replicas().size()) - ready);
     }
@@ -85,8 +95,8 @@ public record Layout(
     }
 
     /** A node's group, numbered from 1, and its part there. A search-only node holds one more replica of each of the group's shards. */
-    public record Seat(int group, boolean writer, boolean searchOnly) {
-        public static final Seat NONE = new Seat(0, false, false);
+    public record Seat(int group, boolean writer, boolean searchOnly, boolean slow) {
+        public static final Seat NONE = new Seat(0, false, false, false);
     }
 
     /**

@@ -116,7 +116,10 @@ public record LayoutDelta(
     private static void write(Member member, Encoder out) {
         out.string(member.name()).string(member.zone()).string(member.httpUrl()).string(member.transportAddress());
         out.flag(member.alive()).flag(member.draining());
-        out.number(member.seat().group()).flag(member.seat().writer()).flag(member.searchOnly());
+        out.number(member.seat().group())
+                .flag(member.seat().writer())
+                .flag(member.searchOnly())
+                .flag(member.seat().slow());
     }
 
     private static Member readMember(Decoder in) {
@@ -127,7 +130,7 @@ public record LayoutDelta(
                 in.string(),
                 in.flag(),
                 in.flag(),
-                new Layout.Seat(in.count(), in.flag(), in.flag()));
+                new Layout.Seat(in.count(), in.flag(), in.flag(), in.flag()));
     }
 
     private static void write(Assignment assignment, Encoder out) {

@@ -54,6 +54,8 @@ import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Scheduler;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.search.SearchService;
+import io.sluice.search.laggard.LagWatch;
+import io.sluice.search.laggard.ProcessVitals;
 import io.sluice.security.Security;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.transport.AddressBook;
@@ -76,6 +78,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,6 +96,7 @@ final class Node {
     private final SharedCatalog catalog;
     private final Participant cluster;
     private final Replication replication;
+    private final LagWatch lag;
     private final AdminEndpoints admin;
     private final StalenessSetting staleness;
     private final JobService jobs;
@@ -168,7 +172,13 @@ final class Node {
                 fibers,
                 bucket,
                 disk,
-                new Problems(bucket.health(), resources.room(), resources.segmentMemory(), catalog, schemas));
+                new Problems(
+                        bucket.health(),
+                        resources.room(),
+                        resources.segmentMemory(),
+                        catalog,
+                        schemas,
+                        this::lagReason));
         var self = new Registration(
                 options.name,
                 options.zone,
@@ -212,6 +222,8 @@ final class Node {
         LocalCopies copies = new NamedCopies(new ServedCopies(fibers, replication), cluster::soleForMillis);
         SearchService searches = new SearchService(copies, cluster, transport, catalog, schemas, meters, ledger);
         brake.watch(searches.load()::isSearched, searches::gathers, searches.load()::strainNanos);
+        lag = new LagWatch(cluster, transport, new ProcessVitals(), searches.load()::isSearched);
+        lag.start();
         WriteRouter writes = new WriteRouter(catalog, cluster, transport, Scheduler.system(), memory);
         Snapshots snapshots = new Snapshots(fibers, bucket, catalog, transport, cluster);
         staleness = new StalenessSetting(fibers, transport, cluster, disk.loadStaleness(), disk::saveStaleness);
@@ -270,6 +282,7 @@ final class Node {
                         && cluster.isMember()
                         && !cluster.leases().isContested()
                         && readiness.isReady()
+                        && !lag.isAside()
                         && !warmUp.holdsClientsOff());
         cluster.start();
         LOG.info("{} listens at {}", options.name, httpUrl);
@@ -338,6 +351,10 @@ final class Node {
                 layout.nodes().keySet().stream().collect(Collectors.partitioningBy(layout::isAlive));
         return new SharedCatalog.Audience(
                 byAlive.getOrDefault(true, List.of()), byAlive.getOrDefault(false, List.of()));
+    }
+
+    private @Nullable String lagReason() {
+        return lag.reason();
     }
 
     private long witnessedSlots(String writer) {

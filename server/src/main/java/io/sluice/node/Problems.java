@@ -19,9 +19,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers what keeps this node from part of its work, for health to show. For fibers only. */
-record Problems(StoreHealth store, DiskRoom room, SegmentMemory segments, CatalogService catalogs, Schemas schemas) {
+record Problems(
+        StoreHealth store,
+        DiskRoom room,
+        SegmentMemory segments,
+        CatalogService catalogs,
+        Schemas schemas,
+        Supplier<@Nullable String> lag) {
     /** Cleanup alone needs the others. */
     private static final Set<Errand.Verb> FOR_FILES = EnumSet.of(Errand.Verb.GET, Errand.Verb.PUT, Errand.Verb.UPLOAD);
 
@@ -35,6 +43,8 @@ record Problems(StoreHealth store, DiskRoom room, SegmentMemory segments, Catalo
                 .forEach((verb, reason) -> problems.add(new Problem(reason, stopsWrites, FOR_FILES.contains(verb))));
         String slowness = store.slowness();
         if (slowness != null) problems.add(Problem.slowness(slowness));
+        String lagging = lag.get();
+        if (lagging != null) problems.add(Problem.slowness(lagging));
         store.damage().forEach(cause -> problems.add(new Problem(cause, false, false)));
         catalogs.current().damage().forEach(cause -> problems.add(new Problem(cause, false, false)));
         schemas.refused()

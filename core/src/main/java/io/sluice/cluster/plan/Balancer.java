@@ -66,7 +66,9 @@ final class Balancer {
                 .toList();
         spells.keySet().retainAll(Set.copyOf(heavy));
         double searches = scales.mean(Burden.SEARCHES);
-        spells.values().removeIf(spell -> searches < STILL_WARMING * spell.meanSearches());
+        spells.entrySet()
+                .removeIf(spell -> searches < STILL_WARMING * spell.getValue().meanSearches()
+                        && !scales.overflows(spell.getKey()));
         int budget = Math.max(2, state.groups.all().size() / GROUPS_PER_MOVE);
         for (Group group : heavy) {
             long heavyMillis = nowMillis

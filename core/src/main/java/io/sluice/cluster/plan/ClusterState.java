@@ -53,9 +53,7 @@ final class ClusterState {
     void setStatus(NodeState node, NodeStatus status) {
         Map<ShardId, CopyStatus> oldCopies = node.copies;
         Map<ShardId, PrimaryStatus> oldPrimaries = node.primaries;
-        boolean wasSlow = node.slow;
         node.setStatus(status);
-        if (node.slow != wasSlow) touch(node);
         for (ShardState shard : node.assigned) {
             CopyStatus copy = node.copies.get(shard.id);
             PrimaryStatus primary = node.primaries.get(shard.id);

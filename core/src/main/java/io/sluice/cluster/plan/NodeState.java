@@ -137,7 +137,7 @@ final class NodeState {
     }
 
     Layout.Member toMember() {
-        Layout.Seat seat = new Layout.Seat(group == null ? 0 : group.id, isWriter(), searchOnly);
+        Layout.Seat seat = new Layout.Seat(group == null ? 0 : group.id, isWriter(), searchOnly, slow);
         return new Layout.Member(name, zone, httpUrl, transportAddress, alive, draining, seat);
     }
 }

@@ -147,7 +147,9 @@ public final class Planner {
     public void onStatus(String name, NodeStatus status, long nowMillis) {
         NodeState node = living(name);
         if (node == null) return;
+        boolean wasSlow = node.slow;
         state.setStatus(node, status);
+        if (node.slow != wasSlow) touch(node);
         troubles.onStatus(node, nowMillis);
         shares.review(node, nowMillis);
     }

@@ -28,6 +28,8 @@ final class Scales {
     }
 
     private static final Burden[] BURDENS = Burden.values();
+    /** Well above the one call in 64 that a writer gets for practice. */
+    private static final double OVERFLOWING = 0.05;
 
     private final Map<Group, double[]> totals = new HashMap<>();
     private final double[] norms = new double[BURDENS.length];
@@ -77,11 +79,26 @@ final class Scales {
 
     /** Whether a burden makes it heavy, and is also large enough in itself to be worth what a move costs searches and writes. */
     boolean suffers(Group group) {
+        if (overflows(group)) return true;
         for (Burden burden : BURDENS) {
             double weight = weight(group, burden, 0);
             if (weight > Balancer.TOO_HEAVY && weight * mean(burden) > burden.leastThatHurts) return true;
         }
         return false;
+    }
+
+    /**
+     * Whether it is heavy with searches that its replicas decline, so that its writer answers a good part. That shows a full group
+     * whatever fills it: its network threads, its disks, or fewer processors than its nodes believe they have.
+     */
+    boolean overflows(Group group) {
+        double all = 0;
+        double spilled = 0;
+        for (ShardState shard : group.shards) {
+            all += shard.demand.searchCores;
+            spilled += shard.demand.spilledCores;
+        }
+        return spilled > OVERFLOWING * all && weight(group, Burden.SEARCHES, 0) > Balancer.TOO_HEAVY;
     }
 
     String describe(Group group) {

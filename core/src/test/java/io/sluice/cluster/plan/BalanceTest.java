@@ -84,6 +84,20 @@ class BalanceTest {
     }
 
     @Test
+    void aGroupWhoseWriterAnswersWhatItsReplicasDeclineIsRelievedThoughItsProcessorsSeemIdle() {
+        cluster.layout().shards().keySet().forEach(shard -> cluster.setTraits(shard, new Traits(GB / 8, 0.01, 20)));
+        for (ShardId shard : firstGroup()) {
+            cluster.bucket.spilledShares.put(shard, 0.15);
+            cluster.setTraits(shard, new Traits(GB / 8, 0.33, 20));
+        }
+        assertThat(worst(this::searchCores)).isGreaterThan(2.8);
+
+        cluster.run(ofMinutes(2));
+
+        assertThat(worst(this::searchCores)).isLessThan(1.2);
+    }
+
+    @Test
     void aBurstShorterThanTheCopyingMovesNothing() {
         cluster.layout().shards().keySet().forEach(shard -> cluster.setTraits(shard, new Traits(100 * GB, 0.4, 60)));
         Layout before = cluster.layout();

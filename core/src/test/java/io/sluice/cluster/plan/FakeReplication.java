@@ -34,6 +34,9 @@ public final class FakeReplication {
         final Map<ShardId, Owner> owners = new HashMap<>();
         int seals;
         int downloads;
+        /** Of a shard's searches, those that its primary answers. */
+        final Map<ShardId, Double> spilledShares = new HashMap<>();
+
         final Map<ShardId, Traits> traits = new HashMap<>();
 
         Traits traitsOf(ShardId shard) {
@@ -118,8 +121,10 @@ public final class FakeReplication {
         boolean searched = sharers == 0
                 ? name.equals(order.primary())
                 : order.replicas().contains(name) && !order.loading().contains(name);
+        double spilled = traits.searchCores() * bucket.spilledShares.getOrDefault(shard, 0.0);
+        double cores = searched ? (traits.searchCores() - spilled) / Math.max(1, sharers) : 0;
         return new ShardCost(
-                searched ? Math.round(1_000 * traits.searchCores() / Math.max(1, sharers) / speed) : 0,
+                Math.round(1_000 * (name.equals(order.primary()) ? cores + spilled : cores) / speed),
                 Math.round(60 * traits.writesPerSecond()));
     }
 

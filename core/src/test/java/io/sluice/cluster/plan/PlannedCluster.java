@@ -130,6 +130,10 @@ public final class PlannedCluster {
         change(name, node -> node.speed = speed);
     }
 
+    public void setSlow(String name, boolean slow) {
+        if (running.containsKey(name)) change(name, node -> node.reportsSlowness = slow);
+    }
+
     void complain(String name, String... unreachable) {
         planner.onComplaints(name, List.of(unreachable));
     }

@@ -34,6 +34,9 @@ public final class CopyChooser {
      */
     private static final long RESERVE_WAIT_NANOS = Quote.NOTICEABLE_NANOS;
 
+    /** Counted against a node that says it is slow. It is asked only once the others are about to refuse, so no capacity is lost. */
+    private static final long SLOW_NODE_WAIT_NANOS = 20 * Quote.NOTICEABLE_NANOS;
+
     private final ClusterView cluster;
     private final LocalCopies copies;
     private final Peers peers;
@@ -88,6 +91,7 @@ public final class CopyChooser {
             boolean reserve = primary && likely && preference.letsPrimaryStandIn();
             boolean spared = spareReplicas ? !node.equals(assignment.primary()) : reserve;
             long wait = quoted != null ? quoted : peer.waitNanos(search.task().wide(), now);
+            if (layout.isSlow(node)) wait += SLOW_NODE_WAIT_NANOS;
             candidates.add(new Candidate(
                     peer,
                     likely ? tier : tier + DOUBTFUL,

@@ -200,7 +200,7 @@ final class NodeCall implements Peers.Listener {
 
     @Override
     public void slow() {
-        if (patient || purpose.role() == Role.HEDGE) return;
+        if (patient || purpose.role() == Role.HEDGE || backupStarted.get()) return;
         List<Target> missed = missed(Why.REFUSED, "was slow");
         if (search.task().lease() == null && hasEqualCopies(missed) && peers.takeExtraCalls(1, 0))
             race(fanOut.cover(missed, new Purpose(Role.HEDGE, result)));

@@ -1,6 +1,7 @@
 package io.sluice.search.gather;
 
 import io.sluice.id.ShardId;
+import io.sluice.load.Quote;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -74,6 +75,11 @@ final class Peer {
     synchronized void unreachable(long now) {
         owesPing = true;
         owedSince = now - SILENCE_NANOS;
+    }
+
+    /** Whether its late calls are late because it reads nothing, and not because they are long or queued. */
+    synchronized boolean stalled(long now) {
+        return owesPing && now - owedSince >= Quote.NOTICEABLE_NANOS;
     }
 
     synchronized boolean silent(long now) {

@@ -35,6 +35,9 @@ public final class Peers {
 
         void slow();
 
+        /** It is slow, and its node has {@linkplain Peer#stalled stalled}. */
+        default void stalled(long waitedNanos) {}
+
         void silent();
 
         /** Every second after that, while it lasts. */
@@ -63,6 +66,7 @@ public final class Peers {
 
     private volatile double usualWideNanos;
     private volatile long calledOtherAt;
+    private volatile boolean inOutage;
 
     /** The executor runs its tasks one {@link #TICK} later. */
     public Peers(
@@ -82,7 +86,13 @@ public final class Peers {
         this.cluster = cluster;
         this.transport = transport;
         this.self = new Peer(cluster.localNode(), local, now());
-        cluster.onChange(layout -> others.keySet().retainAll(layout.nodes().keySet()));
+        cluster.onChange(layout -> {
+            others.keySet().retainAll(layout.nodes().keySet());
+            long absent = layout.nodes().values().stream()
+                    .filter(node -> !node.alive())
+                    .count();
+            inOutage = absent >= 3 && 5 * absent >= layout.nodes().size();
+        });
     }
 
     long now() {
@@ -121,6 +131,11 @@ public final class Peers {
         if (!budget.take(count, mostOwed)) return false;
         extraCalls.increment(count);
         return true;
+    }
+
+    /** Whether a fifth of the nodes and at least three are absent, so that the others have no work to spare. */
+    boolean isInOutage() {
+        return inOutage;
     }
 
     CallPace paceOf(int callCount, boolean wide) {
@@ -185,6 +200,7 @@ public final class Peers {
         private final long deadlineNanos;
         private final Listener listener;
         private boolean toldSlow;
+        private boolean toldStalled;
         private boolean toldSilent;
         private long toldSilentNanos;
 
@@ -217,6 +233,9 @@ public final class Peers {
             } else if (!toldSlow && slow) {
                 toldSlow = true;
                 listener.slow();
+            } else if (toldSlow && !toldStalled && peer.stalled(now)) {
+                toldStalled = true;
+                listener.stalled(waited);
             }
         }
     }

@@ -92,6 +92,19 @@ final class RelayCall implements Peers.Listener {
     @Override
     public void slow() {}
 
+    /**
+     * Races it against direct calls, which saves the wait for its silence. In an outage, or where searches take that long anyway,
+     * a relay stalls because it is overloaded, and races would overload the rest.
+     */
+    @Override
+    public void stalled(long waitedNanos) {
+        if (settled.get() || waitedNanos >= Peer.SILENCE_NANOS || peers.isInOutage()) return;
+        if (!peers.takeExtraCalls(section.groups(), 0)) return;
+        fanOut.cover(section.targets(), new Purpose(FanOut.Role.BACKUP, result)).thenAccept(parts -> {
+            if (parts.stream().allMatch(Part.Answered.class::isInstance)) result.complete(parts);
+        });
+    }
+
     @Override
     public void silent() {
         if (!settled.getAndSet(true)) askForRest(List.of());

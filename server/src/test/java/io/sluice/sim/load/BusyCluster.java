@@ -12,9 +12,11 @@ import io.sluice.write.FakeCatalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Nodes in three zones under the standard traffic, with three replicas of each shard, placed by the production planner. */
@@ -39,10 +41,15 @@ final class BusyCluster implements Clock {
     final Workload workload;
     final FakeCatalog catalog = new FakeCatalog(1, "{}");
 
+    /** Whether routed searches go to any node that is ready. */
+    boolean throughBalancer;
+
     private final PlannedCluster planned;
     private final List<BusyNode> nodes = new ArrayList<>();
     private final Map<String, BusyNode> byName = new HashMap<>();
     private final Map<BusyNode, List<ShardRef>> primaries = new HashMap<>();
+    private final Set<BusyNode> unlisted = new HashSet<>();
+    private final Set<BusyNode> reportedSlow = new HashSet<>();
     private long primariesOfVersion = -1;
     private Tally tally = new Tally();
 
@@ -63,6 +70,8 @@ final class BusyCluster implements Clock {
         nodes.forEach(node -> node.view.accept(planned.layout()));
         world.every(PLAN_EVERY, this::plan);
         nodes.forEach(node -> disturb(node, setting));
+        nodes.forEach(node -> node.lag.start());
+        world.every(SECOND, this::checkReadiness);
         workload.shards.forEach(shard -> visit(shard, setting));
         atRandom(
                 setting.searchesPerSecond(),
@@ -102,8 +111,43 @@ final class BusyCluster implements Clock {
     void pauseReplica(int seconds) {
         BusyNode node = node(assignment(workload.shards.getFirst()).replicas().getFirst());
         node.processors.stall(seconds * SECOND);
-        node.takesClients = false;
+        keepClientsFrom(node);
         world.after(3 * SECOND, () -> planned.kill(node.view.localNode()));
+    }
+
+    void keepClientsFrom(BusyNode node) {
+        unlisted.add(node);
+        node.takesClients = false;
+    }
+
+    /** One replica in each of so many groups. */
+    List<BusyNode> someReplicas(int count) {
+        return someWriters(count).stream()
+                .map(writer -> node(
+                        assignment(primariesOn(writer).getFirst()).replicas().getFirst()))
+                .toList();
+    }
+
+    List<BusyNode> someWriters(int count) {
+        return nodes.stream()
+                .filter(node -> !primariesOn(node).isEmpty())
+                .limit(count)
+                .toList();
+    }
+
+    /** The replicas that follow a writer. */
+    List<BusyNode> matesOf(BusyNode writer) {
+        return assignment(primariesOn(writer).getFirst()).replicas().stream()
+                .map(this::node)
+                .toList();
+    }
+
+    /** Stalls it for 200 ms of every two seconds. */
+    void stutter(BusyNode node) {
+        world.after(world.random().nextLong(2 * SECOND), () -> {
+            node.processors.stall(SECOND / 5);
+            world.every(2 * SECOND, () -> node.processors.stall(SECOND / 5));
+        });
     }
 
     /** Each group's replicas download so many megabytes that often, at that rate. */
@@ -159,7 +203,20 @@ final class BusyCluster implements Clock {
         tally.calls.merge("message", 1L, Long::sum);
     }
 
+    /** As a load balancer does. */
+    private void checkReadiness() {
+        for (BusyNode node : nodes) {
+            if (!node.killed && !unlisted.contains(node)) node.takesClients = !node.lag.isAside();
+            if (!node.killed && node.lag.isAside()) tally.aside.add(node.number);
+        }
+    }
+
     private void plan() {
+        for (BusyNode node : nodes) {
+            boolean aside = node.lag.isAside();
+            if (aside ? reportedSlow.add(node) : reportedSlow.remove(node))
+                planned.setSlow(node.view.localNode(), aside);
+        }
         Layout before = planned.layout();
         planned.step();
         Layout layout = planned.layout();
@@ -202,6 +259,10 @@ final class BusyCluster implements Clock {
         List<ShardRef> alone = List.of(new ShardRef(shard.index(), shard.number(), 0, -1, null));
         double perSecond = Workload.ROUTED_PER_NODE * setting.nodes() / setting.shards();
         atRandom(perSecond * workload.popularity[shard.number()], () -> {
+            if (throughBalancer) {
+                anyLiveNode().search(alone, Preference.DEFAULT, timer(tally.routed));
+                return;
+            }
             Layout.Assignment placed = assignment(shard);
             String name = placed.replicas()
                     .get(world.random().nextInt(placed.replicas().size()));
@@ -227,6 +288,7 @@ final class BusyCluster implements Clock {
 
     private Consumer<Boolean> timer(Tally.Requests requests) {
         long start = world.now();
+        requests.begun++;
         return succeeded -> requests.ended(world.now() - start, succeeded);
     }
 

@@ -15,6 +15,7 @@ import io.sluice.search.gather.Reception;
 import io.sluice.search.gather.Relay;
 import io.sluice.search.gather.RemoteSearcher;
 import io.sluice.search.gather.Search;
+import io.sluice.search.laggard.LagWatch;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import io.sluice.sim.World;
@@ -44,6 +45,10 @@ final class BusyNode implements Transport {
     final Processors processors;
     boolean killed;
     boolean takesClients = true;
+    /** Added to each message, either way. */
+    long linkMicros;
+
+    final LagWatch lag;
 
     private final BusyCluster cluster;
     private final World world;
@@ -81,6 +86,8 @@ final class BusyNode implements Transport {
         RemoteSearcher.offer(reception, this, cluster.workload.parser);
         world.every(250_000, peers::pingSilentNodes);
         view.onChange(this::follow);
+        this.lag = new LagWatch(
+                view, this, new SimulatedVitals(world, processors, () -> killed), copies.load()::isSearched);
     }
 
     private void follow(Layout layout) {
@@ -111,15 +118,15 @@ final class BusyNode implements Transport {
     /** A client's search. The consumer is told whether it was answered. */
     void search(List<ShardRef> shards, Preference preference, Consumer<Boolean> ended) {
         work(Workload.CLIENT_REQUEST, () -> {
-            if (!copies.admits()) {
+            boolean wide = shards.size() > Search.MAX_NARROW_SHARDS;
+            if (!copies.admits(wide)) {
                 ended.accept(false);
                 return;
             }
-            boolean wide = shards.size() > Search.MAX_NARROW_SHARDS;
             Task task = new Task(cluster.workload.anyBody(world.random()), 0, ANY_AGE_MILLIS, wide, null, null);
             var _ = gatherer.gather(new Search(
                             task, shards, preference, false, TIMEOUT, Moment.now(cluster), MemoryClaim.uncounted()))
-                    .whenComplete((_, failure) -> ended.accept(failure == null));
+                    .whenComplete((_, failure) -> world.after(2 * linkMicros, () -> ended.accept(failure == null)));
         });
     }
 
@@ -168,6 +175,9 @@ final class BusyNode implements Transport {
 
     private void sendTo(BusyNode other, Runnable arrived) {
         cluster.onMessage();
-        work(Workload.MESSAGE, () -> world.after(ONE_WAY_MICROS, () -> other.work(Workload.MESSAGE, arrived)));
+        work(
+                Workload.MESSAGE,
+                () -> world.after(
+                        ONE_WAY_MICROS + linkMicros + other.linkMicros, () -> other.work(Workload.MESSAGE, arrived)));
     }
 }

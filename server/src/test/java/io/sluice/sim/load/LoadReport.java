@@ -10,6 +10,12 @@ public final class LoadReport implements Runnable {
         NONE,
         PAUSE,
         ZONE,
+        /** Six busy threads of other programs for each core of a replica. */
+        STARVED,
+        STARVED_WRITER,
+        STUTTER,
+        /** 100 ms more each way. */
+        SLOW_LINK,
         /** Each group's replicas download 30 MB every 20 s. */
         MERGES
     }
@@ -25,6 +31,12 @@ public final class LoadReport implements Runnable {
 
     @Option(names = "--event")
     private Event event = Event.NONE;
+
+    @Option(names = "--victims")
+    private int victims = 1;
+
+    @Option(names = "--balancer")
+    private boolean throughBalancer;
 
     @Option(names = "--seed")
     private long seed = 1;
@@ -55,11 +67,16 @@ public final class LoadReport implements Runnable {
     @Override
     public void run() {
         var cluster = new BusyCluster(new BusyCluster.Setting(nodes, shards, catalogSearches, seed, speed, cores));
+        cluster.throughBalancer = throughBalancer;
         cluster.run(2);
         switch (event) {
             case NONE -> {}
             case PAUSE -> cluster.pauseReplica(1_000);
             case ZONE -> cluster.killZone();
+            case STARVED -> cluster.someReplicas(victims).forEach(node -> node.processors.starve(6));
+            case STARVED_WRITER -> cluster.someWriters(victims).forEach(node -> node.processors.starve(6));
+            case STUTTER -> cluster.someReplicas(victims).forEach(cluster::stutter);
+            case SLOW_LINK -> cluster.someReplicas(victims).forEach(node -> node.linkMicros = 100_000);
             case MERGES -> cluster.downloadMerges(30, 20, downloadRate, inTurn);
         }
         Tally first = cluster.run(seconds);

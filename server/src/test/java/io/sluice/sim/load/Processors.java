@@ -31,6 +31,7 @@ final class Processors {
     private long countedUntil;
     private long stalledUntil;
     private long plans;
+    private int rivals;
     private double usedMicros;
 
     Processors(World world, int cores) {
@@ -51,6 +52,13 @@ final class Processors {
         plan();
     }
 
+    /** Other programs' busy threads, so many for each core. */
+    void starve(int rivalsEach) {
+        count();
+        rivals = rivalsEach * cores;
+        plan();
+    }
+
     double usedMicros() {
         return usedMicros;
     }
@@ -68,7 +76,7 @@ final class Processors {
         long plan = ++plans;
         if (running.isEmpty()) return;
         running.sort((a, b) -> b.weight - a.weight);
-        double weights = 0;
+        double weights = (double) rivals * USUAL_WEIGHT;
         for (Running thread : running) weights += thread.weight;
         double free = cores;
         double soonest = Double.MAX_VALUE;

@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.HdrHistogram.Histogram;
 
 /** What happened in one stretch of a simulation. */
@@ -13,6 +14,7 @@ final class Tally {
     static final class Requests {
         private final Histogram micros = new Histogram(2);
         private long failed;
+        long begun;
 
         void ended(long tookMicros, boolean succeeded) {
             if (succeeded) micros.recordValue(tookMicros);
@@ -23,8 +25,14 @@ final class Tally {
             return (double) micros.getValueAtPercentile(percentile) / 1_000;
         }
 
+        /** Of those that have ended. */
         double answered() {
             return 1 - (double) failed / (double) Math.max(1, failed + micros.getTotalCount());
+        }
+
+        /** One that is still waiting counts as unanswered. */
+        double answeredOfAll() {
+            return begun == 0 ? 1 : (double) micros.getTotalCount() / (double) begun;
         }
     }
 
@@ -36,6 +44,9 @@ final class Tally {
 
     final Map<String, Long> calls = new TreeMap<>();
     final Set<Long> links = new HashSet<>();
+    /** The numbers of the nodes that the load balancer found aside. */
+    final Set<Integer> aside = new TreeSet<>();
+
     double nodeSeconds;
     int nodes;
     double meanCores;
@@ -50,12 +61,12 @@ final class Tally {
         return String.format(
                 Locale.ROOT,
                 "routed p99 %6.1f ms, %7.3f%% | catalog p50 %5.0f, p99 %5.0f ms, %7.3f%% | write wait p99 %5.0f ms"
-                        + " | cores %.2f, most %.2f | a node calls %3d peers: queries %5.1f/s, fetches %4.1f, pings %4.1f | it sends %3.0f messages/s",
+                        + " | cores %.2f, most %.2f | a node calls %3d peers: queries %5.1f/s, fetches %4.1f, pings %4.1f | it sends %3.0f messages/s | %d aside",
                 routed.millis(99),
-                100 * routed.answered(),
+                100 * routed.answeredOfAll(),
                 catalog.millis(50),
                 catalog.millis(99),
-                100 * catalog.answered(),
+                100 * catalog.answeredOfAll(),
                 writes.millis(99),
                 meanCores,
                 mostCores,
@@ -63,6 +74,7 @@ final class Tally {
                 callsPerNode("search/query"),
                 callsPerNode("search/fetch"),
                 callsPerNode("search/ping"),
-                callsPerNode("message"));
+                callsPerNode("message"),
+                aside.size());
     }
 }

@@ -1,0 +1,171 @@
+package io.sluice.search.laggard;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.cluster.ClusterView;
+import io.sluice.search.laggard.Mates.Word;
+import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Times one round trip after another while its group is searched, and decides whether this node steps aside. A trip counts from when it
+ * was due and uses the searches' connections, so it meets whatever a caller meets. It goes to the mate that was quickest. After a late
+ * one all mates are asked and the first answer counts, so that a slow mate makes nobody else look slow.
+ *
+ * <p>Any thread may call it. Its state belongs to the thread that runs {@link Vitals#after}'s tasks.
+ */
+public final class LagWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(LagWatch.class);
+    private static final Transport.Action TRIP = new Transport.Action("search/lag", Transport.Lane.SEARCH);
+    private static final long SECOND = 1_000_000_000;
+    private static final long BETWEEN_TRIPS_NANOS = 50_000_000;
+    /** It is judged by then, answered or not. A starved node's trips grow tenfold each, and the third would end seconds late. */
+    private static final long LONGEST_TRIP_NANOS = 250_000_000;
+
+    private static final Duration TRIP_TIMEOUT = Duration.ofSeconds(3);
+    /** A node that fills more of its processors is overloaded. Its clients would only overload the next one. */
+    private static final double BUSY_SHARE = 0.75;
+    /** Several of the kernel's time slices, since a thread that wakes gets its first at once. */
+    private static final long EXERCISE_NANOS = 30_000_000;
+
+    private final ClusterView cluster;
+    private final Transport transport;
+    private final Vitals vitals;
+    private final BooleanSupplier isSearched;
+    private final Mates mates;
+    private final Suspicion suspicion;
+
+    private volatile long usualNanos = Mates.UNMEASURED;
+    private volatile @Nullable String reason;
+    private volatile boolean mateIsSearched;
+
+    private @Nullable String quickest;
+    private boolean searched;
+    private boolean watching;
+    private long reviewedAtNanos;
+    private double busyShare;
+    private long busyNanosBefore;
+    private long tripEndedAtNanos;
+
+    /** @param isSearched whether this node has real searches, and not only a client's polling */
+    public LagWatch(ClusterView cluster, Transport transport, Vitals vitals, BooleanSupplier isSearched) {
+        this.cluster = cluster;
+        this.transport = transport;
+        this.vitals = vitals;
+        this.isSearched = isSearched;
+        this.mates = new Mates(cluster.localNode());
+        this.reviewedAtNanos = vitals.nanos();
+        this.tripEndedAtNanos = reviewedAtNanos;
+        this.busyNanosBefore = vitals.busyNanos();
+        this.suspicion = new Suspicion(reviewedAtNanos);
+    }
+
+    public void start() {
+        transport.register(TRIP, (_, request) -> {
+            if (new Decoder(request).flag()) mateIsSearched = true;
+            return CompletableFuture.completedFuture(new Word(usualNanos, isAside()).encode());
+        });
+        scheduleTrip(SECOND);
+    }
+
+    public boolean isAside() {
+        return reason != null;
+    }
+
+    /** Why it is aside, for an operator, or null. */
+    public @Nullable String reason() {
+        return reason;
+    }
+
+    private void scheduleTrip(long delayNanos) {
+        long dueNanos = vitals.nanos() + delayNanos;
+        vitals.after(delayNanos, () -> trip(dueNanos));
+    }
+
+    private void trip(long dueNanos) {
+        if (dueNanos - reviewedAtNanos >= SECOND) review(vitals.nanos());
+        List<String> all = mates.in(cluster.layout());
+        if (!watching || all.isEmpty()) {
+            usualNanos = Mates.UNMEASURED;
+            reason = null;
+            scheduleTrip(SECOND);
+            return;
+        }
+        byte[] request = new Encoder().flag(searched).toBytes();
+        CompletableFuture<String> first = new CompletableFuture<>();
+        for (String mate : quickest != null && all.contains(quickest) ? List.of(quickest) : all) {
+            transport
+                    .call(mate, TRIP, request, TRIP_TIMEOUT)
+                    .thenAcceptAsync(
+                            reply -> {
+                                mates.onWord(mate, Word.decode(reply), vitals.nanos());
+                                first.complete(mate);
+                            },
+                            this::onOwnThread);
+        }
+        vitals.after(LONGEST_TRIP_NANOS, () -> first.cancel(false));
+        first.whenComplete((mate, _) -> {
+            // A group of two can spare no node, and no time either.
+            scheduleTrip(all.size() > 1 ? BETWEEN_TRIPS_NANOS : 10 * BETWEEN_TRIPS_NANOS);
+            judge(mate, dueNanos, vitals.nanos());
+        });
+    }
+
+    private void onOwnThread(Runnable task) {
+        vitals.after(0, task);
+    }
+
+    private void review(long now) {
+        searched = isSearched.getAsBoolean() || suspicion.isGrave();
+        watching = searched || mateIsSearched;
+        mateIsSearched = false;
+        reviewedAtNanos = now;
+        // What the mates say must be known beforehand, since a starved node hears it too late.
+        quickest = null;
+        if (!suspicion.isLagging() || !suspicion.isNone()) return;
+        // Without its clients a starved node is quick. Only work shows whether it can get a processor.
+        vitals.exercise(EXERCISE_NANOS)
+                .thenRunAsync(
+                        () -> {
+                            if (vitals.nanos() - now < 5 * EXERCISE_NANOS / 2) suspicion.acquit(vitals.nanos());
+                        },
+                        this::onOwnThread);
+    }
+
+    private void judge(@Nullable String answeredFirst, long dueNanos, long now) {
+        long took = Math.max(1, now - dueNanos);
+        double elapsed = (double) (now - tripEndedAtNanos);
+        double weight = 1 - Math.exp(-elapsed / SECOND);
+        long busyNanos = vitals.busyNanos();
+        busyShare += weight * ((double) (busyNanos - busyNanosBefore) / elapsed - busyShare);
+        busyNanosBefore = busyNanos;
+        tripEndedAtNanos = now;
+        long before = usualNanos;
+        usualNanos = before == Mates.UNMEASURED ? took : before + (long) (weight * (double) (took - before));
+
+        long theirs = mates.usualNanos(now);
+        long late = Suspicion.lateness(took, theirs);
+        boolean counts = theirs != Mates.UNMEASURED && busyShare < BUSY_SHARE;
+        suspicion.add(counts ? late : 0, now);
+        quickest = late == 0 && !suspicion.isGrave() ? answeredFirst : null;
+
+        boolean stepsAside = suspicion.isLagging() && mates.canSpareThisNode(isAside(), now);
+        if (stepsAside == isAside()) return;
+        if (stepsAside) {
+            reason =
+                    ("it has stepped aside, since it is slow though its processors are not full. A round trip took %d ms,"
+                                    + " and %d ms on the other nodes of its group. Look for other work on its machine, pauses or a slow link")
+                            .formatted(took / 1_000_000, theirs / 1_000_000);
+            LOG.warn("{}", reason);
+        } else {
+            reason = null;
+            LOG.info("takes clients again, since {}", suspicion.isLagging() ? "its group needs it" : "it is quick");
+        }
+    }
+}
