@@ -65,6 +65,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Nested objects](nested.md): children that count as deleted, and one offer changed in place.
 - [Counting every match of a large shard](counting.md): facets and totals from columns and kept counts.
 - [Facets for the search box](facet-rows.md): rows of keywords, and the cold start.
+- [Facets in one trip to memory](one-trip-facets.md): wide rows on 31M listings, and why category order and fewer segments did not help.
 - [How much further counting can go](counting-further.md): the floor measured again, and what a replica pays for each refresh.
 - [Columns shipped in the segment, or packed by each replica](shipped-columns.md): both built and measured.
 - [Searching a shard that is not in memory](cold-shards.md): read-ahead, and a new copy's first minute.
