@@ -58,7 +58,8 @@ public final class PostingList {
     }
 
     static long bytesFor(int size, int maxDoc) {
-        long entries = (long) (maxDoc >>> shiftFor(size, maxDoc)) + (maxDoc >>> CHUNK_SHIFT);
+        int shift = shiftFor(size, maxDoc);
+        long entries = (long) (maxDoc >>> shift) + (shift == CHUNK_SHIFT ? 0 : maxDoc >>> CHUNK_SHIFT);
         return OVERHEAD_BYTES + (long) Character.BYTES * size + Integer.BYTES * entries;
     }
 
