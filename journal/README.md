@@ -62,6 +62,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [The best hits of a large shard](best-hits.md): finding the first page without visiting most matches.
 - [What every search pays](what-every-search-pays.md): terms, totals and sorts kept across checkpoints, and passes for more kinds of search.
 - [One pass for a search box](one-pass-search.md): postings in memory, and one list of matches for hits, total and facets.
+- [Notes beside postings](beside-postings.md): filters and sort values in the order of a term's postings, and ranking only contenders.
 - [Nested objects](nested.md): children that count as deleted, and one offer changed in place.
 - [Counting every match of a large shard](counting.md): facets and totals from columns and kept counts.
 - [Facets for the search box](facet-rows.md): rows of keywords, and the cold start.
