@@ -95,7 +95,8 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 
 - [Search-only nodes](search-only-nodes.md): one more replica of one group.
 - [Placement and the controller](placement-and-control.md): groups, the coordinator and failure detection.
-- [Membership by the bucket alone](membership.md): an election without the coordinator, its models and figures, and the steps that are left.
+- [Membership by the bucket alone](membership.md): an election without the coordinator, its models and figures, and the cut-over.
+- [Upgrades that roll, and secrets that reload](rolling-upgrades.md): feature levels, and what their test cannot show.
 - [Balancing by load](balancing.md): moves and loans by bytes, searches and writes.
 - [What lag and readiness mean](lag-and-readiness.md): figures that stay true for a copy that hears nothing.
 - [A copy that never caught up](catching-up.md): keeping the slices that arrive during a load.

@@ -1,7 +1,5 @@
 # Membership by the bucket alone
 
-**Status.** `core/membership` is complete, modelled and simulated. Nodes still run the coordinator. [The cut-over](#the-cut-over) says what is left, and `patches/no-coordinator.patch` has its first part.
-
 ## The problem
 
 ZooKeeper forgets everything at each start, and the cluster has to work without it. So the roll in the bucket grew into a second election, with a lease, a beat, marks and excuses, and `Standing` reconciled the two. That policy had no model and no seeded faults. It is behind dozens of the files in `bugs/`. With the controller's zone lost, writes waited 9.4 s on 300 machines, since ZooKeeper's session, a campaign and a fresh count of silence came one after another.
@@ -71,19 +69,17 @@ Each loss of a controller took one election. An earlier run at 300 nodes, with a
 
 A start costs about 13 requests a node, without the tests of the store, and the simulated store allows a second's burst. Of the idle 136, the roll takes 0.5, where today's takes 1. The rest are proofs and reads of the catalog. At 12 nodes that makes 5.9 against a target of 6, before the controller's test of the store adds 0.2, so **a small idle cluster may still miss by 2%**. Reading the catalog every 15 s in place of 10 would end that.
 
-With the patch, `OperationsIT` ran four real nodes under its light load, on four cores that other work shared. The longest write took 0.69 s with the writer killed, 2.28 s with the controller killed too, 2.91 s with the writer paused, and 0.67 s in a rolling restart. That is one run.
-
-`ElectionFaultsTest` deals 25 faults to 2 to 7 nodes: kills, lost power, pauses, partitions that are silent, refused or one-way, held-up calls, twins, outages, lost replies, throttling and failing keys. It checks the promises every 20 ms, and then demands rest. The present code has passed 800 seeds, and `-Dsim.count` runs more. To test the test, seven rules were removed from the Java in turn: the lease, the majority, the successor's wait, the contest, the strays, the comparison of an order, and taking orders from the roll. It caught each, at the latest at seed 76. A build runs eight seeds.
+`ElectionFaultsTest` deals 25 faults to 2 to 7 nodes: kills, lost power, pauses, partitions that are silent, refused or one-way, held-up calls, twins, outages, lost replies, throttling and failing keys. It checks the promises every 20 ms, and then demands rest. The present code has run 3,000 seeds. At seed 772 the check itself was wrong: a drained node was dropped, which ends its drain, and was back before the order was answered. `-Dsim.first` and `-Dsim.count` run more. To test the test, seven rules were removed from the Java in turn: the lease, the majority, the successor's wait, the contest, the strays, the comparison of an order, and taking orders from the roll. It caught each, at the latest at seed 76. A build runs eight seeds.
 
 ## What went wrong on the way
 
 - **The office changed hands all the time under throttling.** At a third of the requests that the nodes need, one kill led to as many as three elections in 30 s, with up to 13 bids. A controller took its slow writes for a fault of its own and invited an heir, who did the same. Candidates also bid within 200 ms of each other and undid each other's rounds. Now a controller that is being refused waits 30 s, and each node backs one candidate, who keeps the backing while it bids. In 20 seeds there was then one bid each, and a new layout after 1.0 to 7.8 s.
 - **The models held, and the catalog's promise broke in the simulator.** Three causes were [in code that today's nodes share](bugs/change-missed-a-node.md). The fourth was new: the layout that dropped a node could arrive without a vouch, and so without the news that there was now a stray.
 - **A shortcut that was not in the model was wrong.** An heir that every member had answered vouched at once, while a process that had just lost its name still relied on the last controller. 650 runs had passed before two seeds showed it. The shortcut is in the model now.
-- **Two more came only past seed 400.** Probes left with the layout that dropped a node before the controller had noted the stray. And a node that was counted out for less than a lease did not notice a break in its vouches, so it never read the change that it had missed. Today's `Agent` and `Standing` shared the second, and have the same fix, so the patch needs `git apply -3` and those files deleted. Faults at this rate mean that the next few thousand seeds may find more.
+- **Two more came only past seed 400.** Probes left with the layout that dropped a node before the controller had noted the stray. And a node that was counted out for less than a lease did not notice a break in its vouches, so it never read the change that it had missed.
 - **A candidate left old addresses behind.** It calls nodes where the roll has them, and the layout corrected an address only when that changed. One change of the catalog was then never confirmed.
 - **One slow read was remembered for good,** so after an outage a second process with a live name took minutes to give up.
-- **Real nodes refused searches when the roll was lost.** Each gave up its name the moment that it read a roll without it. That was never needed, since a successor waits out the whole lease. Only the patch's `OperationsIT` showed it.
+- **Real nodes refused searches when the roll was lost.** Each gave up its name the moment that it read a roll without it. That was never needed, since a successor waits out the whole lease. Only `OperationsIT` showed it.
 - **A wrong guess:** that a member which is cut off needs a mark to learn whether the controller lives. Its own entry tells it, since a live controller counts it out. That is what lets one of three nodes take over within 3 s.
 
 ## What gets worse, and what stays
@@ -92,50 +88,44 @@ With the patch, `OperationsIT` ran four real nodes under its light load, on four
 |---|---|
 | Two of the roll's keys take no writes | Writes, searches and failovers go on under the present controller. Nobody can be elected, and a restarted node does not serve. If the controller dies too, changes of the catalog are not acknowledged. One authority allows no other way |
 | Most nodes fall silent together with the controller | They may be at work behind a partition, so the rest take office after 3.75 s, and miss the 4 s for writes |
-| Every machine is replaced or rebooted at once | Changes of the catalog wait about 14 s, and refreshes 18 s. With new names the nodes join after about 9 s. A restart in the same folders, with no reboot, waits for nothing |
+| Every machine is replaced or rebooted at once | The nodes join after about 9 s, changes of the catalog wait 16 s, and searches under the old names 20 s. A restart in the same folders, with no reboot, waits for nothing |
+| A node has an empty folder and the wrong, empty bucket | The coordinator turned it away. Now it founds a cluster, unless it is given `--cluster-uuid` |
+| A node of 0.1.0 or 0.2.0 still runs during an upgrade | The coordinator listed it. The bucket cannot, so it is upgraded and that node stops serving |
 | A controller changes while a member is dead | Changes of the catalog wait up to about 6 s in all. Meanwhile each node reads the roll every 2 s, and the catalog every 1.5 s |
 | A machine is replaced under the same name | It [serves only after 4 s](bugs/replaced-process-confirms-a-refresh.md) |
 
 ## The cut-over
 
-`git apply --3way journal/patches/no-coordinator.patch` does steps 1 to 3. With it, real nodes run with no coordinator. `MembersIT`, `OperationsIT`, `OrdersIT`, `BucketCopyIT`, `SecondClusterIT`, `PausedPrimaryIT`, `RestartIT`, `PlannedStopIT`, `CutOffReplicaIT`, `ForbiddenWritesIT`, `LauncherIT` and `ArchitectureTest` have each passed once, though not all after the last fixes to `core/membership`. The other integration tests, the linters and `sluice check` have not run on it. **It must not land before the first task of step 4.**
+It deleted 4,300 lines of product code, against the 2,700 of `core/membership`, and ZooKeeper, Curator, Dropwizard Metrics and Snappy. Membership has fibers and a `Bucket` of its own, so that a busy node does not look dead.
 
-**1. Delete** (4,300 lines of product code, against the 2,700 of `core/membership`):
+`FormatGate` used to ask the coordinator whether an older node runs. It now marks the roll, which any node of 0.3.0 undoes. The mark must be in version 3, or those nodes take it for damage. A flag on the writer would have been wrong: a node still at the gate may pass on the roll of a new controller, and would strip its office. So the roll's own content picks its version. Beside two real nodes of 0.3.0, with and without their coordinator, a new node ended and theirs went on.
 
-| Where | What |
-|---|---|
-| `adapters` | The package `coordinator`, and ZooKeeper, Curator, Dropwizard Metrics and Snappy in its pom |
-| `server/control` | All of it |
-| `server/node` | `Standing`, `RollCall`, `RollKeeper`, `Incumbent`, `MemberHost`, `EarlierRuns`, `OwnView`, `FormatGate`, and `BucketOpener`'s look at the coordinator |
-| `core` | `Election`, and `Registration`'s entry for the coordinator |
-| Commands | `sluice coordinator`, `--coordinator`, `--coordinators`, the launcher's role, `ops/systemd/sluice-coordinator.service`, and the checker's two faults of the coordinator |
-| Tests | `control/*`, `RollCallTest`, `StandingTest`, `FormatGateTest`, `MembershipTest`, `ControllerDrill` with `DrillNode`, and `KeptBucketIT.isLeftAloneWhileANodeOfTheReleaseIsRunning` |
+What only the cut-over showed:
 
-**2. Rewire `Node`.** `ElectedNode` in the simulator shows the same wiring.
+- **A node's twin was its own majority.** In a cluster of one, the second process with the name answered its own canvass, and the two deposed each other every 3 s. The simulator's clusters had begun at two nodes, and `SecondClusterIT` had once passed by luck. Now only the roll's process, or its successor in the same folder, has that vote. A cluster that is rebooted whole pays with a mark.
+- **A node without the store stopped routing when the controller changed.** Each new controller makes every node read the catalog again. Such a node now asks two others to read it, and goes on if it has missed nothing.
+- **Health was green while copies refused,** for 200 ms after a contest. A copy's status now goes by the same rule as its searches.
+- **Waiting nodes starved the controller.** Thirty new nodes, under a cap for twelve, read the catalog for every request until their first vouch, and the last of them could not be stored for 6 s. My first guess was the lottery. With a second between such reads while the store refuses, the slowest of eight seeds fell from 16.5 to 11.5 s.
 
-| Today | Becomes |
-|---|---|
-| `ClusterNode`, `OwnView` | `Participant`, on fibers and a `Bucket` of its own, so that a busy node does not look dead |
-| `Standing` as the catalog's footing; `holdsItsName`; `isMember` | `participant.leases()`; `Leases.holdsItsName`; `Participant.isMember` |
-| `suspectTwinWhile(predecessors::mayServe)` | `Leases::mayHaveStrays` |
-| `Host`, `CatalogFeed` | `NodeSurroundings` |
-| `AdminClient` | `NodeAdmin`, which calls `Participant.order` |
+### On real processes
 
-**3. Give the tests that faulted the coordinator a successor.** `MembersIT` and `OperationsIT` make the roll unwritable instead, and then delete it. In `SecondClusterIT` the node that wakes now ends, since its name is taken. `OrdersIT.aNewClusterDoesNotCall…` goes: a new cluster does call the roll's nodes, which `BucketCopyIT` shows to be harmless. Someone else has yet to check that these are as strict.
+Five nodes in three zones, the store with S3's latencies and the generator shared four cores of a busy machine, with five shards of four copies. A time runs from the fault until a bulk for every shard is acknowledged. Faults came 10 to 25 s apart, so a successor had often only just restarted. In the heavy runs the cores were 95% busy. The light runs also had a proxy on every link, to cut it. The generator saw no wrong answer.
 
-**4. Still to do.**
+| | Target | 100 updates and 30 searches a second | 312 and 100 |
+|---|---|---|---|
+| A writer is killed | 1 s | **1.41**, 0.76, 0.59 | **1.83, 2.26, 1.64** |
+| With the controller | 3 s | 2.23, 1.91, 1.83 | 2.61, 2.10, 2.05 |
+| A writer is paused | 4 s | 2.85, 2.64, 2.76 | 3.85, 2.88, 3.15 |
+| With the controller, as when their zone is lost | 4 s | **4.43, 4.29, 4.08** | **4.61, 4.62, 4.82** |
+| A writer is cut off | 4 s | 3.73, 3.13, 3.33 | not run |
+| With the controller | 4 s | 3.49, 3.32, 3.42 | not run |
 
-| Task | Note |
-|---|---|
-| Keep this release off a bucket that an older one is using | `FormatGate` asked the coordinator, and the patch has **nothing in its place**. Mark the roll as `Vacancy` does, and raise the catalog's format only if the mark stays for 8 s. It must be written in format 3, since older nodes take a later vote for damage. Releases before 0.3.0 keep no such roll, so the changelog has to say to stop them |
-| A node with the wrong, empty bucket | The coordinator turned it away. Now it founds a cluster of its own, unless its folder has been in another. Say so in the changelog |
-| Scripts that start a coordinator themselves, or a second cluster on one bucket | The first kind cannot be set up. The nodes of the second now join the first, or take their names from it. They need new expectations |
-| Faults for `sluice check` | In place of the coordinator's: pause or cut the controller together with its store, refuse one key of the roll, and refuse its writes |
-| Feature levels for users | Only membership knows them. Add an endpoint for `Directive.RaiseLevel`. Make `Envelope` and `Encoder.format` write by `Leases.level`, and let the greeting take any protocol version in the range, where it now demands its own. Then roll a build with one more level forward and back |
-| Trim what is now unused | `Roll.beat` (read it from format 3 only), the odd and even marks, `Roll.mayMean` and `sharesProcess`, all of `ClusterAdmin.Origin` but `isAwaited`, `Arrival.asOrigin`'s ages, `Incarnations.hasEnded`, and all of `FailureTimers` but `silence` and the complaints |
-| Cut a writer off from its peers alone | `Troubles` and `Link` still wait 3 s before they complain. Take `Timing.SILENCE` there too |
-| Fetch the log's tail ahead, and reload passwords and certificates | Not begun. Neither depends on membership |
-| Scripts | `bench/fleet`, `fleet-faults.sh`, `fleet-targets.jq`, `failover.py`, `known-issues/harness.py`, `bin/sluice`, `ops/systemd/node.env`, `simplelogger.properties`, and the texts of `SecureCommand` and `DemoCommand` |
-| Docs | `cluster.md` from "The coordinator" to "One controller, one cluster", and `grep -ri coordinator docs README.md`. In the changelog: stop every node and the coordinators, drop `--coordinator`, and an order is no longer carried out once its client has left |
-| Known issues | Those about the coordinator, a controller that cannot write the roll and orders that give way go, with their cases. Those about two of the roll's keys stay, as above |
-| Measure on processes, at peak load | The simulator has no CPU. A candidate opens a TLS connection to every node within 1.5 s, and 2 s of silence leaves less room for a pause than 3 s did. Both may need tuning, and neither bears on safety |
+In the heavy runs a kill was noticed in 70 to 110 ms. The rest is the takeover: 0.4 to 0.9 s to seal and claim, and up to 1 s to open, replay and publish. After two of those kills a planned hand-over followed at once, and the writes waited for both. In the one double pause that I traced, the election ended after 2.8 s and the takeover took 1.6 s.
+
+Fetching the log's tail ahead was not built. The tails were under 60 KB, and reading them is one step of the many in a claim.
+
+### Left to do
+
+- Let changes of the catalog settle through the controller, as under [options](#options).
+- Give a primary that has just taken over a moment to answer the waiting writes, before a planned hand-over follows.
+- Shorten the takeover's chain of requests to the store.

@@ -27,6 +27,9 @@ final class ElectionFaultsTest {
     /** What the last order for the first node asked, if that was acknowledged. */
     private @Nullable Boolean drained;
 
+    /** Whether that node has been out of the cluster since the order was given. It may be back before the answer comes. */
+    private boolean dropped;
+
     private int orders;
 
     static IntStream seeds() {
@@ -97,6 +100,7 @@ final class ElectionFaultsTest {
         boolean draining = random.nextBoolean();
         String subject = ElectedCluster.name(0);
         drained = null;
+        dropped = false;
         var _ = anyNode()
                 .participant
                 .order(new Directive.Drain(subject, draining), () -> orders == number)
@@ -105,12 +109,13 @@ final class ElectionFaultsTest {
                 });
         if (number > 1) return;
         cluster.world.every(100, () -> {
+            dropped |= !cluster.layout().nodes().containsKey(subject);
             Roll roll = cluster.roll();
             if (roll == null || drained == null) return;
             Roll.Entry entry = roll.entry(subject);
             boolean stands =
                     roll.orders().nodes().stream().anyMatch(node -> node.name().equals(subject) && node.draining());
-            if (entry == null || !entry.alive()) drained = drained ? null : drained;
+            if (dropped || entry == null || !entry.alive()) drained = drained ? null : drained;
             else assertThat(stands).as("the last acknowledged order").isEqualTo(drained);
         });
     }
