@@ -3,8 +3,8 @@
 A search-box search on 31M listings should cost 2 ms, which leaves about 0.6 for finding, scoring and ranking its matches. After [one pass](one-pass-search.md) that part took nearly half of the process.
 **This work took about a third off it, and missed the 0.6 by far:** it is still two thirds of a search that takes 4 ms on a crowded machine.
 
-Figures are CPU ms a search from `bench/search-box-rig`, with updates and no repeats. The machine had 25 to 110 runnable threads on 32 cores, and a search of 4M listings with under 100 matches took 0.8 ms on it.
-Builds that a row compares ran side by side, **once each**, and had the same checksums of hits, totals and facets. Nothing here was timed on real processes, beside OpenSearch, with nested offers or for routed searches.
+Figures are CPU ms a search from `bench/search-box-rig`, with updates and no repeats. The machine had 15 to 110 runnable threads on 32 cores, and the median text search of 4M listings, with 27 matches, took 0.8 ms on it.
+Builds that a row compares ran side by side, **once each**, unless it says otherwise. Every pair of the rig had the same checksums of hits, totals and facets. Nothing here was timed on real processes, beside OpenSearch, with nested offers or for routed searches.
 
 ## The profile before
 
@@ -55,10 +55,11 @@ The mix has 116,000 leading postings and 33,000 matches. At two or three tests a
 | The same by profile: this part, against the facets, fetching and planning beside it | 3.5 times | 2.2 times |
 | 3M listings of real product text, three in ten by any word and three in ten boosted ² | 3.24; 3.16 | 2.83; 2.68 |
 | 4M after 20,000 updates, with a heap of only 600 MB ³ | 2.88 | 2.96 |
+| 4M with AVX2 alone: the mean; the median | 1.81; 1.24 | 1.65; 1.33 |
 | `bench/thin`, 4M standard listings: text; sorts; facets with words; without; the mix ² | 2.60; 1.04; 9.5; 4.0; 2.92 | 2.63; 0.69; 10.1; 3.5; 2.85 |
 
 1. The old build fell behind, so the two met these searches at different moments.
-2. Before the last two rows of the next table.
+2. Before the last two rows of the next table. The standard text's median rose from 1.3 to 1.7.
 3. The whole process took 5.4 and 6.4. We then found that a vocabulary too large to hold was read again and again, and fixed that, but did not time it again.
 
 ## Each by itself
@@ -67,6 +68,7 @@ The mix has 116,000 leading postings and 33,000 matches. At two or three tests a
 |---|---|
 | Notes and contenders, on 31M: the mix | 4.57 to 4.17 |
 | The same: later pages; browsing; with facets; text; sorted text | −29%; −19%; −10%; −5%; +4% |
+| The same in category order: the mix | 6.29 to 3.90. But misspelled words, which gained nothing above, differed by 30%, so most of this may be the machine |
 | The directory | Timed only in the small program above |
 | Codes apart: a misspelled search, in runs at different moments with 7 and 8 GB | 98 to 20 |
 | Comparing a word once | From 3% of the search threads to under 1%, by profile |
