@@ -37,6 +37,21 @@ A starved writer gave 12 and 31 ms, and a link that was 100 ms slower 16 and 39.
 The simulator had left out requests that never ended, which made the old code look as good as the new. `LoadReport` and `SlowNodeTest` now count them as unanswered.
 All simulated figures here are from drafts, whose hosts were drawn differently from today's for the same seed.
 
+## On real processes
+
+Four nodes of one core on a shared machine, one run for each row, with spells of 15 or 20 s.
+
+| | Searches a second | Routed p99, ms: before and during | Search-box p99 | Answered | Stepped aside after |
+|---|---|---|---|---|---|
+| A starved replica, at first | 836 | 50 and 1,102 | 58 and 1,096 | 98% | |
+| A starved replica, `bc3b4fea` | 836 | 34 and 80 | 70 and 71 | 100% | **Never** |
+| A starved writer | 836 | 27 and 76 | 40 and 127 | 100% | 3 s |
+| A stutter, at first | 1,133 | 48 and 199 | 57 and 227 | 100% | |
+| A stutter, with the last draft | 229 | 24 and 28 | 40 and 45 | 100% | 2 s |
+
+**The starved replica's gain is not this mechanism's.** By then the scheduler and the search path had changed too, and its sixth of a core sufficed: its clients' median was 12 ms, which is hardly late.
+Its routed p99 and both of the writer's miss the target of twice the steady one. Judging by the processor time that a node is denied would catch both sooner, and is not built.
+
 ## Hedges
 
 128 nodes, five of which stop for 200 ms of every 2 s and are not let step aside. One seed, two stretches of 3 s. The last column is another run: 300 nodes, seconds 3 to 6 without a zone, with the relief below.
