@@ -34,7 +34,7 @@ Otherwise its successor finds closed tallies, takes them for complete, and repor
 A listing that loses a primary starts again, for all shards. That is free of risk, since nothing has been written, but a list of billions could keep starting again.
 One node also carries all of a reindex's documents. A rebuild at full scale needs a runner on each writer.
 
-One gap remains. If a reindex script computes the id or routing from a field, and that field changes between two runners' reads, both versions can be copied, to different shards.
+One gap remains. If a reindex script computes the id or routing from a field, and that field changes between two runners' reads, both versions can be copied, to different shards, or neither if the two overlap.
 
 ## Statuses
 
@@ -43,3 +43,34 @@ The deletion answers 503 once it has deleted something. The official clients rep
 ## What the checks found
 
 The first `sluice check` found eight parts left in the bucket. They were deleted by a listing, which the hostile store keeps 30 s behind. A runner now also deletes its parts by name, and the controller looks for strays whenever no job runs.
+
+One run added one to the stock of a million listings while a reindex copied them, on three nodes. The runner was paused for 14 s, the two other nodes were killed in turn, and then all three.
+Each job had four runners. Every stock was 1, and the counts were 1,000,000 updated and 1,000,000 created, with nothing else.
+
+## Speed
+
+One node of each engine on the same three cores of a busy machine, with 2 GB of heap and 200,000 listings of 25 words in two shards. Sluice has the standard store, and OpenSearch 3.5 a local disk and,
+for the largest size, `slices=auto`. The engines alternate. Times are in seconds: medians of five, and all three runs of the largest size.
+
+| Sluice; OpenSearch | 10 matches | 5,000 | 200,000 |
+|---|---|---|---|
+| `stock += 1` | 0.20; 0.02 | 0.70; 0.24 | 5.5, 4.2, 3.8; 11.8, 7.1, 7.6 |
+| A new keyword | 0.19; 0.02 | 0.60; 0.26 | 10.1, 9.0, 9.1; 7.9, 6.5, 6.1 |
+| Reindex | 0.33; 0.03 | 1.06; 0.19 | 8.0, 7.2, 7.2; 5.8, 5.1, 4.8 |
+| Deletion | 0.18; 0.02 | 0.69; 0.10 | 3.7, 3.0, 3.0; 4.0, 3.2, 2.4 |
+
+**The aim that none be slower is missed, but for large changes in place.** A short job waits for the store three or four times in a row, and a stored one about ten times.
+Why large jobs that index are slower was not profiled. A likely cause is that a shard rests while its round's last step waits for the log. Tallies would allow two rounds in flight.
+
+| Change | Gain by itself |
+|---|---|
+| A reindex sends a round's gets as several requests, since one request's batches each wait for the log in turn | 200,000: 10.3 to 7.2 s |
+| The first pages join the second, and an update or deletion starts with a full round | 5,000: 0.92 to 0.70 s for stock, and 0.99 to 0.69 s for a deletion. Not alternated |
+
+Eight clients wrote listings to the same two shards meanwhile, for about 10 s in each case. Steps queue for a turn one at a time, so a write waits for at most one.
+
+| Unthrottled job | Acknowledgment p50, p99 | Until searchable p50, worst of about 50 |
+|---|---|---|
+| None | 106, 221 ms | 0.70, 0.99 s |
+| `stock += 1` | 109, 245 ms | 0.71, 1.06 s |
+| A new keyword | 133, 294 ms | 0.75, 1.46 s |

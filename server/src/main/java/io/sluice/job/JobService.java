@@ -251,8 +251,9 @@ public final class JobService implements AutoCloseable {
                 swept = looked;
                 sweepParts();
                 sweepResults(System.currentTimeMillis());
-            } catch (CancellationException _) {
-                due.set(true);
+            } catch (RuntimeException e) {
+LOG.warn("the jobs cannot be listed: {}", e.toString());
+due.set(true);
             }
         }
     }

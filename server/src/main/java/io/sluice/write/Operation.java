@@ -13,7 +13,7 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
     public static final int MAX_SOURCE_BYTES = 16 << 20;
 
     /** What an operation costs beside its own bytes: the objects around it, and the document that it may load. */
-    private static final int OVERHEAD_BYTES = 2048;
+    public static final int OVERHEAD_BYTES = 2048;
 
     public sealed interface Action {}
 

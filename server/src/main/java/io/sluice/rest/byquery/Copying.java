@@ -1,5 +1,7 @@
 package io.sluice.rest.byquery;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -30,7 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads each match as it is by then, and makes a write to another index of it. */
 final class Copying implements Treatment {
-    private final JobMeans means;
+    private static final int GETS_PER_REQUEST = 1_500;
+
+private final JobMeans means;
     private final QueryOrder order;
     private final QueryOrder.Copy copy;
     private final List<MatchSource> sources;
@@ -76,7 +80,7 @@ final class Copying implements Treatment {
                     if (write == null) unwritten = unwritten.plus(JobCounts.ofNoops(1));
                     else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of()));
                 } catch (SluiceException e) {
-                    if (JobMeans.passes(e)) throw e;
+                    if (JobMeans.passes(e) || (e.status() == 413 && matches.size() > 1)) throw e;
                     unwritten = unwritten.plus(JobCounts.failed(
                             copy.index(), matches.get(i).document().id(), e));
                 }
@@ -103,9 +107,12 @@ final class Copying implements Treatment {
                         sources.get(match.source()).shard(),
                         new Operation(match.document().id(), null, WriteCondition.NONE, new Operation.Get(true))))
                 .toList();
-        List<Outcome> found = JobMeans.await(
-                        means.router().execute(gets, WriteRouter.Refresh.NO, new Hold(WriteRouter.MAX_WAIT), memory))
-                .outcomes();
+        // A router sends one request's batches for a shard in turn, and each waits for the log.
+        List<CompletableFuture<WriteRouter.Results>> sent = gets.stream()
+                .gather(Gatherers.windowFixed(GETS_PER_REQUEST))
+                .map(some -> means.router().execute(some, WriteRouter.Refresh.NO, new Hold(WriteRouter.MAX_WAIT), memory))
+                .toList();
+        List<Outcome> found = sent.stream().flatMap(results -> JobMeans.await(results).outcomes().stream()).toList();
         for (Outcome outcome : found) {
             if (outcome instanceof Outcome.Failed failed) throw failed.cause();
         }

@@ -1,5 +1,7 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.write.Operation;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobRecord;
@@ -52,7 +54,7 @@ final class QueryJob {
     private List<ListedMatch> part = List.of();
 
     private long partStart;
-    private int roundSize = FEW_MATCHES;
+    private int roundSize;
 
     /** A round that is being written while the next is prepared. */
     private record Flight(long end, JobCounts unwritten, CompletableFuture<TalliedWrites.Sent> sent) {}
@@ -67,6 +69,13 @@ final class QueryJob {
         progress = JobProgress.decode(run.state());
         treatment = Treatment.of(means, order, sources, progress);
         writes = new TalliedWrites(means, run, order.proceeds());
+        // What a copy takes is known only once some have been read.
+        long bytesEach = Operation.OVERHEAD_BYTES + (order.script() == null ? 0L : order.script().length());
+        roundSize = order.copy() != null ? FEW_MATCHES : Math.clamp(roundBytes() / bytesEach, 1, MatchListing.PART_MATCHES);
+    }
+
+    private long roundBytes() {
+        return Math.min(ROUND_BYTES_PER_SHARD * Math.max(1, progress.shards.size()), means.memory().limitBytes() / ROUNDS_PER_BUDGET);
     }
 
     /** The first runner brings the listing that the request has begun. */
@@ -130,7 +139,7 @@ final class QueryJob {
         long listed = 0;
         while (listed < order.mostMatches()) {
             if (!goesOn()) return;
-            List<ListedMatch> next = listing.next();
+            List<ListedMatch> next = sizes.isEmpty() ? firstPart(listing) : listing.next();
             if (next.isEmpty()) break;
             String name = progress.partName(sizes.size());
             JobMeans.await(stored);
@@ -152,6 +161,12 @@ final class QueryJob {
         progress.partSizes = sizes;
         // It is saved along with the first round's shards.
         progress.phase = Phase.WRITING;
+    }
+
+    /** The first pages are too short for an object and a round of their own. */
+    private List<ListedMatch> firstPart(MatchListing listing) {
+        List<ListedMatch> first = listing.next();
+        return first.size() >= order.mostMatches() ? first : Stream.concat(first.stream(), listing.next().stream()).toList();
     }
 
     private boolean goesOn() {
@@ -197,11 +212,9 @@ final class QueryJob {
             flight = new Flight(
                     from + matches.size(), round.unwritten(), JobService.aside(() -> writes.send(round.writes())));
             memory.holdUntil(flight.sent());
-            long bytes = Math.min(
-                    ROUND_BYTES_PER_SHARD * Math.max(1, progress.shards.size()),
-                    means.memory().limitBytes() / ROUNDS_PER_BUDGET);
+            
             roundSize = Math.clamp(
-                    bytes * matches.size() / Math.max(1, round.costBytes()),
+                    roundBytes() * matches.size() / Math.max(1, round.costBytes()),
                     1,
                     Math.min(4 * roundSize, MatchListing.PART_MATCHES));
         }
