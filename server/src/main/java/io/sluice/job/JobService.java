@@ -252,8 +252,8 @@ public final class JobService implements AutoCloseable {
                 sweepParts();
                 sweepResults(System.currentTimeMillis());
             } catch (RuntimeException e) {
-LOG.warn("the jobs cannot be listed: {}", e.toString());
-due.set(true);
+                LOG.warn("the jobs cannot be listed: {}", e.toString());
+                due.set(true);
             }
         }
     }

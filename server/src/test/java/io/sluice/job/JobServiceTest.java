@@ -1,22 +1,22 @@
 package io.sluice.job;
 
-import org.junit.jupiter.api.AfterEach;
-import io.sluice.load.Caller;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.sluice.cluster.FakeView;
-import io.sluice.runtime.Fibers;
-import io.sluice.sim.InstantStore;
-import io.sluice.json.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.junit.jupiter.api.Test;
-import io.sluice.runtime.ThreadFibers;
-import io.sluice.transport.Transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.blob.Bucket;
+import io.sluice.cluster.FakeView;
+import io.sluice.json.Json;
+import io.sluice.load.Caller;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.ThreadFibers;
+import io.sluice.sim.InstantStore;
+import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 /** Two nodes that share a bucket, and cannot reach each other. */
 class JobServiceTest {
@@ -36,7 +36,8 @@ class JobServiceTest {
 
     private JobService node(String name) {
         Fibers fibers = new ThreadFibers();
-        return new JobService(fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), new CutOff(), new FakeView(name));
+        return new JobService(
+                fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), new CutOff(), new FakeView(name));
     }
 
     private JobService.Started start(JobKind kind) {
@@ -60,12 +61,15 @@ class JobServiceTest {
             return paused.join();
         });
         JobRun replaced = saved.join();
-        second.register("count", (order, run) -> Json.object().put("saw", "" + order[0] + run.part("part")[0] + run.state()[0]));
+        second.register(
+                "count",
+                (order, run) -> Json.object().put("saw", "" + order[0] + run.part("part")[0] + run.state()[0]));
         second.sweepParts();
         second.sweepResults(Long.MAX_VALUE);
         second.resumeOrphans();
 
-        assertThatThrownBy(() -> replaced.save(new JobRecord.Progress(new byte[] {8}, Json.object(), 0))).isInstanceOf(CancellationException.class);
+        assertThatThrownBy(() -> replaced.save(new JobRecord.Progress(new byte[] {8}, Json.object(), 0)))
+                .isInstanceOf(CancellationException.class);
         paused.complete(Json.object().put("saw", "too late"));
         assertThat(job.ending().get().result().path("saw").asText()).isEqualTo("567");
     }

@@ -87,7 +87,7 @@ class JobsIT {
         assertThat(counts(post("/mixed/_update_by_query?refresh", script).ok()))
                 .isEqualTo("total 1500, updated 500, deleted 500, noops 500");
         assertThat(count("mixed", "fresh:1")).isEqualTo(500);
-        assertThat(post("/mixed/_update_by_query?max_docs=3", script)
+        assertThat(post("/mixed/_update_by_query?max_docs=3&refresh", script)
                         .ok()
                         .path("updated")
                         .asInt())

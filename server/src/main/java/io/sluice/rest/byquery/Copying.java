@@ -1,7 +1,5 @@
 package io.sluice.rest.byquery;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -28,13 +26,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Reads each match as it is by then, and makes a write to another index of it. */
 final class Copying implements Treatment {
     private static final int GETS_PER_REQUEST = 1_500;
 
-private final JobMeans means;
+    private final JobMeans means;
     private final QueryOrder order;
     private final QueryOrder.Copy copy;
     private final List<MatchSource> sources;
@@ -110,9 +110,12 @@ private final JobMeans means;
         // A router sends one request's batches for a shard in turn, and each waits for the log.
         List<CompletableFuture<WriteRouter.Results>> sent = gets.stream()
                 .gather(Gatherers.windowFixed(GETS_PER_REQUEST))
-                .map(some -> means.router().execute(some, WriteRouter.Refresh.NO, new Hold(WriteRouter.MAX_WAIT), memory))
+                .map(some ->
+                        means.router().execute(some, WriteRouter.Refresh.NO, new Hold(WriteRouter.MAX_WAIT), memory))
                 .toList();
-        List<Outcome> found = sent.stream().flatMap(results -> JobMeans.await(results).outcomes().stream()).toList();
+        List<Outcome> found = sent.stream()
+                .flatMap(results -> JobMeans.await(results).outcomes().stream())
+                .toList();
         for (Outcome outcome : found) {
             if (outcome instanceof Outcome.Failed failed) throw failed.cause();
         }

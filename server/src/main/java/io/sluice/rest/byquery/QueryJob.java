@@ -1,7 +1,5 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.write.Operation;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobRecord;
@@ -16,6 +14,7 @@ import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.write.JobCounts;
 import io.sluice.write.MatchPage;
+import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.route.Age;
 import io.sluice.write.route.WriteRouter;
@@ -27,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One runner's work on a job that is in the bucket: it lists the matches, writes them in rounds, and closes the shards' tallies. */
@@ -70,12 +70,16 @@ final class QueryJob {
         treatment = Treatment.of(means, order, sources, progress);
         writes = new TalliedWrites(means, run, order.proceeds());
         // What a copy takes is known only once some have been read.
-        long bytesEach = Operation.OVERHEAD_BYTES + (order.script() == null ? 0L : order.script().length());
-        roundSize = order.copy() != null ? FEW_MATCHES : Math.clamp(roundBytes() / bytesEach, 1, MatchListing.PART_MATCHES);
+        long bytesEach = Operation.OVERHEAD_BYTES
+                + (order.script() == null ? 0L : order.script().length());
+        roundSize =
+                order.copy() != null ? FEW_MATCHES : Math.clamp(roundBytes() / bytesEach, 1, MatchListing.PART_MATCHES);
     }
 
     private long roundBytes() {
-        return Math.min(ROUND_BYTES_PER_SHARD * Math.max(1, progress.shards.size()), means.memory().limitBytes() / ROUNDS_PER_BUDGET);
+        return Math.min(
+                ROUND_BYTES_PER_SHARD * Math.max(1, progress.shards.size()),
+                means.memory().limitBytes() / ROUNDS_PER_BUDGET);
     }
 
     /** The first runner brings the listing that the request has begun. */
@@ -166,7 +170,9 @@ final class QueryJob {
     /** The first pages are too short for an object and a round of their own. */
     private List<ListedMatch> firstPart(MatchListing listing) {
         List<ListedMatch> first = listing.next();
-        return first.size() >= order.mostMatches() ? first : Stream.concat(first.stream(), listing.next().stream()).toList();
+        return first.size() >= order.mostMatches()
+                ? first
+                : Stream.concat(first.stream(), listing.next().stream()).toList();
     }
 
     private boolean goesOn() {
@@ -212,7 +218,7 @@ final class QueryJob {
             flight = new Flight(
                     from + matches.size(), round.unwritten(), JobService.aside(() -> writes.send(round.writes())));
             memory.holdUntil(flight.sent());
-            
+
             roundSize = Math.clamp(
                     roundBytes() * matches.size() / Math.max(1, round.costBytes()),
                     1,
