@@ -120,7 +120,7 @@ final class Candidacy implements Poller.Caller {
             return null;
         }
         if (isAliveIn(roll)) {
-            long patience = WRITE_MILLIS + (2 * support < processes ? Timing.MINORITY_DELAY : 0);
+            long patience = WRITE_MILLIS + (support < 2 || 2 * support < processes ? Timing.MINORITY_DELAY : 0);
             return hasWaited(dueAt, patience) ? bid(seen, roll) : null;
         }
         if (roll.challenge() != 0)

@@ -23,6 +23,8 @@ final class Verdicts {
 
     static final long LATE = FIRST_SILENCE / LATENESS_MARGIN;
 
+    private static final long PAIR_PATIENCE = 10_000;
+
     private Verdicts() {}
 
     /** Returns those that are newly gone, and notes that. */
@@ -42,7 +44,7 @@ final class Verdicts {
                     long witnesses = contacts.stream()
                             .filter(other -> other.answeredProbeSentAt >= since && other.refusals == 0)
                             .count();
-                    return 2 * witnesses >= present
+                    return ((witnesses > 1 || suspect.refuses()) && 2 * witnesses >= present)
                             || (suspect.refuses() && witnesses > 1)
                             || now >= dueAt + Timing.MINORITY_DELAY;
                 })
@@ -62,6 +64,11 @@ final class Verdicts {
 
     /** The silence that the caller's own slowness may explain. Nodes that never answer do not add to it. */
     private static long allowance(Collection<Contact> contacts, long now) {
+        // In a pair nobody can say which of the two is slow, and a wrong verdict only adds to their work.
+        if (contacts.size() < LATE_NODES)
+            return contacts.stream().anyMatch(contact -> contact.lateBy > 0 && now - contact.lateAt < PAIR_PATIENCE)
+                    ? PAIR_PATIENCE
+                    : 0;
         return contacts.stream()
                 .filter(contact -> now - contact.lateAt < Timing.SILENCE)
                 .map(contact -> contact.lateBy * LATENESS_MARGIN)
