@@ -83,6 +83,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Long jobs](long-jobs.md): a list of matches in the bucket and a tally in each shard's log, so that any node can repeat any step.
 - [The HTTP layer](http-server.md): routes, bodies, passwords, health and OpenSearch's REST suite.
 - [Mappings and queries: one encoding, and OpenSearch as the judge](mappings-and-queries.md): what random requests to both engines found.
+- [Suggesters, likeness and ranking](finding-things.md): how they fit beside the fast paths, completions as graded terms, and their times.
 - [Analysis steps and index templates](setting-up.md): metered patterns, limits for ICU, and templates in the catalog.
 - [Two rules for text queries](two-rules-for-text.md): all that OpenSearch finds, and nothing else that lacks a word.
 - [One memory budget for each node](memory-budget.md): counting every request until its answer is read.

@@ -94,8 +94,8 @@ sealed interface Smoothing {
 
         @Override
         public double afterTwo(GramCounts counts, String first, String last, String word) throws IOException {
-            // OpenSearch looks the three words up backwards.
-            return ofThree * (counts.of(word, last, first) / (1 + counts.of(last, word)))
+            // OpenSearch looks these words up backwards.
+            return ofThree * (counts.of(word, last, first) / (1 + counts.of(word, last)))
                     + afterOne(counts, last, word);
         }
     }
