@@ -106,6 +106,7 @@ What only the cut-over showed:
 - **A node without the store stopped routing when the controller changed.** Each new controller makes every node read the catalog again. Such a node now asks two others to read it, and goes on if it has missed nothing.
 - **Health was green while copies refused,** for 200 ms after a contest. A copy's status now goes by the same rule as its searches.
 - **Waiting nodes starved the controller.** Thirty new nodes, under a cap for twelve, read the catalog for every request until their first vouch, and the last of them could not be stored for 6 s. My first guess was the lottery. With a second between such reads while the store refuses, the slowest of eight seeds fell from 16.5 to 11.5 s.
+- **A starved pair took the office in turns.** Two nodes that shared a core with two busy loops counted each other out, and once wrote nothing for 30 s. The allowance for slowness needed three late nodes, and a controller was its own witness. Now a pair that has been late within 30 s waits 10 s. With that on the controller's side only, and remembered for 10 s, one run of `slow-hand-over` in five still lost track of its primary; with both sides, none in nine. A real pause in such a pair fails over that much later. Three or four starved nodes were not tried.
 
 ### On real processes
 

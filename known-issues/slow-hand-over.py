@@ -47,7 +47,17 @@ def for_seconds(seconds):
 def move():
     (source,), (target,) = c.holders("items"), c.holders("items", kind="r")
     command = {"index": "items", "shard": 0, "from_node": source, "to_node": target}
-    c.ok("POST", "/_cluster/reroute", {"commands": [{"move": command}]})
+
+    def is_ordered():
+        status, answer = c.call(
+            "POST", "/_cluster/reroute", {"commands": [{"move": command}]}
+        )
+        # A node refuses orders for a moment after it has stood still.
+        if status != 200 and "node_paused_exception" not in str(answer):
+            raise RuntimeError(f"the move got {status}: {answer}")
+        return status == 200
+
+    until(is_ordered, what="the order")
     until(lambda: c.holders("items") == [target], what="the move")
     c.green()
 

@@ -108,7 +108,8 @@ final class Candidacy implements Poller.Caller {
                         .isOrSucceeds(
                                 incarnations.getOrDefault(response.process().name(), 0L));
         long support = count(roll, misses);
-        long dueAt = quietSince() + (isDead(roll) ? 0 : Timing.SILENCE);
+        long silence = processes == 2 && subordinate.wasProbedLate() ? Verdicts.PAIR_PATIENCE : Timing.SILENCE;
+        long dueAt = quietSince() + (isDead(roll) ? 0 : silence);
         if (processes == 0) return drawsLot(roll) ? bid(seen, roll) : null;
         if (2 * support > processes) {
             // Rounds of Paxos that overlap undo each other, so each node backs only one candidate.

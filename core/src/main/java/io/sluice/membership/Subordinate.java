@@ -27,6 +27,7 @@ final class Subordinate {
     private volatile Layout layout = Layout.NONE;
     private volatile long ledAt = LONG_AGO;
     private volatile boolean leaving;
+    private long probeLateAt = LONG_AGO;
     private long highestEpoch;
     private long epochLearnedAt;
     private long responses;
@@ -70,6 +71,10 @@ final class Subordinate {
     /** Any thread may ask. */
     boolean isLed() {
         return node.now() - ledAt < Timing.MISSED;
+    }
+
+    boolean wasProbedLate() {
+        return node.now() - probeLateAt < Verdicts.PAIR_MEMORY;
     }
 
     boolean isInvited() {
@@ -138,6 +143,8 @@ final class Subordinate {
         invited = summons.invites();
         Response base = lastResponse != null && lastResponse.number() == summons.knownResponse() ? lastResponse : null;
         if (base != null) {
+            long gap = node.now() - ledAt;
+            if (gap > Timing.MISSED && gap < Verdicts.PAIR_PATIENCE) probeLateAt = node.now();
             ledAt = node.now();
             if (summons.vouch() != null) leases.onVouch(summons.vouch(), answeredAt, layout);
         }

@@ -23,7 +23,10 @@ final class Verdicts {
 
     static final long LATE = FIRST_SILENCE / LATENESS_MARGIN;
 
-    private static final long PAIR_PATIENCE = 10_000;
+    /** How long one of a pair waits for the other, if they have been slow within {@link #PAIR_MEMORY}. */
+    static final long PAIR_PATIENCE = 10_000;
+
+    static final long PAIR_MEMORY = 3 * PAIR_PATIENCE;
 
     private Verdicts() {}
 
@@ -66,7 +69,7 @@ final class Verdicts {
     private static long allowance(Collection<Contact> contacts, long now) {
         // In a pair nobody can say which of the two is slow, and a wrong verdict only adds to their work.
         if (contacts.size() < LATE_NODES)
-            return contacts.stream().anyMatch(contact -> contact.lateBy > 0 && now - contact.lateAt < PAIR_PATIENCE)
+            return contacts.stream().anyMatch(contact -> contact.lateBy > 0 && now - contact.lateAt < PAIR_MEMORY)
                     ? PAIR_PATIENCE
                     : 0;
         return contacts.stream()
