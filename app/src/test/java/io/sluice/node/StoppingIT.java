@@ -28,6 +28,17 @@ final class StoppingIT {
         assertThat(change.join().status()).isEqualTo(503);
     }
 
+    @Test
+    void anUpdateByQueryGetsNoStatusThatClientsRepeat() {
+        cluster.call("PUT", "/items/_doc/1?refresh=true", "{\"stock\": 0}").ok();
+        cluster.storeFaults("{\"methods\": [\"PUT\"], \"errorRate\": 1}");
+        CompletableFuture<TestCluster.Response> update =
+                send("POST", "/items/_update_by_query?timeout=5m", "{\"script\": \"ctx._source.stock += 1\"}");
+        cluster.get("/").ok();
+        cluster.terminate("node-1");
+        assertThat(update.join().status()).as(update.join().body()).isEqualTo(500);
+    }
+
     private CompletableFuture<TestCluster.Response> send(String method, String path, String body) {
         return CompletableFuture.supplyAsync(() -> cluster.call(method, path, body), Thread::startVirtualThread);
     }

@@ -25,7 +25,7 @@ public final class JobRun {
     /** For how long a runner goes on after it last saw its name in the record. */
     private static final long LEASE_MILLIS = 60_000;
 
-    private static final long WAKE_MILLIS = 50;
+    static final long WAKE_MILLIS = 50;
 
     private final JobStore store;
     private final JobRecord.Runner self;

@@ -155,7 +155,7 @@ public final class JobService implements AutoCloseable {
 
     private JobRecord.Ending awaitEnding(JobRecord.Label label) {
         try {
-            for (; !closed; JobRun.sleep(TEND_MILLIS)) {
+            for (; !closed; sleepUnlessClosed()) {
                 JobRecord.Ending ending =
                         store.record(label.id()).orElseThrow().value().ending();
                 if (ending != null) return ending;
@@ -164,6 +164,11 @@ public final class JobService implements AutoCloseable {
             // It was closed meanwhile.
         }
         throw leftOpen("node_closed_exception", "this node is stopping, and the job goes on elsewhere", label);
+    }
+
+    private void sleepUnlessClosed() {
+        for (long slept = 0; slept < TEND_MILLIS && !closed; slept += JobRun.WAKE_MILLIS)
+            JobRun.sleep(JobRun.WAKE_MILLIS);
     }
 
     private JobRecord.Runner newRunner() {

@@ -74,6 +74,7 @@ final class Exchange {
     private final Arrival arrival;
     private Stage stage = Stage.AUTHENTICATING;
     private String routeName = "none";
+    private boolean unrepeatable;
     private Presentation presentation = Presentation.PLAIN;
     private @Nullable RequestBody body;
     private boolean awaitsContinue;
@@ -134,6 +135,7 @@ final class Exchange {
             Router.Found found = checks.route(services.router());
             Route route = found.route();
             routeName = route.name();
+            unrepeatable = route.unrepeatable();
             RequestChecks.requireRole(route, user);
             checks.checkParameters(route, head);
             head.params().putAll(found.variables());
@@ -259,7 +261,7 @@ final class Exchange {
     /** Its connection is about to be closed, and a client can do more with an answer than with a reset. Any thread may call it. */
     void giveUp() {
         context.runOnContext(_ -> refuse(new SluiceException(
-                503,
+                unrepeatable ? 500 : 503,
                 "node_closed_exception",
                 "this node is stopping and could not finish the request, which may or may not have taken effect")));
     }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param takesBody whether it takes a body. One that would be ignored is refused.
  * @param failsByItem whether a successful answer lists items, each of which may be an error
  * @param changes whether a request that succeeded has changed something, so that its answer must not become a 429
+ * @param unrepeatable whether a request that may have taken effect must not get a 503, which clients send again by themselves
  * @param hasRoom null unless overload refuses its requests before they are read
  */
 public record Route(
@@ -32,6 +33,7 @@ public record Route(
         boolean takesBody,
         boolean failsByItem,
         boolean changes,
+        boolean unrepeatable,
         @Nullable Predicate<RestRequest> hasRoom,
         Handler handler) {
 
@@ -60,6 +62,7 @@ public record Route(
         private boolean takesBody;
         private boolean failsByItem;
         private boolean changes;
+        private boolean unrepeatable;
         private @Nullable Predicate<RestRequest> hasRoom;
 
         private Builder(String name, Role role) {
@@ -101,6 +104,11 @@ public record Route(
             return this;
         }
 
+        public Builder unrepeatable() {
+            unrepeatable = true;
+            return this;
+        }
+
         /** Its requests get a 429, unread, while there is no room for them or the network thread is behind. */
         public Builder shedUnless(Predicate<RestRequest> room) {
             hasRoom = room;
@@ -116,6 +124,7 @@ public record Route(
                     takesBody,
                     failsByItem,
                     changes,
+                    unrepeatable,
                     hasRoom,
                     handler);
         }

@@ -56,7 +56,8 @@ public final class ByQueryEndpoints {
     }
 
     private Route route(Verb verb, String path, List<String> params) {
-        return Route.named(verb.label, Role.WRITE)
+        Route.Builder route = Route.named(verb.label, Role.WRITE);
+        return (verb == Verb.DELETE ? route : route.unrepeatable())
                 .on("POST", path)
                 .params(OrderParser.PARAMS)
                 .params(params)
