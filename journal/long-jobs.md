@@ -18,7 +18,7 @@ Vendure, ElasticPress and ElasticSuite send `_update_by_query`, and the last als
 A tally is a cumulative acknowledgment, as in TCP. So there is no outcome in doubt, no lease that safety rests on, and two runners at once only waste work.
 The lease of a minute is there only so that a closed tally can be forgotten after ten.
 
-`model/jobs.pml` has six rules, each of which fails an assertion when it is removed. The least obvious: a runner saves its decision to end before it closes the first tally.
+`model/jobs.pml` has seven rules, each of which fails an assertion when it is removed. The least obvious: a runner saves its decision to end before it closes the first tally.
 Otherwise its successor finds closed tallies, takes them for complete, and reports a cancelled job as whole.
 
 ## Naming the matches
@@ -34,7 +34,21 @@ Otherwise its successor finds closed tallies, takes them for complete, and repor
 A listing that loses a primary starts again, for all shards. That is free of risk, since nothing has been written, but a list of billions could keep starting again.
 One node also carries all of a reindex's documents. A rebuild at full scale needs a runner on each writer.
 
-One gap remains. If a reindex script computes the id or routing from a field, and that field changes between two runners' reads, both versions can be copied, to different shards, or neither if the two overlap.
+## A copy that moves
+
+A tally guards only its own shard. If a match's id, routing or index changed between two runners' reads, as when a script computes it from a field, it was copied to both shards.
+Or it was copied to neither, since the new shard's tally had passed it already. The model missed this because it fixed each match's shard.
+
+| Option | Verdict |
+|---|---|
+| A conflict for every match that has changed since the listing | A live reindex would lose each item whose price changes |
+| Store each round's copies in the bucket first | No conflicts, but every document is uploaded once more |
+| **Save each position's shard in the job's record before its round is sent** | Chosen. A byte or two for each match of one round, and one more wait for the store in each round. The times below are from before it |
+
+A later runner keeps to those shards. For a match that now belongs in another, it sends the first shard a write whose condition never holds. If the copy got there, the tally has passed and nothing happens.
+If not, the shard counts one conflict, and a late copy is shut out. A match that the first runner passed over stays a no-op.
+
+`JobsIT.aMatchThatMovesDuringATakeOverIsCopiedOnceOrIsAConflict` found a document twice before the fix. A first try moved documents only between shards that had both taken their step, and found nothing wrong.
 
 ## Statuses
 

@@ -14,6 +14,9 @@ public record WriteCondition(Kind kind, long value, long term) {
     public static final WriteCondition NONE = new WriteCondition(Kind.NONE, 0, 0);
     public static final WriteCondition ABSENT = new WriteCondition(Kind.ABSENT, 0, 0);
 
+    /** No document meets it. A reindex sends it in place of a copy that now belongs in another shard. */
+    public static final WriteCondition MOVED = new WriteCondition(Kind.SEQ_NO, Long.MAX_VALUE, 0);
+
     public enum Kind {
         NONE,
         ABSENT,
@@ -64,6 +67,7 @@ public record WriteCondition(Kind kind, long value, long term) {
 
     /** Why the condition failed, in OpenSearch's words. */
     public String explain(Outcome.Conflict conflict) {
+        if (equals(MOVED)) return "the document changed while it was being copied, and now belongs in another shard";
         Revision found = conflict.current();
         String required = "required seqNo [" + value + "], primary term [" + term + "]. ";
         if (found == null) return required + "but no document was found";

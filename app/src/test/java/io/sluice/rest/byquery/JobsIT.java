@@ -133,6 +133,43 @@ class JobsIT {
     }
 
     @Test
+    void aMatchThatMovesDuringATakeOverIsCopiedOnceOrIsAConflict() {
+        load("moving", 1_000);
+        CLUSTER.createIndex("moved-0", """
+                {"settings":{"number_of_shards":2},"mappings":{"dynamic":false,"properties":{"n":{"type":"long"}}}}""");
+        CLUSTER.createIndex("moved-1", "{\"settings\":{\"number_of_shards\":2}}");
+        // The second index cannot store its new fields, so the job's one round stays half done.
+        CLUSTER.storeFaults("{\"methods\":[\"PUT\"],\"keyPattern\":\"definitions/\",\"errorRate\":1}");
+        String task = post("/_reindex?wait_for_completion=false&refresh=true", """
+                        {'conflicts':'proceed','source':{'index':'moving'},'dest':{'index':'moved-0'},
+                         'script':{'params':{'to':['moved-0','moved-1'],'skip':'noop'},'source':'\
+                          ctx._routing = ctx._source.n + ctx._source.stock / 10; ctx._index = params.to[ctx._routing % 2];\
+                          if (ctx._source.n == 501 && ctx._source.stock == 0) ctx.op = params.skip'}}""")
+                .ok()
+                .path("task")
+                .asText();
+        eventually(() -> assertThat(count("moved-0", "n:*")).isEqualTo(500));
+        post(
+                        "/moving/_bulk?refresh=true",
+                        IntStream.range(0, 1_000)
+                                .mapToObj(n -> "{'update':{'_id':%d,'routing':'r%d'}}\n{'doc':{'stock':%d}}\n"
+                                        .formatted(n, n % 9, n < 500 ? 10 : 1))
+                                .collect(Collectors.joining()))
+                .ok();
+        assertThat(count("moving", "stock:0")).isZero();
+        CLUSTER.nodeNames().forEach(CLUSTER::kill);
+        CLUSTER.storeFaults("{}");
+        CLUSTER.start("node-1", "node-2");
+        CLUSTER.awaitGreen();
+
+        JsonNode response = ended(task).path("response");
+        assertThat(count("moved-*", "n:0")).as("copied, and then moved").isEqualTo(1);
+        assertThat(count("moved-1", "stock:1")).as("changed, but not moved").isEqualTo(249);
+        assertThat(count("moved-*", "n:*")).isEqualTo(749);
+        assertThat(counts(response)).isEqualTo("total 1000, created 749, noops 1, version_conflicts 250");
+    }
+
+    @Test
     @Order(Integer.MAX_VALUE)
     void jobsOutlastEveryNodeAndTheirOwnNodesDisk() {
         load("stock", 9_000);

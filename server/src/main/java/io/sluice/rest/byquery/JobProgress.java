@@ -44,6 +44,9 @@ final class JobProgress {
     /** The uuid of the index that each name of a reindex first led to. In another, a repeated write would meet no tally. */
     final SortedMap<String, String> destinations = new TreeMap<>();
 
+    /** Of a reindex's matches that are not done with. */
+    final Placements placements = new Placements();
+
     /**
      * A match that one runner copied may be gone when the next comes to it, and would then count as a no-op too. So no-ops are at most
      * what the other counts leave.
@@ -81,6 +84,7 @@ final class JobProgress {
         progress.throttledMillis = in.number();
         for (int left = in.count(); left > 0; left--) progress.shards.put(ShardId.readFrom(in), JobCounts.readFrom(in));
         for (int left = in.count(); left > 0; left--) progress.destinations.put(in.string(), in.string());
+        progress.placements.readFrom(in);
         return progress;
     }
 
@@ -93,9 +97,8 @@ final class JobProgress {
             shard.getKey().writeTo(out);
             shard.getValue().writeTo(out);
         });
-        return out.list(
-                        destinations.entrySet(),
-                        (to, _) -> out.string(to.getKey()).string(to.getValue()))
-                .toBytes();
+        out.list(destinations.entrySet(), (to, _) -> out.string(to.getKey()).string(to.getValue()));
+        placements.writeTo(out);
+        return out.toBytes();
     }
 }

@@ -1,6 +1,7 @@
 package io.sluice.rest.byquery;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
@@ -9,6 +10,7 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.Errors;
 import io.sluice.rest.Survivors;
 import io.sluice.rest.byquery.JobProgress.Phase;
+import io.sluice.rest.byquery.Treatment.PlacedWrite;
 import io.sluice.rest.byquery.Treatment.WriteRound;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
@@ -16,6 +18,7 @@ import io.sluice.write.JobCounts;
 import io.sluice.write.MatchPage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.WriteCondition;
 import io.sluice.write.route.Age;
 import io.sluice.write.route.WriteRouter;
 import java.util.ArrayList;
@@ -214,9 +217,11 @@ final class QueryJob {
             WriteRound round = prepare(matches, from, memory);
             land();
             if (round == null || progress.done != from || !goesOn()) return;
-            enlist(round);
+            WriteRound enlisted = enlist(round);
             flight = new Flight(
-                    from + matches.size(), round.unwritten(), JobService.aside(() -> writes.send(round.writes())));
+                    from + matches.size(),
+                    enlisted.unwritten(),
+                    JobService.aside(() -> writes.send(enlisted.writes())));
             memory.holdUntil(flight.sent());
 
             roundSize = Math.clamp(
@@ -254,13 +259,35 @@ final class QueryJob {
         return part.subList(offset, Math.min(part.size(), offset + most));
     }
 
-    private void enlist(WriteRound round) {
+    /** Gives the round to send, once every later runner knows where its writes go. */
+    private WriteRound enlist(WriteRound round) {
         int known = progress.shards.size();
-        round.writes().stream()
+        long placed = progress.placements.end();
+        List<PlacedWrite> enlisted = order.copy() == null
+                ? round.writes()
+                : round.writes().stream()
+                        .flatMap(write -> asFirstPlaced(write).stream())
+                        .toList();
+        enlisted.stream()
                 .map(write -> write.item().shard())
                 .distinct()
                 .forEach(shard -> progress.shards.putIfAbsent(shard, JobCounts.NONE));
-        if (progress.shards.size() > known) run.save(snapshot());
+        if (progress.shards.size() > known || progress.placements.end() > placed) run.save(snapshot());
+        JobCounts leftOut = JobCounts.ofNoops((long) round.writes().size() - enlisted.size());
+        return new WriteRound(enlisted, round.unwritten().plus(leftOut), round.readBytes());
+    }
+
+    /** Only its first shard knows whether a match that has moved was copied. If not, that shard counts a conflict and shuts the copy out. */
+    private Optional<PlacedWrite> asFirstPlaced(PlacedWrite write) {
+        return progress.placements.place(write.position(), write.item().shard()).map(shard -> {
+            if (shard.equals(write.item().shard())) return write;
+            IndexMetadata index = means.indexOf(shard);
+            if (index == null) throw SluiceException.indexNotFound(shard.indexUuid());
+            String id =
+                    part.get((int) (write.position() - partStart)).document().id();
+            var conflict = new Operation(id, null, WriteCondition.MOVED, new Operation.Delete());
+            return new PlacedWrite(write.position(), new WriteRouter.Item(index, shard, conflict), write.views());
+        });
     }
 
     /** Waits for the round that is being written. One that was misdirected is prepared again, from a newer catalog. */
@@ -273,6 +300,7 @@ final class QueryJob {
         progress.retries += sent.retries();
         if (sent.isWhole()) {
             progress.done = landing.end();
+            progress.placements.forgetBefore(progress.done);
             progress.unwritten = progress.unwritten.plus(landing.unwritten());
         }
         SluiceException refusal = sent.refusal();
