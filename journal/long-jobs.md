@@ -47,6 +47,7 @@ Or it was copied to neither, since the new shard's tally had passed it already. 
 
 A later runner keeps to those shards. For a match that now belongs in another, it sends the first shard a write whose condition never holds. If the copy got there, the tally has passed and nothing happens.
 If not, the shard counts one conflict, and a late copy is shut out. A match that the first runner passed over stays a no-op.
+One that was placed and is now deleted or passed over gets such a write too, counted as a no-op. When the runner counted it, a match could be both a copy and a no-op, and the job overshot `max_docs`.
 
 `JobsIT.aMatchThatMovesDuringATakeOverIsCopiedOnceOrIsAConflict` found a document twice before the fix. A first try moved documents only between shards that had both taken their step, and found nothing wrong.
 

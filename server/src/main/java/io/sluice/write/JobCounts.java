@@ -47,6 +47,7 @@ public record JobCounts(long created, long updated, long deleted, long noops, lo
                     case NOOP -> ofNoops(1);
                 };
             case Outcome.Missing _ -> of(index, operation, new Outcome.Conflict(null), proceeds);
+            case Outcome.Conflict _ when operation.condition().equals(WriteCondition.LEFT_OUT) -> ofNoops(1);
             case Outcome.Conflict conflict -> {
                 JobCounts one = new JobCounts(0, 0, 0, 0, 1, List.of());
                 yield proceeds

@@ -17,6 +17,9 @@ public record WriteCondition(Kind kind, long value, long term) {
     /** No document meets it. A reindex sends it in place of a copy that now belongs in another shard. */
     public static final WriteCondition MOVED = new WriteCondition(Kind.SEQ_NO, Long.MAX_VALUE, 0);
 
+    /** Likewise for a copy that is no longer wanted, which a job counts as a no-op. */
+    public static final WriteCondition LEFT_OUT = new WriteCondition(Kind.SEQ_NO, Long.MAX_VALUE, 1);
+
     public enum Kind {
         NONE,
         ABSENT,

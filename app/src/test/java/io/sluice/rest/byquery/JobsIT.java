@@ -135,10 +135,12 @@ class JobsIT {
     @Test
     void aMatchThatMovesDuringATakeOverIsCopiedOnceOrIsAConflict() {
         load("moving", 1_000);
-        CLUSTER.createIndex("moved-0", """
+        for (String name : List.of("moved", "capped")) {
+            CLUSTER.createIndex(name + "-0", """
                 {"settings":{"number_of_shards":2},"mappings":{"dynamic":false,"properties":{"n":{"type":"long"}}}}""");
-        CLUSTER.createIndex("moved-1", "{\"settings\":{\"number_of_shards\":2}}");
-        // The second index cannot store its new fields, so the job's one round stays half done.
+            CLUSTER.createIndex(name + "-1", "{\"settings\":{\"number_of_shards\":2}}");
+        }
+        // The second index cannot store its new fields, so each job's one round stays half done.
         CLUSTER.storeFaults("{\"methods\":[\"PUT\"],\"keyPattern\":\"definitions/\",\"errorRate\":1}");
         String task = post("/_reindex?wait_for_completion=false&refresh=true", """
                         {'conflicts':'proceed','source':{'index':'moving'},'dest':{'index':'moved-0'},
@@ -148,6 +150,14 @@ class JobsIT {
                 .ok()
                 .path("task")
                 .asText();
+        String capped = post("/_reindex?wait_for_completion=false&refresh=true", """
+                        {'max_docs':600,'source':{'index':'moving'},'dest':{'index':'capped-0'},
+                         'script':{'params':{'odd':'capped-1','skip':'noop'},'source':'\
+                          if (ctx._source.n % 2 == 1) { ctx._index = params.odd } else if (ctx._source.stock > 0) { ctx.op = params.skip }'}}""")
+                .ok()
+                .path("task")
+                .asText();
+        eventually(() -> assertThat(count("capped-0", "n:*")).isPositive());
         eventually(() -> assertThat(count("moved-0", "n:*")).isEqualTo(500));
         post(
                         "/moving/_bulk?refresh=true",
@@ -167,6 +177,8 @@ class JobsIT {
         assertThat(count("moved-1", "stock:1")).as("changed, but not moved").isEqualTo(249);
         assertThat(count("moved-*", "n:*")).isEqualTo(749);
         assertThat(counts(response)).isEqualTo("total 1000, created 749, noops 1, version_conflicts 250");
+        assertThat(ended(capped).at("/response/failures")).isEmpty();
+        assertThat(count("capped-*", "n:*")).as("all odd matches, or max_docs").isBetween(500, 600);
     }
 
     @Test

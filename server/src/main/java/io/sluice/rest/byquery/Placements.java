@@ -25,11 +25,14 @@ final class Placements {
         return first + shards.size();
     }
 
-    /** The shard that is wanted, unless the position was placed before. Those that are skipped get none, since a tally may pass them. */
-    Optional<ShardId> place(long position, ShardId wanted) {
+    /** A position that was placed before stays where it is. Those that are skipped get none, since a tally may pass them. */
+    void place(long position, ShardId wanted) {
         while (end() < position) shards.add(Optional.empty());
         if (end() == position) shards.add(Optional.of(wanted));
-        return shards.get((int) (position - first));
+    }
+
+    Optional<ShardId> of(long position) {
+        return position < end() ? shards.get((int) (position - first)) : Optional.empty();
     }
 
     void forgetBefore(long position) {

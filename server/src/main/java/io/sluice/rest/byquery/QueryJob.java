@@ -3,6 +3,7 @@ package io.sluice.rest.byquery;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
 import io.sluice.job.JobService;
@@ -22,7 +23,9 @@ import io.sluice.write.WriteCondition;
 import io.sluice.write.route.Age;
 import io.sluice.write.route.WriteRouter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -263,11 +266,7 @@ final class QueryJob {
     private WriteRound enlist(WriteRound round) {
         int known = progress.shards.size();
         long placed = progress.placements.end();
-        List<PlacedWrite> enlisted = order.copy() == null
-                ? round.writes()
-                : round.writes().stream()
-                        .flatMap(write -> asFirstPlaced(write).stream())
-                        .toList();
+        List<PlacedWrite> enlisted = order.copy() == null ? round.writes() : asFirstPlaced(round);
         enlisted.stream()
                 .map(write -> write.item().shard())
                 .distinct()
@@ -277,17 +276,31 @@ final class QueryJob {
         return new WriteRound(enlisted, round.unwritten().plus(leftOut), round.readBytes());
     }
 
-    /** Only its first shard knows whether a match that has moved was copied. If not, that shard counts a conflict and shuts the copy out. */
-    private Optional<PlacedWrite> asFirstPlaced(PlacedWrite write) {
-        return progress.placements.place(write.position(), write.item().shard()).map(shard -> {
-            if (shard.equals(write.item().shard())) return write;
-            IndexMetadata index = means.indexOf(shard);
-            if (index == null) throw SluiceException.indexNotFound(shard.indexUuid());
-            String id =
-                    part.get((int) (write.position() - partStart)).document().id();
-            var conflict = new Operation(id, null, WriteCondition.MOVED, new Operation.Delete());
-            return new PlacedWrite(write.position(), new WriteRouter.Item(index, shard, conflict), write.views());
-        });
+    /** Each match of a reindex's round, up to a failure, is a write or a no-op. */
+    private List<PlacedWrite> asFirstPlaced(WriteRound round) {
+        Map<Long, PlacedWrite> wanted = new HashMap<>();
+        round.writes().forEach(write -> wanted.put(write.position(), write));
+        List<PlacedWrite> placed = new ArrayList<>();
+        long end = progress.done + wanted.size() + round.unwritten().noops();
+        for (long position = progress.done; position < end; position++) {
+            PlacedWrite write = wanted.get(position);
+            if (write != null) progress.placements.place(position, write.item().shard());
+            ShardId shard = progress.placements.of(position).orElse(null);
+            if (shard == null) continue;
+            if (write == null) placed.add(standIn(position, shard, WriteCondition.LEFT_OUT));
+            else if (shard.equals(write.item().shard())) placed.add(write);
+            else placed.add(standIn(position, shard, WriteCondition.MOVED));
+        }
+        return placed;
+    }
+
+    /** Only a match's first shard knows whether it was copied. If not, that shard counts this instead and shuts the copy out. */
+    private PlacedWrite standIn(long position, ShardId shard, WriteCondition unmet) {
+        IndexMetadata index = means.indexOf(shard);
+        if (index == null) throw SluiceException.indexNotFound(shard.indexUuid());
+        String id = part.get((int) (position - partStart)).document().id();
+        var operation = new Operation(id, null, unmet, new Operation.Delete());
+        return new PlacedWrite(position, new WriteRouter.Item(index, shard, operation), List.of());
     }
 
     /** Waits for the round that is being written. One that was misdirected is prepared again, from a newer catalog. */
