@@ -91,7 +91,7 @@ public record TaskEndpoints(TaskDirectory tasks) {
         if (!found.tasks().isEmpty()) return found.tasks().getFirst();
         String task = "task [" + request.required("task_id") + "]";
         if (!found.silentNodes().isEmpty())
-            throw new SluiceException(503, "failed_node_exception", "the node of " + task + " does not answer");
+            throw new SluiceException(503, "node_not_connected_exception", "the node of " + task + " does not answer");
         throw new SluiceException(
                 404, "resource_not_found_exception", task + " isn't running and hasn't stored its results");
     }
