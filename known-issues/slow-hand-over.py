@@ -70,10 +70,14 @@ with Cluster("--nodes", 2, *QUICK) as c:
     slowest_write(for_seconds(5))
     if not CONTROL:
         overload()
-    steady = slowest_write(for_seconds(5))
-    moving = ThreadPoolExecutor(1).submit(lambda: [move() for _ in range(3)])
-    held = slowest_write(moving.done)
-    moving.result()
+    try:
+        steady = slowest_write(for_seconds(5))
+        moving = ThreadPoolExecutor(1).submit(lambda: [move() for _ in range(3)])
+        held = slowest_write(moving.done)
+        moving.result()
+    except (RuntimeError, TimeoutError) as refusal:
+        # The same requests worked before the overload, so this is the issue at its worst.
+        verdict(False, f"expected every write and move to succeed: {refusal}")
     verdict(
         held < 1,
         f"expected writes to wait under 1 s; the slowest took {held:.1f} s in a move, and {steady:.1f} s before",
