@@ -106,7 +106,7 @@ The rig checked every answer against its brute-force model, on 32 shards and on 
 
 ## On 31M listings
 
-[Real processes](../docs/performance.md#the-search-box) took 0.39 of the release's CPU at 80 searches a second, and 6.2 ms a search at 400. The target is 2 ms, and the floor 0.6 to 1.8. The shard was in the order of routing keys, in 39 segments.
+[Real processes](search-box-benchmark.md#earlier-figures-of-040) took 0.39 of the release's CPU at 80 searches a second, and 6.2 ms a search at 400. The target is 2 ms, and the floor 0.6 to 1.8. The shard was in the order of routing keys, in 39 segments.
 This is a 20 s profile of the whole node at 400 a second, in percent.
 
 | Where | % | Mostly |

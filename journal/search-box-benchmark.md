@@ -78,6 +78,34 @@ With no searches, updates and idling took 0.09 to 0.13 cores on 31M, 0.18 to 0.2
 
 The catalog of real words was checked on 30,000 listings of 0.3.0, with WANDS and with Bright Data's Lazada sample, and not timed. With WANDS the mean search matches 1.7% of the catalog, against 0.1% with invented words, so it is the harder one.
 
+## Earlier figures of 0.4.0
+
+These are of commits shortly before 6b73bfa7, so before notes beside postings, wide facet rows and warming by replay. [The manual](../docs/performance.md#the-search-box) has later ones. Misses are in bold.
+
+`bench/search-box --heap 8g -- --items 31000000 --searches 80 --warm-up 20s --duration 40s`, on four cores of a busy machine with 2.8 GHz Intel cores. Both builds had a copy of a shard that 0.3.0 had loaded, and took turns.
+
+| 31M listings in one shard | Target | 0.4.0 | 0.3.0 |
+|---|---|---|---|
+| CPU ms a search | A tenth of 0.3.0's | **10.1, 10.2, 9.2** | 25.7, 25.8, 23.6 |
+| p50, ms | | 5.1, 5.1, 4.8 | 13.7, 14.3, 14.0 |
+| p99, ms | 150 | 62, 54, 54 | 172, 180, 139 |
+| Cold: CPU ms a search | Twice the warm | **37, 27, 25** | 38, 42, 47 |
+| Cold: p99, s | | 9.9, 6.7, 5.3 | 2.5, 6.6, 6.0 |
+| Cold: unanswered, of 4,800 | None | **13, 5, 0** | 0, 2, 0 |
+
+At that rate updates and idling are over 1 ms of each search. At 400 a second on eight cores, after 160 s, one run of 0.4.0 took **6.2 ms** a search, with a p99 of 53 ms. Its first minute left 586 of 24,065 unanswered.
+
+Smaller shards ran on four cores of a quiet machine, with a 4 GB heap: `sluice bench search-box --warm-up 30s --duration 35s`. The host was busy in the second run of 0.3.0. Neither build had been compared with a warm OpenSearch in turns.
+
+| | 4M in 2 shards, 300 a second: 0.4.0 | 0.3.0 | 1M in 32 shards, 100 a second: 0.4.0 | 0.3.0 |
+|---|---|---|---|---|
+| CPU ms a search | 1.8, 2.1, 2.1 | 3.9, 4.1, 4.4 | 4.1, 4.5, 4.7 | 10.8, 11.4, 12.0 |
+| p50, ms | 1.4, 1.7, 1.7 | 3.1, 3.3, 3.5 | 2.3, 2.5, 2.6 | 7.0, 7.4, 8.0 |
+| p99, ms | 8.9, 9.7, 9.7 | 21, 23, 24 | 11, 14, 14 | 87, 83, 84 |
+| Cold: CPU ms a search | **5.2, 5.5, 5.6** | 7.9, 9.8, 9.6 | **13, 14, 14** | 28, 40, 36 |
+| Cold: unanswered, of 18,068 and 5,943 | 0, 0, 0 | 0, 767, 0 | **30, 41, 54** | 579, 1,947, 1,041 |
+| Loading, one run: listings a second; CPU µs each | 30,600; 111 | 30,600; 111 | 21,300; 188 | 21,200; 187 |
+
 ## The roofline on 31M
 
 The model counted the work of 2,791 searches. A loop in C on this machine read 9.5 GB/s in order. Scattered over 1 GB, a cache line cost 40 ns with huge pages and 85 ns without, or 270 and 420 ns if each read waited for the last.
