@@ -11,7 +11,7 @@ final class SlowNodeTest {
     void aStarvedReplicaStaysAsideUntilItHasItsProcessorsBack() {
         BusyCluster cluster = behindBalancer(8);
         BusyNode victim = cluster.someReplicas(1).getFirst();
-        assertStepsAside(cluster, victim, 4, () -> victim.processors.starve(6));
+        assertStepsAside(cluster, victim, 2, () -> victim.processors.starve(6));
         for (int second = 0; second < 25; second++) {
             cluster.run(1);
             assertThat(victim.takesClients).isFalse();
