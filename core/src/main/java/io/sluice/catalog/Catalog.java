@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,7 +36,8 @@ public final class Catalog {
             List<ShardId> deleted,
             Holds holds,
             StoredScripts scripts,
-            StoredTemplates templates) {}
+            StoredTemplates templates,
+            List<Rebuild> rebuilds) {}
 
     public Catalog(String clusterUuid, long version, SortedMap<String, IndexMetadata> indices, List<ShardId> deleted) {
         this(new State(
@@ -46,7 +48,8 @@ public final class Catalog {
                 List.copyOf(deleted),
                 Holds.NONE,
                 StoredScripts.NONE,
-                StoredTemplates.NONE));
+                StoredTemplates.NONE,
+                List.of()));
     }
 
     private Catalog(State state) {
@@ -95,6 +98,31 @@ public final class Catalog {
         return state.templates;
     }
 
+    public List<Rebuild> rebuilds() {
+        return state.rebuilds;
+    }
+
+    public @Nullable Rebuild rebuild(long job) {
+        return firstRebuild(rebuild -> rebuild.job() == job);
+    }
+
+    /** The rebuild under way whose source has that uuid. */
+    public @Nullable Rebuild rebuildFrom(String uuid) {
+        return firstRebuild(rebuild -> rebuild.isUnderWay() && rebuild.source().equals(uuid));
+    }
+
+    /** The rebuild under way whose target has that uuid. */
+    public @Nullable Rebuild rebuildInto(String uuid) {
+        return firstRebuild(rebuild -> rebuild.isUnderWay() && rebuild.target().equals(uuid));
+    }
+
+    private @Nullable Rebuild firstRebuild(Predicate<Rebuild> test) {
+        for (Rebuild rebuild : rebuilds()) {
+            if (test.test(rebuild)) return rebuild;
+        }
+        return null;
+    }
+
     /** A definition that was uploaded before this last rose can no longer enter the catalog, so cleanup may take it. */
     long fence() {
         return state.fence;
@@ -138,20 +166,43 @@ public final class Catalog {
     }
 
     public Catalog with(Holds next) {
-        return new Catalog(
-                new State(clusterUuid(), version(), fence(), indices(), deleted(), next, scripts(), templates()));
+        return new Catalog(new State(
+                clusterUuid(), version(), fence(), indices(), deleted(), next, scripts(), templates(), rebuilds()));
     }
 
     public Catalog with(StoredScripts next) {
         if (next.equals(scripts())) return this;
-        return new Catalog(
-                new State(clusterUuid(), version(), fence(), indices(), deleted(), holds(), next, templates()));
+        return new Catalog(new State(
+                clusterUuid(), version(), fence(), indices(), deleted(), holds(), next, templates(), rebuilds()));
     }
 
     public Catalog with(StoredTemplates next) {
         if (next.equals(templates())) return this;
-        return new Catalog(
-                new State(clusterUuid(), version(), fence(), indices(), deleted(), holds(), scripts(), next));
+        return new Catalog(new State(
+                clusterUuid(), version(), fence(), indices(), deleted(), holds(), scripts(), next, rebuilds()));
+    }
+
+    /** It takes the place of any entry of its job. */
+    public Catalog with(Rebuild rebuild) {
+        return withRebuilds(
+                Stream.concat(rebuilds().stream().filter(other -> other.job() != rebuild.job()), Stream.of(rebuild)));
+    }
+
+    public Catalog without(Rebuild rebuild) {
+        return withRebuilds(rebuilds().stream().filter(other -> other.job() != rebuild.job()));
+    }
+
+    Catalog withRebuilds(Stream<Rebuild> next) {
+        return new Catalog(new State(
+                clusterUuid(),
+                version(),
+                fence(),
+                indices(),
+                deleted(),
+                holds(),
+                scripts(),
+                templates(),
+                next.toList()));
     }
 
     /** Throws a 400 while a snapshot of the index is being taken, which its user may be counting on. */
@@ -193,8 +244,16 @@ public final class Catalog {
 
     /** Of two with one name, the later counts. */
     Catalog withIndices(Collection<IndexMetadata> next) {
-        return new Catalog(
-                new State(clusterUuid(), version(), fence(), byName(next), deleted(), holds(), scripts(), templates()));
+        return new Catalog(new State(
+                clusterUuid(),
+                version(),
+                fence(),
+                byName(next),
+                deleted(),
+                holds(),
+                scripts(),
+                templates(),
+                rebuilds()));
     }
 
     Catalog withDefinitions(Function<IndexMetadata, Definition> next) {
@@ -205,20 +264,36 @@ public final class Catalog {
 
     Catalog withFenceRaised() {
         return new Catalog(new State(
-                clusterUuid(), version(), fence() + 1, indices(), deleted(), holds(), scripts(), templates()));
+                clusterUuid(),
+                version(),
+                fence() + 1,
+                indices(),
+                deleted(),
+                holds(),
+                scripts(),
+                templates(),
+                rebuilds()));
     }
 
     Catalog withVersion(long next) {
-        return new Catalog(
-                new State(clusterUuid(), next, fence(), indices(), deleted(), holds(), scripts(), templates()));
+        return new Catalog(new State(
+                clusterUuid(), next, fence(), indices(), deleted(), holds(), scripts(), templates(), rebuilds()));
     }
 
     private Catalog withDeleted(Stream<ShardId> next) {
         return new Catalog(new State(
-                clusterUuid(), version(), fence(), indices(), next.toList(), holds(), scripts(), templates()));
+                clusterUuid(),
+                version(),
+                fence(),
+                indices(),
+                next.toList(),
+                holds(),
+                scripts(),
+                templates(),
+                rebuilds()));
     }
 
-    /** Without the holds, the scripts and the templates, which a change seldom touches. */
+    /** Without the holds, the scripts, the templates and the rebuilds, which a change seldom touches. */
     static Catalog readFrom(Decoder in) {
         return new Catalog(new State(
                 in.string(),
@@ -228,7 +303,8 @@ public final class Catalog {
                 List.copyOf(in.list(ShardId::readFrom)),
                 Holds.NONE,
                 StoredScripts.NONE,
-                StoredTemplates.NONE));
+                StoredTemplates.NONE,
+                List.of()));
     }
 
     void writeTo(Encoder out) {

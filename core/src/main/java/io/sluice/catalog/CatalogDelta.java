@@ -68,7 +68,8 @@ record CatalogDelta(
 
     byte[] toBytes(Encoder out) {
         changed.writeTo(out.number(baseVersion));
-        return out.strings(removed)
+        return out.list(changed.rebuilds(), Rebuild::writeTo)
+                .strings(removed)
                 .optional(holds, Holds::writeTo)
                 .optional(scripts, StoredScripts::writeTo)
                 .optional(templates, StoredTemplates::writeTo)
@@ -79,7 +80,7 @@ record CatalogDelta(
         Decoder in = new Decoder(bytes);
         return new CatalogDelta(
                 in.number(),
-                Catalog.readFrom(in),
+                Catalog.readFrom(in).withRebuilds(in.list(Rebuild::readFrom).stream()),
                 in.strings(),
                 in.optional(Holds::readFrom),
                 in.optional(StoredScripts::readFrom),

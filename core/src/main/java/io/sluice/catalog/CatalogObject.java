@@ -33,12 +33,14 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
         return Envelope.CATALOG.wrap(out -> {
             catalog.withDefinitions(index -> index.definition().reference()).writeTo(out);
             out.list(recentChanges, (id, _) -> out.fixedLong(id));
-            boolean hasTemplates = !catalog.templates().equals(StoredTemplates.NONE);
-            boolean writesScripts = hasTemplates || !catalog.scripts().equals(StoredScripts.NONE);
+            boolean hasRebuilds = !catalog.rebuilds().isEmpty();
+            boolean writesTemplates = hasRebuilds || !catalog.templates().equals(StoredTemplates.NONE);
+            boolean writesScripts = writesTemplates || !catalog.scripts().equals(StoredScripts.NONE);
             if (writesScripts || !catalog.holds().equals(Holds.NONE))
                 catalog.holds().writeTo(out);
             if (writesScripts) catalog.scripts().writeTo(out);
-            if (hasTemplates) catalog.templates().writeTo(out);
+            if (writesTemplates) catalog.templates().writeTo(out);
+            if (hasRebuilds) out.list(catalog.rebuilds(), Rebuild::writeTo);
         });
     }
 
@@ -50,6 +52,7 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
         if (in.remaining() > 0) catalog = catalog.with(Holds.readFrom(in));
         if (in.remaining() > 0) catalog = catalog.with(StoredScripts.readFrom(in));
         if (in.remaining() > 0) catalog = catalog.with(StoredTemplates.readFrom(in));
+        if (in.remaining() > 0) catalog = catalog.withRebuilds(in.list(Rebuild::readFrom).stream());
         return new CatalogObject(in.format(), catalog, changes);
     }
 }

@@ -1,0 +1,40 @@
+package io.sluice.catalog;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+
+/**
+ * An index that is being built from another. While the catalog lists it, the source's primaries keep their delete markers, and the target
+ * takes no writes but its copies. Both are given by uuid.
+ *
+ * @param job the number of its task
+ * @param firstSeqNo the target's sequence numbers start here, beyond any that the source will give
+ * @param attempt counts the times that it has begun {@link Stage#HOLDING}
+ */
+public record Rebuild(long job, String source, String target, long firstSeqNo, Stage stage, long attempt) {
+    /** How far its switch has got. */
+    public enum Stage {
+        BUILDING,
+        /** The source's writes wait. Any node may end that, and the switch then has to start again. */
+        HOLDING,
+        /** The target is an index like any other. The entry stays until the task has recorded that. */
+        SWITCHED
+    }
+
+    public boolean isUnderWay() {
+        return stage != Stage.SWITCHED;
+    }
+
+    public Rebuild at(Stage next) {
+        return new Rebuild(job, source, target, firstSeqNo, next, next == Stage.HOLDING ? attempt + 1 : attempt);
+    }
+
+    static Rebuild readFrom(Decoder in) {
+        return new Rebuild(in.number(), in.string(), in.string(), in.number(), in.choice(Stage.values()), in.number());
+    }
+
+    void writeTo(Encoder out) {
+        out.number(job).string(source).string(target);
+        out.number(firstSeqNo).number(stage.ordinal()).number(attempt);
+    }
+}
