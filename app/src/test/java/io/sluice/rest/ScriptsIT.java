@@ -6,15 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.TestCluster;
 import io.sluice.launch.TestCluster.Response;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,27 +39,7 @@ class ScriptsIT {
 
     @Test
     void theManualsExamplesGiveWhatItSays() throws IOException {
-        Matcher blocks = Pattern.compile("(?s)```http\n(.*?)```").matcher(Files.readString(Path.of("docs/scripts.md")));
-        int checked = 0;
-        while (blocks.find()) {
-            for (String example : blocks.group(1).split("\n\n", -1)) {
-                List<String> lines = example.lines().toList();
-                String[] request = lines.getFirst().split(" ", -1);
-                String body = lines.stream()
-                        .skip(1)
-                        .filter(line -> !line.startsWith("#"))
-                        .collect(Collectors.joining());
-                Response response = CLUSTER.call(request[0], request[1], body);
-                JsonNode answer = example.contains("# /error") ? response.json() : response.ok();
-                for (String line : lines) {
-                    if (!line.startsWith("# ")) continue;
-                    String[] expected = line.substring(2).split(": ", 2);
-                    assertThat(answer.at(expected[0])).as(example).hasToString(expected[1]);
-                    checked++;
-                }
-            }
-        }
-        assertThat(checked).isGreaterThan(8);
+        assertThat(ManualExamples.run("docs/scripts.md", CLUSTER)).isGreaterThan(8);
     }
 
     @Test

@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The cluster's index templates, each as JSON. They are part of the catalog, which must stay small. Immutable. */
+/** The cluster's index templates and search pipelines, each as JSON. They are part of the catalog, which must stay small. Immutable. */
 public record StoredTemplates(SortedMap<TemplateName, String> bodies) {
     public static final StoredTemplates NONE = new StoredTemplates(new TreeMap<>());
 
@@ -21,7 +21,10 @@ public record StoredTemplates(SortedMap<TemplateName, String> bodies) {
     public enum TemplateKind {
         LEGACY,
         COMPOSABLE,
-        COMPONENT
+        COMPONENT,
+
+        /** A template of how searches rank, not of an index. */
+        SEARCH_PIPELINE
     }
 
     public record TemplateName(TemplateKind kind, String name) implements Comparable<TemplateName> {
@@ -46,8 +49,9 @@ public record StoredTemplates(SortedMap<TemplateName, String> bodies) {
                         (long) each.getKey().name().length() + each.getValue().length())
                 .sum();
         if (characters > MAX_CHARACTERS || next.size() > MAX_COUNT) {
-            throw SluiceException.illegalArgument("a cluster may store " + MAX_COUNT + " templates with "
-                    + MAX_CHARACTERS + " characters in all. Delete some, or send long lists when the index is created");
+            throw SluiceException.illegalArgument(
+                    "a cluster may store " + MAX_COUNT + " templates and search pipelines with " + MAX_CHARACTERS
+                            + " characters in all. Delete some, or send long lists when the index is created");
         }
         return new StoredTemplates(next);
     }

@@ -124,6 +124,9 @@ public final class QueryCompiler {
             case "multi_match" -> boosted(type, body, options -> MatchQueries.multiMatch(scope, options));
             case "simple_query_string" -> boosted(type, body, options -> SimpleQueryString.compile(scope, options));
             case "query_string" -> boosted(type, body, options -> QueryString.compile(scope, options));
+            case "hybrid" ->
+                throw SluiceException.illegalArgument(
+                        "a [hybrid] query must be the whole query of a search, and not inside another");
             default -> throw SluiceException.parsing("unknown query [" + type + "]: it is not supported");
         };
         depth--;

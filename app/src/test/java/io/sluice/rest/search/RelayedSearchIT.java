@@ -30,7 +30,8 @@ class RelayedSearchIT {
             "{'track_total_hits':false,'size':1}",
             "{'track_total_hits':true,'size':0}",
             "{'query':{'term':{'seller':'crowded'}},'track_total_hits':400,'size':1}",
-            "{'query':{'term':{'seller':'nobody'}}}");
+            "{'query':{'term':{'seller':'nobody'}}}",
+            "{'query':{'hybrid':{'pagination_depth':4,'queries':[{'match':{'title':'red'}},{'match':{'title':'old'}}]}},'from':5}");
 
     private static String home;
 

@@ -1,5 +1,6 @@
 package io.sluice.search.hit;
 
+import io.sluice.search.request.Hybrid;
 import io.sluice.search.request.SearchRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,13 +33,16 @@ public record Matches(long total, boolean atLeast, float maxScore, List<Hit> hit
             if (Float.isNaN(maxScore) || part.maxScore > maxScore) maxScore = part.maxScore;
             all.addAll(part.hits);
         }
+        boolean atLeast = parts.stream().anyMatch(Matches::atLeast);
+        Hybrid hybrid = request.fusing();
+        if (hybrid != null) return new Matches(total, atLeast, maxScore, Candidates.best(all, hybrid));
         all.sort(Hit.order(request.sort()));
         Set<@Nullable Object> groups = new HashSet<>();
         List<Hit> best = all.stream()
                 .filter(hit -> request.collapse() == null || groups.add(hit.group()))
                 .limit(request.window())
                 .toList();
-        return new Matches(total, parts.stream().anyMatch(Matches::atLeast), maxScore, best);
+        return new Matches(total, atLeast, maxScore, best);
     }
 
     public long memoryBytes() {

@@ -16,6 +16,7 @@ import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.count.Census;
 import io.sluice.search.count.KeptCounts;
+import io.sluice.search.hit.Candidates;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.match.Condition;
@@ -115,6 +116,8 @@ public final class LuceneSearch {
         if (counted == null && firstPage && countLimit > MAX_COUNTED_WITH_HITS)
             counted = run.count(Aggregations.NONE, plan -> plan.hitQuery);
         Matches matches = run.find(counted != null || !firstPage ? SearchRequest.COUNT_NONE : countLimit);
+        if (counted != null) matches = new Matches(counted.count(), matches.maxScore(), matches.hits());
+        if (share == Share.WHOLE) matches = Candidates.fused(matches, request);
         List<Hit> hits = switch (share) {
             case WHOLE -> run.fetch(matches.hits(), request.from());
             case FETCH_ALL -> run.fetch(matches.hits(), 0);
@@ -130,12 +133,7 @@ public final class LuceneSearch {
         for (Plan plan : run.compiled.values()) timeless &= !plan.usesClock();
         return new Result(
                 new Findings(
-                        new Matches(
-                                counted != null ? counted.count() : matches.total(),
-                                counted == null && matches.atLeast(),
-                                matches.maxScore(),
-                                hits),
-                        buckets.toBytes()),
+                        new Matches(matches.total(), matches.atLeast(), matches.maxScore(), hits), buckets.toBytes()),
                 timeless);
     }
 
@@ -326,6 +324,10 @@ public final class LuceneSearch {
             boolean hasValues = !request.sort().isEmpty() || request.collapse() != null;
             for (Plan plan : compiled.values()) {
                 for (List<ShardScanner> shards : groups(plan)) {
+                    if (request.fusing() != null) {
+                        found.add(CandidateFinder.find(plan, shards, countLimit));
+                        continue;
+                    }
                     long docs = 0;
                     for (ShardScanner shard : shards)
                         docs += shard.getIndexReader().maxDoc();

@@ -58,6 +58,9 @@ final class Plan {
     /** Null if the search has none, and for inner hits themselves, whose plans are made before this is set. */
     final @Nullable InnerHits innerHits;
 
+    /** For a hybrid query, the plan that finds each of its queries' candidates. */
+    final List<Plan> candidates = new ArrayList<>(0);
+
     private final long nowMillis;
     private final Map<JsonNode, CompiledQuery> filters = new ConcurrentHashMap<>();
     private final AtomicLong phraseBytes = new AtomicLong();
@@ -91,6 +94,7 @@ final class Plan {
         this.renderer = new HitRenderer(index, request, schema, collapse, this::compile, this::now);
         InnerHits inner = new InnerHits(hitQuery.whole, this);
         this.innerHits = inner.isEmpty() ? null : inner;
+        for (SearchRequest each : request.candidateSearches()) candidates.add(new Plan(each, index, schema, nowMillis));
     }
 
     /** For the hits of a search's buckets. The request says only how to sort and show them. */
@@ -196,6 +200,7 @@ final class Plan {
                         * (1 + request.contents().highlights().size())
                 // A plan that is remembered claims them no more, so only a modest one may be.
                 + phraseBytes.get()
+                + candidates.stream().mapToLong(Plan::memoryBytes).sum()
                 + renderer.memoryBytes()
                 + (innerHits == null ? 0 : innerHits.memoryBytes());
     }

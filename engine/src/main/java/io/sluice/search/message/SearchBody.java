@@ -75,8 +75,9 @@ public final class SearchBody {
                 || !contents.highlights().isEmpty()
                 || !contents.scriptFields().isEmpty()
                 || request.collapse() != null
-                || mayHaveInnerHits(request.query())
-                || mayHaveInnerHits(request.postFilter())) return this;
+                || mayShowInHits(request.query())
+                || mayShowInHits(request.postFilter())
+                || mayShowInHits(json.get("rescore"))) return this;
         ObjectNode shown = Json.object();
         for (String option : OF_HITS) {
             if (json.has(option)) shown.set(option, json.get(option));
@@ -85,8 +86,11 @@ public final class SearchBody {
         return shorter.length < bytes.length ? new SearchBody(shorter) : this;
     }
 
-    private static boolean mayHaveInnerHits(@Nullable JsonNode query) {
-        return query != null && (query.findValue("inner_hits") != null || query.findValue("wrapper") != null);
+    private static boolean mayShowInHits(@Nullable JsonNode query) {
+        return query != null
+                && (query.findValue("inner_hits") != null
+                        || query.findValue("_name") != null
+                        || query.findValue("wrapper") != null);
     }
 
     /** What it holds beyond its text as a tree. */

@@ -3,20 +3,29 @@ package io.sluice.search.request;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.JsonOptions;
 import io.sluice.query.clause.Queries;
+import io.sluice.search.fusion.Fusion;
+import io.sluice.search.fusion.PipelineParser;
 import io.sluice.search.suggest.Suggesters;
 import io.sluice.search.syntax.Options;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of a search body that few searches have.
  *
  * @param indexBoosts of which the first that matches an index counts
  * @param namedScores whether a hit's {@code matched_queries} show their scores
+ * @param pipeline the name or the definition of a search pipeline
  */
 public record Refinements(
-        List<Rescore> rescores, List<IndexBoost> indexBoosts, Suggesters suggesters, boolean namedScores) {
+        List<Rescore> rescores,
+        List<IndexBoost> indexBoosts,
+        Suggesters suggesters,
+        boolean namedScores,
+        @Nullable Hybrid hybrid,
+        @Nullable JsonNode pipeline) {
     private static final int MAX_RESCORES = 16;
 
     public record IndexBoost(String pattern, float boost) {}
@@ -25,6 +34,8 @@ public record Refinements(
         List<JsonNode> rescores = body.list("rescore");
         if (rescores.size() > MAX_RESCORES) throw body.error("may have at most " + MAX_RESCORES + " of [rescore]");
         List<JsonNode> boosts = body.list("indices_boost");
+        JsonNode pipeline = body.get("search_pipeline");
+        Fusion fusion = pipeline == null || pipeline.isTextual() ? Fusion.DEFAULT : PipelineParser.parse(pipeline);
         return new Refinements(
                 rescores.isEmpty()
                         ? List.of()
@@ -33,7 +44,13 @@ public record Refinements(
                         ? List.of()
                         : boosts.stream().flatMap(Refinements::boosts).toList(),
                 Suggesters.parse(body.get("suggest")),
-                body.flag("include_named_queries_score", false));
+                body.flag("include_named_queries_score", false),
+                Hybrid.parse(body, fusion),
+                pipeline);
+    }
+
+    Refinements withoutHybrid() {
+        return new Refinements(rescores, indexBoosts, suggesters, namedScores, null, null);
     }
 
     private static Stream<IndexBoost> boosts(JsonNode entry) {

@@ -37,6 +37,7 @@ public record SearchRequest(
         Refinements refinements) {
     public static final int COUNT_NONE = -1;
     public static final int COUNT_ALL = Integer.MAX_VALUE;
+    static final int DEFAULT_SIZE = 10;
     private static final int DEFAULT_COUNT = 10_000;
 
     public record PointInTime(String id, @Nullable String keepAlive) {}
@@ -52,6 +53,17 @@ public record SearchRequest(
             if (collapse != null || contents.explain())
                 throw SluiceException.illegalArgument(
                         "cannot use [collapse] or [explain] in conjunction with [rescore]");
+        }
+        Hybrid hybrid = refinements.hybrid();
+        if (hybrid != null) {
+            if (contents.explain()) throw Hybrid.cannotHave("[explain]");
+            if (sort.isEmpty() && collapse != null)
+                throw Hybrid.cannotHave("[collapse], unless it is sorted by fields");
+            boolean scored = trackScores
+                    || !Float.isNaN(hybrid.minScore())
+                    || sort.stream().anyMatch(key -> key.field().equals(SortKey.SCORE));
+            if (!sort.isEmpty() && scored)
+                throw Hybrid.cannotHave("a [sort] together with [_score], [track_scores] or [min_score]");
         }
         if (!searchAfter.isEmpty()) {
             if (sort.isEmpty()) throw SluiceException.illegalArgument("Sort must contain at least one field.");
@@ -84,12 +96,13 @@ public record SearchRequest(
                 && body.get("suggest") != null
                 && body.get("aggs") == null
                 && body.get("aggregations") == null) query = Json.object().set("match_none", Json.object());
+        Hybrid hybrid = refinements.hybrid();
         return new SearchRequest(
-                query,
+                hybrid == null ? query : hybrid.any(),
                 body.get("post_filter"),
-                (float) body.number("min_score", Double.NaN),
+                hybrid != null ? Float.NaN : (float) body.number("min_score", Double.NaN),
                 body.integer("from", 0, Integer.MIN_VALUE, Integer.MAX_VALUE),
-                body.integer("size", 10, Integer.MIN_VALUE, Integer.MAX_VALUE),
+                body.integer("size", DEFAULT_SIZE, Integer.MIN_VALUE, Integer.MAX_VALUE),
                 SortKey.parseAll(body.get("sort")),
                 searchAfter(body.get("search_after")),
                 collapse(body.get("collapse")),
@@ -160,8 +173,26 @@ public record SearchRequest(
     public SearchRequest beforeRescoring() {
         if (refinements.rescores().isEmpty() || size == 0) return this;
         int wanted = refinements.rescores().stream().mapToInt(Rescore::window).reduce(window(), Math::max);
+        return firstOf(query, wanted, refinements);
+    }
+
+    /** Its hybrid query, unless a sort by fields leaves nothing to fuse. */
+    public @Nullable Hybrid fusing() {
+        return sort.isEmpty() ? refinements.hybrid() : null;
+    }
+
+    /** The searches that find the candidates of {@link #fusing}, one for each of its queries. */
+    public List<SearchRequest> candidateSearches() {
+        Hybrid hybrid = fusing();
+        if (hybrid == null || (size == 0 && Float.isNaN(hybrid.minScore()))) return List.of();
+        return hybrid.queries().stream()
+                .map(each -> firstOf(each, hybrid.depth(), refinements.withoutHybrid()))
+                .toList();
+    }
+
+    private SearchRequest firstOf(@Nullable JsonNode matching, int wanted, Refinements refined) {
         return new SearchRequest(
-                query,
+                matching,
                 postFilter,
                 minScore,
                 0,
@@ -175,7 +206,7 @@ public record SearchRequest(
                 contents,
                 timeout,
                 pointInTime,
-                refinements);
+                refined);
     }
 
     public int countLimit() {

@@ -28,6 +28,7 @@ import io.sluice.rest.admin.indices.ForceMergeEndpoint;
 import io.sluice.rest.admin.indices.IndexEndpoints;
 import io.sluice.rest.admin.indices.IndexLifecycle;
 import io.sluice.rest.admin.indices.OpenCloseEndpoints;
+import io.sluice.rest.admin.indices.PipelineEndpoints;
 import io.sluice.rest.admin.indices.ScriptEndpoints;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
 import io.sluice.rest.admin.indices.TemplateEndpoints;
@@ -76,6 +77,7 @@ public final class AdminEndpoints {
                         new AnalyzeEndpoint(resolver, schemas).routes(),
                         new ScriptEndpoints(resolver, editor).routes(),
                         new TemplateEndpoints(resolver, editor).routes(),
+                        new PipelineEndpoints(resolver, editor).routes(),
                         new AliasEndpoints(resolver, editor, wildcards).routes(),
                         new SnapshotEndpoints(snapshots, resolver, editor, lifecycle, health, wildcards).routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),

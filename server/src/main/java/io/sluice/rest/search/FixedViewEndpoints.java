@@ -92,6 +92,8 @@ final class FixedViewEndpoints {
             throw SluiceException.invalid("`search_after` cannot be used in a scroll context.");
         if (!request.refinements().rescores().isEmpty())
             throw SluiceException.invalid("using [rescore] is not allowed in a scroll context");
+        if (request.refinements().hybrid() != null)
+            throw SluiceException.invalid("a [hybrid] query cannot be used in a scroll context");
         if (request.collapse() != null) throw SluiceException.invalid("cannot use `collapse` in a scroll context");
         if (parameters.request().flag("request_cache", false))
             throw SluiceException.invalid("[request_cache] cannot be used in a scroll context");

@@ -31,6 +31,7 @@ record SearchParameters(RestRequest request, @Nullable Duration fallback) {
                             "checkpoints",
                             "timeout",
                             "search_type",
+                            "search_pipeline",
                             "request_cache",
                             "ccs_minimize_roundtrips"))
             .toList();
@@ -44,15 +45,13 @@ record SearchParameters(RestRequest request, @Nullable Duration fallback) {
             "batched_reduce_size");
 
     /** Clients send these with the value that turns them off. */
-    static final List<String> TURNED_OFF =
-            List.of("terminate_after", "search_pipeline", "phase_took", "verbose_pipeline");
+    static final List<String> TURNED_OFF = List.of("terminate_after", "phase_took", "verbose_pipeline");
 
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration MAX_KEEP_ALIVE = Duration.ofHours(24);
 
     SearchParameters {
         request.onlyDefault("terminate_after", "0");
-        request.onlyDefault("search_pipeline", "_none");
         request.onlyDefault("phase_took", "false");
         request.onlyDefault("verbose_pipeline", "false");
 

@@ -99,6 +99,17 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
         }
         if (!body.lookups().isEmpty())
             return lookUpTerms(body, parameters.request()).thenCompose(filled -> resolve(parameters, filled, started));
+        CompletableFuture<?> learning = pipelines().learning(parameters.request(), body);
+        return learning == null
+                ? inShards(parameters, body, started)
+                : learning.thenCompose(_ -> inShards(parameters, body, started));
+    }
+
+    private SearchPipelines pipelines() {
+        return new SearchPipelines(resolver, service.bodies());
+    }
+
+    private CompletableFuture<Search> inShards(SearchParameters parameters, SearchBody body, Moment started) {
         SearchRequest.PointInTime pointInTime = body.request().pointInTime();
         return pointInTime == null
                 ? inIndices(parameters, body, started)
@@ -201,7 +212,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
             boolean mixedSort,
             Moment started) {
         Task task = new Task(
-                BoostedAliases.resolved(body, resolver),
+                pipelines().applied(parameters.request(), BoostedAliases.resolved(body, resolver), shards),
                 System.currentTimeMillis(),
                 maxAgeMillis,
                 shards.size() > Search.MAX_NARROW_SHARDS,

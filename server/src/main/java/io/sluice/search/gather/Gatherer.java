@@ -5,6 +5,7 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Moment;
+import io.sluice.search.hit.Candidates;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.message.IndexRef;
@@ -88,7 +89,7 @@ public final class Gatherer {
             throw missing.getFirst().failure();
         sources.sort(Comparator.comparingInt(source -> source.shard().rank()));
         SearchRequest request = search.task().body().request();
-        Matches best = Matches.merge(matches, request);
+        Matches best = Candidates.fused(Matches.merge(matches, request), request);
         List<Hit> page = best.hits()
                 .subList(
                         Math.min(request.from(), best.hits().size()),

@@ -172,6 +172,8 @@ public final class LocalSearcher implements ShardSearcher {
             return CompletableFuture.completedFuture(new NodeAnswer(List.of(), refusals, Findings.NONE));
         billing.counts().onAsked(taken.ids);
         Share share = query.share() == Share.WHOLE && !refusals.isEmpty() ? Share.FETCH_ALL : query.share();
+        // A hit shows its score, and a candidate has none before all shards have answered.
+        if (share != Share.WHOLE && task.body().request().fusing() != null) share = Share.FETCH_LATER;
         CompletableFuture<Findings> found = find(task, taken, share, query.countLimit());
         if (task.lease() == null && (share == Share.FETCH_BEST || share == Share.FETCH_LATER))
             found = taken.holdForFetch(found, held);

@@ -123,7 +123,6 @@ final class CopiedSettings {
                 always("routing_partition_size", "1"),
                 always("default_pipeline", "_none"),
                 always("final_pipeline", "_none"),
-                always("search.default_pipeline", "_none"),
                 always("hidden", "false"),
                 always("knn", "false"),
                 always("append_only.enabled", "false"),

@@ -35,6 +35,7 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
             new Setting(REFRESH, "1s", true, Setting::checkRefresh),
             new Setting(IndexMetadata.GC_DELETES, IndexMetadata.DEFAULT_GC_DELETES, true, Setting::checkNotNegative),
             new Setting("max_result_window", "10000", true, between(1, ANY)),
+            new Setting("search.default_pipeline", "_none", true, (name, value) -> Bodies.scalar(value, name)),
             new Setting("max_terms_count", "65536", true, between(1, ANY)),
             new Setting("max_ngram_diff", "1", true, between(0, ANY)),
             new Setting("max_shingle_diff", "3", true, between(0, ANY)),

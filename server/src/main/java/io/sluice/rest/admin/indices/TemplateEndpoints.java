@@ -29,7 +29,9 @@ public final class TemplateEndpoints {
     }
 
     public List<Route> routes() {
-        return Stream.of(TemplateKind.values()).flatMap(this::routesOf).toList();
+        return Stream.of(TemplateKind.LEGACY, TemplateKind.COMPOSABLE, TemplateKind.COMPONENT)
+                .flatMap(this::routesOf)
+                .toList();
     }
 
     private static String noun(TemplateKind kind) {
@@ -37,6 +39,7 @@ public final class TemplateEndpoints {
             case LEGACY -> "template";
             case COMPOSABLE -> "index_template";
             case COMPONENT -> "component_template";
+            case SEARCH_PIPELINE -> throw new IllegalArgumentException("PipelineEndpoints serves " + kind);
         };
     }
 
