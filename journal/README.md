@@ -407,6 +407,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 ### Queries
 
 - [`>5` on a query string's default field was taken for a word](bugs/bare-comparison-was-a-word.md)
+- [Booleans were scored without the index's default similarity](bugs/booleans-ignore-default-similarity.md)
 - [A boosted `min_score` had hits, but a total of 0 and empty facets](bugs/boost-dropped-from-min-score.md)
 - [A boost made `query_string` ignore `minimum_should_match`](bugs/boost-drops-minimum-should-match.md)
 - [A `boosting` query lost its boost around a `function_score`](bugs/boosting-loses-its-boost.md)

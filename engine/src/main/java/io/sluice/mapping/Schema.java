@@ -14,7 +14,6 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedObject;
 import io.sluice.mapping.field.MappedText;
-import io.sluice.mapping.field.Similarities;
 import io.sluice.source.Wildcards;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,7 +48,7 @@ public final class Schema {
         root = compiler.root(expanded);
         fields = compiler.fields();
         nested = compiler.nested();
-        similarity = Similarities.of(fields.values());
+        similarity = rules.similarities().of(fields.values());
         roomForFields = rules.maxFields() - compiler.counted();
         for (MappedField field : fields.values()) {
             for (String target : field.copyTo())

@@ -53,18 +53,19 @@ public final class Similarities {
         return known;
     }
 
-    /** One for a searcher of all these fields. */
-    public static Similarity of(Collection<MappedField> fields) {
+    /** One for a searcher of all these fields. The default also scores those that can name none, such as booleans. */
+    public Similarity of(Collection<MappedField> fields) {
+        Similarity fallback = byName.getOrDefault(DEFAULT, USUAL);
         Map<String, Similarity> unusual = new HashMap<>();
         for (MappedField field : fields) {
-            if (field instanceof MappedTerms terms && !terms.similarity.equals(USUAL))
+            if (field instanceof MappedTerms terms && !terms.similarity.equals(fallback))
                 unusual.put(field.name(), terms.similarity);
         }
-        if (unusual.isEmpty()) return USUAL;
+        if (unusual.isEmpty()) return fallback;
         return new PerFieldSimilarityWrapper() {
             @Override
             public Similarity get(String field) {
-                return unusual.getOrDefault(field, USUAL);
+                return unusual.getOrDefault(field, fallback);
             }
         };
     }

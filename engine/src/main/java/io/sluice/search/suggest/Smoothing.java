@@ -34,7 +34,9 @@ sealed interface Smoothing {
 
     /** Falls back on a shorter shingle, at a discount. */
     record Backoff(double discount) implements Smoothing {
-        private static final double USUAL_DISCOUNT = 0.4;
+        /** A float, as in OpenSearch. The difference decides between phrases that are equally likely. */
+        private static final double USUAL_DISCOUNT = 0.4f;
+
         private static final double NEARLY_NONE = 1e-11;
 
         @Override
