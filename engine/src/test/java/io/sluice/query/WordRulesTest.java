@@ -3,7 +3,6 @@ package io.sluice.query;
 import static io.sluice.compare.Dice.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,20 +24,19 @@ class WordRulesTest {
         for (int seed = 0; seed < SEEDS; seed++) {
             var rules = new WordRules(new RandomShop(seed));
             for (WordRules.Kind kind : rules.kinds()) {
+                Set<String> lucene;
                 try {
-                    Set<String> lucene = rules.index.search(kind.lucene().get()).keySet();
-                    for (String breach : rules.breaches(kind, lucene)) breaches.add("seed " + seed + ": " + breach);
-                } catch (IndexSearcher.TooManyClauses | SluiceException e) {
-                    assertThat(e).hasMessageContaining("1024");
+                    lucene = rules.index.search(kind.lucene().get()).keySet();
+                } catch (IndexSearcher.TooManyClauses _) {
                     refused++;
+                    continue;
                 }
+                for (String breach : rules.breaches(kind, lucene)) breaches.add("seed " + seed + ": " + breach);
             }
         }
         assertThat(breaches).isEmpty();
         // N-grams multiply the paths of synonyms.
-        assertThat(refused)
-                .as("queries with too many clauses, of 20 for each seed")
-                .isLessThan(SEEDS / 2);
+        assertThat(refused).as("queries with too many clauses for Lucene").isLessThan(SEEDS / 2);
     }
 
     @ParameterizedTest
@@ -49,6 +47,7 @@ class WordRulesTest {
             long        ; same long              ; red tee            ; red tee            ; red dress shirt
             long        ; same long              ; red t shirt        ; red t shirt        ; red dress
             french      ; same french            ; pure ascorbic acid ; pure ascorbic acid ; pure vitamin d
+            french      ; parts same french      ; ascorbic acid-free ; ascorbic acid-free ; vitamin d free
             stop        ; same stop              ; senior it jobs     ; senior information technology jobs ; senior farm jobs
             """)
     void whatIsLeftOfAFormDoesNotStandForIt(String dropping, String searching, String text, String right, String wrong)

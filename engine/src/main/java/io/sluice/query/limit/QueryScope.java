@@ -20,12 +20,18 @@ public final class QueryScope {
     /** Room for all the {@code FurtherReading}s of a query that has as many clauses as it may. */
     private static final int MAX_FURTHER_CLAUSES = 4_096;
 
+    /** Each is built, and across fields looked up, before it is merged with its equal. */
+    private static final int MAX_REPEATED_CLAUSES = 16_384;
+
+    private static final int BYTES_FOR_A_REPEATED_CLAUSE = 1 << 10;
+
     private final Schema schema;
     private final long nowMillis;
     private final Meter meter = Meter.forTexts(RequestWork::claim);
     private boolean usedNow;
     private int clauses;
     private int furtherClauses;
+    private int repeatedClauses;
     private int unclaimedFurtherLists;
     private boolean inFurtherReading;
     private long automatonBytes;
@@ -96,6 +102,13 @@ public final class QueryScope {
         if (clauses > most || furtherClauses > (spelledOut ? most : MAX_FURTHER_CLAUSES))
             throw new IndexSearcher.TooManyClauses();
         claimFurtherLists();
+    }
+
+    /** For a leaf that equals an earlier one. It is {@linkplain #countClause a clause} as well if Lucene cannot merge the two. */
+    public void countRepeatedClause() {
+        if (++repeatedClauses > MAX_REPEATED_CLAUSES) throw new IndexSearcher.TooManyClauses();
+        if (clauses + repeatedClauses > IndexSearcher.getMaxClauseCount())
+            RequestWork.claim(BYTES_FOR_A_REPEATED_CLAUSE);
     }
 
     /** Builds the query of a {@code FurtherReading}, whose clauses are counted apart. */

@@ -56,6 +56,7 @@ final class FieldQueryBuilder extends QueryBuilder {
     private final Map<MappedField, Float> group;
     private final float tieBreaker;
     private final Map<Query, String> termsByQuery = new HashMap<>();
+    private final TextClauses clauses;
     private int phraseExpansions;
     private boolean sawGraph;
 
@@ -76,6 +77,7 @@ final class FieldQueryBuilder extends QueryBuilder {
         this.field = field;
         this.group = group;
         this.tieBreaker = tieBreaker;
+        this.clauses = new TextClauses(matcher.scope());
         setEnableGraphQueries(!Trait.SHINGLED.isOf(analyzer));
         boolean phrases = matcher.synonymPhrases();
         for (MappedField member : group.keySet()) phrases &= hasPositions(member);
@@ -124,10 +126,12 @@ final class FieldQueryBuilder extends QueryBuilder {
         spoiled = graph != null || Trait.TANGLES_PATHS.isOf(analyzer);
         // OpenSearch refuses such an analyzer, so nothing calls for what Lucene makes of it.
         boolean onlyMended = graph != null && graph.isMended() && Trait.SPLITS_BEFORE_SYNONYMS.isOf(analyzer);
-        Query usual = onlyMended
+        Query usual = clauses.counting(() -> onlyMended
                 ? mended(graph, operator, quoted, slop)
-                : super.createFieldQuery(analyzer, operator, field.name(), text, quoted, slop);
-        Query mended = onlyMended ? null : matcher.scope().further(() -> mended(graph, operator, quoted, slop));
+                : super.createFieldQuery(analyzer, operator, field.name(), text, quoted, slop));
+        Query mended = onlyMended
+                ? null
+                : matcher.scope().further(() -> clauses.counting(() -> mended(graph, operator, quoted, slop)));
         if (usual == null) return mended;
         IndexedText indexed = field instanceof MappedText words
                 ? IndexedText.ifUnlike(analyzer, words, text, matcher.scope().meter())
@@ -230,10 +234,15 @@ final class FieldQueryBuilder extends QueryBuilder {
         if (group.size() > 1) return acrossFields(List.of(term.bytes()));
         String text = term.text();
         Fuzziness fuzziness = matcher.fuzziness();
-        Query query = matcher.leaf(() -> fuzziness == null
-                ? field.termQuery(text, matcher.scope()::now)
-                : Patterns.fuzzy(field, text, fuzziness));
+        Query query =
+                fuzziness == null ? termQuery(field, text) : matcher.leaf(() -> Patterns.fuzzy(field, text, fuzziness));
         termsByQuery.put(query, text);
+        return query;
+    }
+
+    private Query termQuery(MappedField member, String text) {
+        Query query = matcher.uncountedLeaf(() -> member.termQuery(text, matcher.scope()::now));
+        clauses.add(query);
         return query;
     }
 
@@ -241,18 +250,14 @@ final class FieldQueryBuilder extends QueryBuilder {
     protected Query newSynonymQuery(String name, TermAndBoost[] terms) {
         if (group.size() > 1)
             return acrossFields(Stream.of(terms).map(TermAndBoost::term).toList());
-        matcher.scope().countClause();
-        return super.newSynonymQuery(name, terms);
+        Query query = super.newSynonymQuery(name, terms);
+        clauses.add(query);
+        return query;
     }
 
     @Override
     protected Query analyzePhrase(String name, TokenStream stream, int slop) throws IOException {
-        Query phrase = phrases(other -> super.analyzePhrase(other, stream, slop));
-        // Once its prefix is expanded, Lucene counts each word of a phrase as a clause.
-        if (spellingOut && phraseExpansions > 0 && phrase instanceof PhraseQuery words) {
-            for (int i = 1; i < words.getTerms().length; i++) matcher.scope().countClause();
-        }
-        return phrase;
+        return phrases(other -> super.analyzePhrase(other, stream, slop));
     }
 
     @Override
@@ -282,9 +287,13 @@ final class FieldQueryBuilder extends QueryBuilder {
                 throw new IllegalArgumentException(
                         member.getKey() + " was indexed without position data; cannot run a phrase query");
             }
-            matcher.scope().countClause();
-            phrases.add(
-                    Queries.boost(builder.build(member.getKey().name()), group.size() == 1 ? 1 : member.getValue()));
+            Query phrase = builder.build(member.getKey().name());
+            // Once its prefix is expanded, Lucene counts each word of a phrase as a clause.
+            if (clauses.add(phrase) && spellingOut && phraseExpansions > 0 && phrase instanceof PhraseQuery words) {
+                for (int i = 1; i < words.getTerms().length; i++)
+                    matcher.scope().countClause();
+            }
+            phrases.add(Queries.boost(phrase, group.size() == 1 ? 1 : member.getValue()));
         }
         return Queries.best(phrases, tieBreaker);
     }
@@ -294,7 +303,7 @@ final class FieldQueryBuilder extends QueryBuilder {
         List<CrossFieldsQuery.Member> blended = new ArrayList<>();
         group.forEach((member, boost) -> {
             for (BytesRef alternative : alternatives) {
-                Query query = matcher.leaf(() -> member.termQuery(alternative.utf8ToString(), matcher.scope()::now));
+                Query query = termQuery(member, alternative.utf8ToString());
                 if (query instanceof TermQuery term) blended.add(new CrossFieldsQuery.Member(term.getTerm(), boost));
                 else queries.add(Queries.boost(query, boost));
             }

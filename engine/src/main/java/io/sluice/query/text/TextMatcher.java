@@ -140,6 +140,10 @@ public record TextMatcher(
 
     public Query leaf(Supplier<Query> builder) {
         scope.countClause();
+        return uncountedLeaf(builder);
+    }
+
+    Query uncountedLeaf(Supplier<Query> builder) {
         return scope.charged(Objects.requireNonNull(leniently(builder)));
     }
 

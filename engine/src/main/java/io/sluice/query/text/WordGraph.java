@@ -219,9 +219,15 @@ final class WordGraph {
         for (int at = 0; at < path.size(); at++) {
             Link link = path.get(at);
             if (!link.forms.isEmpty()) continue;
-            if (link.own ? insideAWord.get(link.from) : at == 0 || at == path.size() - 1) return false;
+            if (link.own ? insideAWord.get(link.from) : !isSynonym(path, at - 1) || !isSynonym(path, at + 1))
+                return false;
         }
         return !wording(path).isGap();
+    }
+
+    /** An entry can begin or end inside a split word, whose other parts are then on its synonyms' paths too. */
+    private static boolean isSynonym(List<Link> path, int at) {
+        return at >= 0 && at < path.size() && !path.get(at).own;
     }
 
     private static boolean isOwn(List<Link> path) {

@@ -1,0 +1,75 @@
+package io.sluice.query.text;
+
+import io.sluice.query.limit.QueryScope;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts a text's clauses as Lucene does, after it has merged equal ones. A text may repeat a word, and {@code keyword_repeat} and
+ * n-grams give a graph the same path many times over.
+ */
+final class TextClauses {
+    private final QueryScope scope;
+    private final Set<Query> distinct = new HashSet<>();
+    private boolean hasRepeats;
+
+    TextClauses(QueryScope scope) {
+        this.scope = scope;
+    }
+
+    /** Builds one reading of the text, which must {@link #add} its leaves. */
+    @Nullable
+    Query counting(Supplier<@Nullable Query> reading) {
+        distinct.clear();
+        hasRepeats = false;
+        Query query = reading.get();
+        if (hasRepeats && query != null) {
+            for (int unmerged = leavesAfterMerging(query) - distinct.size(); unmerged > 0; unmerged--)
+                scope.countClause();
+        }
+        return query;
+    }
+
+    /** False if the reading has such a leaf already. */
+    boolean add(Query leaf) {
+        if (distinct.add(leaf)) {
+            scope.countClause();
+            return true;
+        }
+        hasRepeats = true;
+        scope.countRepeatedClause();
+        return false;
+    }
+
+    /** An empty index will do. Terms across fields vanish on it, but Lucene counts only those that a shard has, when it searches. */
+    private static int leavesAfterMerging(Query query) {
+        var counter = new QueryVisitor() {
+            int leaves;
+
+            @Override
+            public void consumeTerms(Query leaf, Term... terms) {
+                leaves++;
+            }
+
+            @Override
+            public void visitLeaf(Query leaf) {
+                leaves++;
+            }
+        };
+        try (var empty = new MultiReader()) {
+            new IndexSearcher(empty).rewrite(query).visit(counter);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return counter.leaves;
+    }
+}

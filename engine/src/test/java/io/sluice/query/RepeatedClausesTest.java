@@ -1,0 +1,62 @@
+package io.sluice.query;
+
+import static io.sluice.compare.Dice.json;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.mapping.Schema;
+import java.io.IOException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Lucene merges equal clauses before it counts them. */
+class RepeatedClausesTest {
+    @Test
+    void aWordThatATextRepeatsCountsOnce() throws IOException {
+        var index = titles("lowercase", "lowercase", "oak table", "oak lamp");
+        assertThat(index.search(inBothFields("oak table ".repeat(400), "'operator': 'and'")))
+                .containsOnlyKeys("d0");
+    }
+
+    @Test
+    void soDoesAPathThatNgramsRepeat() throws IOException {
+        var index = titles("grams", "same keyword_repeat grams", "new york city map", "oak map");
+        assertThat(index.search(inBothFields("nyc map", "'operator': 'and'"))).containsOnlyKeys("d0");
+    }
+
+    @Test
+    void aSloppyPhraseWithRepeatedPathsMayUseBothCopiesOfAWord() throws IOException {
+        var index = titles("keyword_repeat", "same keyword_repeat", "red oak wall map of bora", "red oak wall map");
+        assertThat(index.search(inBothFields("red oak wall map of atoll", "'type': 'phrase', 'slop': 3")))
+                .containsOnlyKeys("d0");
+        var longer = titles("keyword_repeat", "same keyword_repeat", "big old red oak wall map of bora");
+        assertThat(longer.search(inBothFields("big old red oak wall map of atoll", "'type': 'phrase', 'slop': 3")))
+                .containsOnlyKeys("d0");
+    }
+
+    @Test
+    void aWordInUnequalPathsCountsInEach() {
+        var index = titles("grams", "same grams", "oak");
+        assertThatThrownBy(() -> index.compile(inBothFields("oled", "'auto_generate_synonyms_phrase_query': false")))
+                .hasMessageContaining("at most 1024 clauses");
+    }
+
+    private static JsonNode inBothFields(String text, String options) {
+        return json("{'multi_match': {'query': '%s', 'fields': ['title', 'body'], %s}}".formatted(text, options));
+    }
+
+    private static MemoryIndex titles(String indexing, String searching, String... titles) {
+        Schema schema = Schema.of(json("""
+                {'corrected': true, 'analysis': {'filter': {'grams': {'type': 'ngram', 'min_gram': 2, 'max_gram': 3},
+                   'same': {'type': 'synonym_graph',
+                     'synonyms': ['nyc, new york city', 'atoll, bora bora', 'oled, organic light diode']}},
+                 'analyzer': {'default': {'tokenizer': 'whitespace', 'filter': ['%s']},
+                   'default_search': {'tokenizer': 'whitespace', 'filter': ['%s']}}}}""".formatted(indexing, searching.replace(" ", "', '"))), RandomShop.MAPPING);
+        return new MemoryIndex(
+                schema,
+                Stream.of(titles)
+                        .map(title -> json("{'title': '" + title + "'}"))
+                        .toList());
+    }
+}
