@@ -112,6 +112,17 @@ class JobsIT {
     }
 
     @Test
+    void aReindexThatOnlyCreatesDeletesNothingThatExists() {
+        load("wanted", 3);
+        load("standing", 2);
+        JsonNode answer = post("/_reindex?refresh=true", """
+                {'conflicts':'proceed','source':{'index':'wanted'},'dest':{'index':'standing','op_type':'create'},
+                 'script':{'source':'ctx.op = params.op','params':{'op':'delete'}}}""").ok();
+        assertThat(counts(answer)).isEqualTo("total 3, deleted 1, version_conflicts 2");
+        assertThat(count("standing", "n:*")).isEqualTo(2);
+    }
+
+    @Test
     void aCancelledJobSaysWhatItDid() {
         load("cancelled", 1_200);
         String task = hold("/cancelled/_delete_by_query" + HELD, "{'query':{'match_all':{}}}");

@@ -152,9 +152,7 @@ final class Copying implements Treatment {
                 new Operation(
                         id == null ? generatedId(position) : id.toString(),
                         routing,
-                        deletes && copy.condition() == WriteCondition.Kind.ABSENT
-                                ? WriteCondition.NONE
-                                : conditionSetTo(ctx.get("_version")),
+                        conditionSetTo(ctx.get("_version")),
                         deletes ? new Operation.Delete() : new Operation.Index(left)));
     }
 
