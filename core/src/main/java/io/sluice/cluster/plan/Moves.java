@@ -26,7 +26,7 @@ final class Moves {
                 NodeState to = state.node(move.to());
                 if (repeated && isPinned(shard, from, to)) continue;
                 undoing.push(undoOf(shard));
-                pin(shard, from, to);
+                pin(shard, from, to, repeated && isBegun(shard, to));
                 state.touch(shard);
             }
         } catch (SluiceException refusal) {
@@ -35,9 +35,9 @@ final class Moves {
         }
     }
 
-    private static void pin(ShardState shard, NodeState from, NodeState to) {
-        boolean primary = from.equals(shard.primary);
-        refuseIf(!from.holds(shard), "node [" + from.name + "] has no copy of that shard");
+    private static void pin(ShardState shard, NodeState from, NodeState to, boolean begun) {
+        boolean primary = (begun && to.equals(shard.primary)) || from.equals(shard.primary);
+        refuseIf(!begun && !from.holds(shard), "node [" + from.name + "] has no copy of that shard");
         refuseIf(from.equals(to), "a copy cannot move to the node that it is on");
         for (NodeState node : List.of(from, to))
             refuseIf(node.searchOnly, "node [" + node.name + "] is search-only, and holds just what its group does");
@@ -45,7 +45,7 @@ final class Moves {
         refuseIf(to.draining, "node [" + to.name + "] is being drained");
         refuseIf(primary && to.troubled, "node [" + to.name + "] is cut off from the store or from other nodes");
         refuseIf(primary && to.slow, "node [" + to.name + "] is far slower than other nodes");
-        refuseIf(!primary && to.holds(shard), "node [" + to.name + "] already has a copy of that shard");
+        refuseIf(!begun && !primary && to.holds(shard), "node [" + to.name + "] already has a copy of that shard");
         refuseIf(shard.shuns(to), "a copy of that shard failed on node [" + to.name + "] in the last two minutes");
         refuseIf(
                 !to.hasRoomFor(shard),
@@ -96,6 +96,15 @@ final class Moves {
     private static boolean isPinned(ShardState shard, NodeState from, NodeState to) {
         if (shard.pin == Pin.NONE || from.equals(to) || !shard.goal().contains(to)) return false;
         return !shard.goal().contains(from) || (shard.pin == Pin.COPIES_AND_PRIMARY && shard.isMeantToLead(to));
+    }
+
+    /**
+     * A controller acts on an order before it is stored. If it is deposed in between, its successor finds the copy or the primary
+     * already on the new node, but the goal of the order before.
+     */
+    private static boolean isBegun(ShardState shard, NodeState to) {
+        if (shard.pin == Pin.NONE) return false;
+        return to.equals(shard.primary) || (to.holds(shard) && !shard.goal().contains(to));
     }
 
     private static void refuseIf(boolean wrong, String reason) {

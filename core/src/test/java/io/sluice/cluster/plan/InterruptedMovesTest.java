@@ -2,12 +2,17 @@ package io.sluice.cluster.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.ClusterAdmin;
+import io.sluice.cluster.Layout;
 import io.sluice.cluster.Layout.Assignment;
+import io.sluice.cluster.StoredOrders;
+import io.sluice.format.Orders;
 import io.sluice.id.ShardId;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves and drains that meet a failure, a lagging copy or one another. */
@@ -134,6 +139,41 @@ class InterruptedMovesTest {
         cluster.kill(before.primary());
         cluster.run(Duration.ofSeconds(20));
         assertThat(cluster.writers()).containsExactly(before.replicas().get(1 - lagging));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void aMoveThatADeposedControllerBeganAndNeverStoredCanBeRepeated(boolean primary, boolean toSpare) {
+        for (int begunMillis : List.of(200, 1_000, 10_000)) {
+            for (int undoneMillis : List.of(0, 200, 1_000, 10_000)) {
+                var cluster = new PlannedCluster(4, 0).index("a", 1, 1);
+                cluster.planner.move(
+                        FIRST,
+                        first(cluster).primary(),
+                        first(cluster).replicas().getFirst());
+                Orders stored = StoredOrders.of(cluster.settle().layout());
+                Assignment before = first(cluster);
+                String from = primary ? before.primary() : before.replicas().getFirst();
+                String to = (toSpare ? spareNodes(cluster) : before.replicas()).getFirst();
+                cluster.planner.move(FIRST, from, to);
+                cluster.run(Duration.ofMillis(begunMillis));
+                cluster.elect(to, withOrders(cluster.layout(), stored));
+                cluster.run(Duration.ofMillis(undoneMillis));
+
+                cluster.planner.move(List.of(new ClusterAdmin.Move(FIRST, from, to)), true);
+
+                cluster.settle().assertHealthy();
+                assertThat(first(cluster).primary()).isEqualTo(primary ? to : before.primary());
+                assertThat(first(cluster).copies()).hasSize(2).contains(to);
+                assertThat(first(cluster).copies().contains(from)).isEqualTo(!toSpare);
+            }
+        }
+    }
+
+    /** Keeps the stamp, since these nodes take only deltas. */
+    private static Layout withOrders(Layout layout, Orders orders) {
+        Layout ordered = StoredOrders.applyTo(layout, orders);
+        return new Layout(layout.epoch(), layout.version(), layout.controller(), ordered.nodes(), ordered.shards());
     }
 
     private static Assignment first(PlannedCluster cluster) {
