@@ -44,9 +44,10 @@ final class ArchitectureTest {
             entry("snapshot", "blob catalog cluster format runtime shard transport"),
             entry("replication", "blob cluster format runtime shard snapshot transport"),
             entry("job", "blob cluster format runtime transport"),
-            entry("index", "shard"),
-            entry("mapping", "catalog index"),
-            entry("query", "mapping script"),
+            entry("vector", ""),
+            entry("index", "shard vector"),
+            entry("mapping", "catalog index vector"),
+            entry("query", "mapping script vector"),
             entry("write", "catalog cluster index mapping query runtime script shard transport"),
             entry("search", "catalog cluster index mapping query runtime script shard transport write"),
             entry(

@@ -2,6 +2,7 @@ package io.sluice.mapping;
 
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.MetadataFields;
+import io.sluice.index.document.SourceVector;
 import io.sluice.mapping.field.IndexOrder;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedObject;
@@ -48,9 +49,11 @@ final class DocumentBlock {
     int end(MappedObject.Nesting nesting) {
         Open child = open.removeLast();
         boolean toRoot = nesting.inRoot() && !reachesRootThroughParent(nesting);
+        finished.addAll(child.fields());
+        // A document can have only one vector in a field.
+        if (toRoot || nesting.inParent()) child.fields().removeIf(SourceVector.class::isInstance);
         if (nesting.inParent()) (open.isEmpty() ? root : open.getLast().fields()).addAll(child.fields());
         if (toRoot) root.addAll(child.fields());
-        finished.addAll(child.fields());
         finished.add(new StringField(MetadataFields.NESTED_PATH, child.object().path(), Field.Store.NO));
         return 1 + child.fields().size() * ((nesting.inParent() ? 1 : 0) + (toRoot ? 1 : 0));
     }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
+import io.sluice.index.document.SourceVector;
 import io.sluice.json.Json;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.MeteredPattern;
@@ -18,6 +19,7 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.MappedObject;
 import io.sluice.mapping.field.MappedObject.Dynamic;
+import io.sluice.mapping.field.MappedVector;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
@@ -189,9 +191,11 @@ public final class DocumentParser {
         if (token.isStructStart() && mapped instanceof MappedGeoPoint places) {
             for (JsonNode place : GeoPoint.values(meteredTree()).toList())
                 index(places, place.asToken(), place.isContainerNode() ? place.toString() : place.asText());
+        } else if (token == JsonToken.START_ARRAY && mapped instanceof MappedVector vector) {
+            index(vector, token, "[...]");
         } else if (token == JsonToken.START_OBJECT && mapped instanceof MappedField whole && whole.takesObjects()) {
             index(whole, token, meteredTree().toString());
-        } else if (token == JsonToken.START_ARRAY && mapped == null && isTemplatedPlace(parent, name)) {
+        } else if (token == JsonToken.START_ARRAY && mapped == null && isTemplatedWhole(parent, name)) {
             newObject(parent, name);
             json.skipChildren();
         } else if (token == JsonToken.START_ARRAY) {
@@ -258,7 +262,8 @@ public final class DocumentParser {
             if (values >= MAX_VALUES) throw tooManyValues();
             List<IndexableField> fields = block.fieldsFor(field);
             int before = fields.size();
-            field.index(token, text, fields);
+            if (token == JsonToken.START_ARRAY && field instanceof MappedVector vector) vector.index(json, fields);
+            else field.index(token, text, fields);
             values += fields.size() - before;
             for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {
@@ -271,6 +276,8 @@ public final class DocumentParser {
 
     /** A text is one string in all the fields that it goes to, but each keyword has bytes of its own, as a term and as a value. */
     private static long bytesOf(IndexableField field) {
+        if (field instanceof SourceVector vector)
+            return BYTES_FOR_A_FIELD + 2L * Float.BYTES * vector.vectorValue().length;
         BytesRef term = field.numericValue() == null ? field.binaryValue() : null;
         return term == null ? BYTES_FOR_A_FIELD : 2L * (BYTES_FOR_A_FIELD + term.length) + term.bytes.length;
     }
@@ -304,10 +311,12 @@ public final class DocumentParser {
                         + name + "] within [" + within + "] is not allowed");
     }
 
-    /** Whether a new array is a point's coordinates, and not a list of numbers. */
-    private boolean isTemplatedPlace(MappedObject parent, String name) {
+    /** Whether a new array is a point's coordinates or a vector, and not a list of numbers. */
+    private boolean isTemplatedWhole(MappedObject parent, String name) {
         ObjectNode templated = schema.templated(parent.prefix(), name, DynamicFields.typed("object"));
-        return templated != null && templated.path("type").asText().equals("geo_point");
+        return templated != null
+                && List.of("geo_point", "knn_vector")
+                        .contains(templated.path("type").asText());
     }
 
     /** Maps a new child, if its parent allows that. Returns whether it got the usual mapping. */

@@ -9,6 +9,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.mapping.date.BadDateException;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.Queries;
+import io.sluice.query.knn.KnnParser;
 import io.sluice.query.limit.Automatons;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.limit.RequestWork;
@@ -111,6 +112,7 @@ public final class QueryCompiler {
             case "geo_distance" -> boosted(type, body, options -> new GeoQueries(scope).distance(body, options));
             case "geo_bounding_box" -> boosted(type, body, options -> new GeoQueries(scope).boundingBox(body, options));
             case "term" -> onField(type, body, "value", new TermQueries(scope)::term);
+            case "knn" -> onField(type, body, null, this::knn);
             case "range" -> onField(type, body, null, new TermQueries(scope)::range);
             case "prefix" -> onField(type, body, "value", new TermQueries(scope)::prefix);
             case "wildcard" -> onField(type, body, "value", new TermQueries(scope)::wildcard);
@@ -163,6 +165,11 @@ public final class QueryCompiler {
         return leaf(new ScriptQuery(
                 new SearchScript(Script.parse(options.require("script")), Purpose.FILTER, scope.schema(), scope::now),
                 nested.level()));
+    }
+
+    private Query knn(String field, JsonOptions options) {
+        return KnnParser.parse(
+                scope, field, options, nested.level(), filter -> query(NestedQueries.within("", filter)));
     }
 
     private Query wrapper(JsonOptions options) {

@@ -2,11 +2,14 @@ package io.sluice.index.codec;
 
 import io.sluice.index.codec.postings.SizedPostingsFormat;
 import io.sluice.index.codec.stored.PackedFieldsFormat;
+import io.sluice.vector.format.VectorFormat;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.apache.lucene.codecs.CompoundFormat;
 import org.apache.lucene.codecs.DocValuesFormat;
 import org.apache.lucene.codecs.FieldInfosFormat;
 import org.apache.lucene.codecs.FilterCodec;
+import org.apache.lucene.codecs.KnnVectorsFormat;
 import org.apache.lucene.codecs.NormsFormat;
 import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.codecs.SegmentInfoFormat;
@@ -19,6 +22,7 @@ import org.apache.lucene.codecs.lucene104.Lucene104Codec;
  */
 public final class SluiceCodec extends FilterCodec {
     private final StoredFieldsFormat storedFields;
+    private final KnnVectorsFormat vectors;
     private final FieldInfosFormat fields = new SharedFieldInfos(delegate.fieldInfosFormat());
     private final CompoundFormat compound = new OneFileFormat();
     private final DocValuesFormat docValues = EarlierSegments.withParents(delegate.docValuesFormat());
@@ -32,8 +36,19 @@ public final class SluiceCodec extends FilterCodec {
 
     /** @param shardDocs how many documents the shard has now */
     public SluiceCodec(LongSupplier shardDocs) {
+        this(shardDocs, _ -> {});
+    }
+
+    /** @param heap as in {@link VectorFormat} */
+    public SluiceCodec(LongSupplier shardDocs, LongConsumer heap) {
         super("Sluice2", new Lucene104Codec());
         this.storedFields = new PackedFieldsFormat(shardDocs);
+        this.vectors = new VectorFormat(heap);
+    }
+
+    @Override
+    public KnnVectorsFormat knnVectorsFormat() {
+        return vectors;
     }
 
     @Override

@@ -19,7 +19,6 @@ public final class AmendingVisitor extends StoredFieldVisitor {
         return visitor.needsField(field);
     }
 
-    /** Only the header and the source are stored. */
     @Override
     public void binaryField(FieldInfo field, byte[] value) throws IOException {
         visitor.binaryField(
@@ -28,6 +27,6 @@ public final class AmendingVisitor extends StoredFieldVisitor {
                         ? amendment
                                 .applyTo(StoredDocument.decode(value, new byte[0]))
                                 .encodeHeader()
-                        : amendment.applyTo(value));
+                        : field.name.equals(MetadataFields.SOURCE) ? amendment.applyTo(value) : value);
     }
 }

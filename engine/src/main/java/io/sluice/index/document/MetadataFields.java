@@ -11,6 +11,7 @@ import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** The fields that every document has beside those of its mapping. */
 public final class MetadataFields {
@@ -25,6 +26,9 @@ public final class MetadataFields {
     static final String HEADER = "_header";
     /** Stored, after the header. */
     static final String SOURCE = "_source";
+
+    /** Stored after the source, if that has vectors: the notes of its {@link Spellings}. */
+    static final String SPELLINGS = ".spellings";
 
     /**
      * Lucene's parent field: numeric doc values on each document that is not nested in another. The writer adds it. No mapping can
@@ -61,12 +65,20 @@ public final class MetadataFields {
             block.add(child);
             start = i + 1;
         }
-        block.add(withMetadata(document, start == 0 ? mapped : mapped.subList(start, mapped.size())));
+        block.add(withMetadata(
+                document,
+                start == 0 ? mapped : mapped.subList(start, mapped.size()),
+                Spellings.of(document.source(), mapped)));
         return block;
     }
 
     public static List<IndexableField> withMetadata(StoredDocument document, List<? extends IndexableField> mapped) {
-        List<IndexableField> fields = new ArrayList<>(mapped.size() + 7);
+        return withMetadata(document, mapped, null);
+    }
+
+    private static List<IndexableField> withMetadata(
+            StoredDocument document, List<? extends IndexableField> mapped, @Nullable Spellings spellings) {
+        List<IndexableField> fields = new ArrayList<>(mapped.size() + 8);
         BytesRef id = new BytesRef(document.id());
         fields.add(new StringField(ID, id, Field.Store.NO));
         fields.add(new SortedDocValuesField(ID, id));
@@ -76,7 +88,8 @@ public final class MetadataFields {
         }
         fields.add(new NumericDocValuesField(SEQ_NO, document.seqNo()));
         fields.add(new StoredField(HEADER, document.encodeHeader()));
-        fields.add(new StoredField(SOURCE, document.source()));
+        fields.add(new StoredField(SOURCE, spellings == null ? document.source() : spellings.source()));
+        if (spellings != null) fields.add(new StoredField(SPELLINGS, spellings.notes()));
         fields.addAll(mapped);
         return fields;
     }

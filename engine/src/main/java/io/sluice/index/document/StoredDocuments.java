@@ -3,6 +3,8 @@ package io.sluice.index.document;
 import java.io.IOException;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.index.StoredFieldVisitor;
 import org.apache.lucene.index.StoredFields;
 
@@ -10,10 +12,12 @@ import org.apache.lucene.index.StoredFields;
 public final class StoredDocuments {
     private static final byte[] NONE = new byte[0];
 
+    private final IndexReader reader;
     private final StoredFields fields;
 
     /** Doc ids are those of this reader, which may be a shard's or one leaf. */
     public StoredDocuments(IndexReader reader) throws IOException {
+        this.reader = reader;
         this.fields = reader.storedFields();
     }
 
@@ -25,13 +29,18 @@ public final class StoredDocuments {
     public StoredDocument read(int docId, boolean withSource) throws IOException {
         Visitor visitor = new Visitor(withSource);
         fields.document(docId, visitor);
-        return StoredDocument.decode(visitor.header, visitor.source);
+        if (visitor.spellings.length == 0) return StoredDocument.decode(visitor.header, visitor.source);
+        LeafReaderContext segment = reader.leaves().get(ReaderUtil.subIndex(docId, reader.leaves()));
+        byte[] source =
+                new Spellings(visitor.source, visitor.spellings).whole(segment.reader(), docId - segment.docBase);
+        return StoredDocument.decode(visitor.header, source);
     }
 
     private static final class Visitor extends StoredFieldVisitor {
         private final boolean withSource;
         private byte[] header = NONE;
         private byte[] source = NONE;
+        private byte[] spellings = NONE;
 
         Visitor(boolean withSource) {
             this.withSource = withSource;
@@ -39,15 +48,15 @@ public final class StoredDocuments {
 
         @Override
         public Status needsField(FieldInfo field) {
-            boolean needed = field.name.equals(MetadataFields.HEADER)
-                    || (withSource && field.name.equals(MetadataFields.SOURCE));
+            boolean needed = field.name.equals(MetadataFields.HEADER) || withSource;
             return needed ? Status.YES : Status.STOP;
         }
 
         @Override
         public void binaryField(FieldInfo field, byte[] value) {
             if (field.name.equals(MetadataFields.HEADER)) header = value;
-            else source = value;
+            else if (field.name.equals(MetadataFields.SOURCE)) source = value;
+            else if (field.name.equals(MetadataFields.SPELLINGS)) spellings = value;
         }
     }
 }

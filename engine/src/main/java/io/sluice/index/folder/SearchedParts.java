@@ -1,6 +1,7 @@
 package io.sluice.index.folder;
 
 import io.sluice.index.codec.checked.Unchecked;
+import io.sluice.vector.format.VectorFormat;
 import java.io.IOException;
 import java.util.Set;
 import org.apache.lucene.codecs.CompoundDirectory;
@@ -18,8 +19,8 @@ import org.apache.lucene.store.NoLockFactory;
  * mapped cost nothing to unmap.
  */
 public final class SearchedParts {
-    /** Sources and positions are most of a segment, and a search reads a few pages of them. */
-    private static final Set<String> SELDOM_READ = Set.of("fdt", "pos", "pay", "tvd");
+    /** Sources, positions and the floats of vectors are most of a segment, and a search reads a few pages of them. */
+    private static final Set<String> SELDOM_READ = Set.of("fdt", "pos", "pay", "tvd", VectorFormat.FLOATS);
 
     private static final int BUFFER_BYTES = 256 << 10;
 

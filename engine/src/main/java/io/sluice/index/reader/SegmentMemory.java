@@ -31,6 +31,7 @@ public final class SegmentMemory {
     private final Account bytes;
     private final Account unflushedBytes;
     private final Account changes;
+    private final Account vectors;
 
     public SegmentMemory(MemoryLedger ledger) {
         this.ledger = ledger;
@@ -38,6 +39,7 @@ public final class SegmentMemory {
         this.bytes = ledger.account("index.segments", heapBytes / 16 * 9);
         this.unflushedBytes = ledger.account("writes.segments");
         this.changes = ledger.account("index.changes");
+        this.vectors = ledger.account("index.vectors");
     }
 
     public Crowding pressure() {
@@ -115,6 +117,11 @@ public final class SegmentMemory {
         /** Counts the deletes and amendments of the copy's latest checkpoint. Its writer has accepted them, so they are never refused. */
         void onChanges(long now) {
             changes.force(now - ownChanges.getAndSet(now));
+        }
+
+        /** Counts more or less of what a flush or merge takes to put vectors in lists. It has begun, so that is never refused. */
+        public void onWritingVectors(long more) {
+            vectors.force(more);
         }
 
         public Unflushed nextSegment() {

@@ -3,6 +3,7 @@ package io.sluice.index.writer;
 import io.sluice.index.codec.SluiceCodec;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.folder.FileAudit;
+import io.sluice.index.reader.SegmentMemory;
 import io.sluice.shard.PrimaryLink;
 import java.io.Closeable;
 import java.io.IOException;
@@ -51,15 +52,15 @@ final class GuardedWriter implements Closeable {
                         home.cores().memory()::pressure,
                         home.cores().memory()::isNodeFull),
                 amender);
-        this.writer = new Writer(configure(analyzer, amender));
+        this.writer = new Writer(configure(analyzer, amender, home.cores().memory()));
     }
 
-    private IndexWriterConfig configure(Analyzer analyzer, Amender amender) {
+    private IndexWriterConfig configure(Analyzer analyzer, Amender amender, SegmentMemory.Share memory) {
         IndexWriterConfig config = new IndexWriterConfig(analyzer)
                 .setOpenMode(IndexWriterConfig.OpenMode.APPEND)
                 .setIndexDeletionPolicy(Promotion.KEEP_NO_COMMIT)
                 .setCommitOnClose(false)
-                .setCodec(new SluiceCodec(this::docsInShard))
+                .setCodec(new SluiceCodec(this::docsInShard, memory::onWritingVectors))
                 .setIndexSort(MetadataFields.ORDER)
                 .setParentField(MetadataFields.PARENT)
                 .setUseCompoundFile(true)

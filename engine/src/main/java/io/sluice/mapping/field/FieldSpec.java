@@ -17,6 +17,7 @@ public record FieldSpec(String name, String type, JsonOptions options, IndexRule
             case "byte" -> new MappedWholeNumber(this, Byte.MAX_VALUE);
             case "binary" -> new MappedBinary(this);
             case "geo_point" -> new MappedGeoPoint(this);
+            case "knn_vector" -> new MappedVector(this);
             case "completion" -> new MappedCompletion(this);
             case "rank_feature", "rank_features" -> new MappedFeature(this);
             case "double", "float", "half_float" -> new MappedDecimal(this);

@@ -3,10 +3,12 @@ package io.sluice.search.lucene;
 import io.sluice.error.SluiceException;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.clause.KnownTerms;
+import io.sluice.query.knn.FilterSets;
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.pattern.Expansions;
 import io.sluice.search.best.ListScorer;
 import io.sluice.search.best.Sieve;
+import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
@@ -34,11 +36,13 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Searches one shard for one search, and can be stopped between and within segments. */
-final class ShardScanner extends StoppableSearcher implements Expansions, KnownTerms {
+final class ShardScanner extends StoppableSearcher implements Expansions, KnownTerms, FilterSets {
     private static final int LARGE_SEGMENT_DOCS = 100_000;
     private static final double MAX_SHARE_TO_LIST = 0.25;
     private static final double MAX_SHARE_TO_SCORE = 0.125;
@@ -85,6 +89,17 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     @Override
     public @Nullable List<Neighbour> neighboursOf(FuzzyQuery word, int most) throws IOException {
         return lexicon.neighbours(word, most);
+    }
+
+    @Override
+    public IOFunction<LeafReaderContext, FixedBitSet> liveMatchesOf(Query filter) throws IOException {
+        Condition matching = conditions().of(filter);
+        return segment -> {
+            FixedBitSet matches = new FixedBitSet(segment.reader().maxDoc());
+            Scan scan = new Scan(matching, segment, 0, matches.length(), pulse::beat);
+            for (MatchBatch batch = new MatchBatch(); scan.next(batch); ) batch.markIn(matches);
+            return matches;
+        };
     }
 
     Conditions conditions() {

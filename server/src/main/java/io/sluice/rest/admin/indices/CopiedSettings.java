@@ -48,7 +48,7 @@ final class CopiedSettings {
             "search.idle.after",
             "search.concurrent.max_slice_count",
             "indexing.slowlog.*",
-            "knn.derived_source.enabled",
+            "knn.*",
             "routing.allocation.*",
             "routing.rebalance.enable",
             "allocation.max_retries",
@@ -56,6 +56,7 @@ final class CopiedSettings {
             "write.wait_for_active_shards");
 
     private static final List<String> TUNING_FLAGS = List.of(
+            "knn",
             "requests.cache.enable",
             "queries.cache.enabled",
             "warmer.enabled",
@@ -124,7 +125,6 @@ final class CopiedSettings {
                 always("default_pipeline", "_none"),
                 always("final_pipeline", "_none"),
                 always("hidden", "false"),
-                always("knn", "false"),
                 always("append_only.enabled", "false"),
                 always("derived_source.enabled", "false"),
                 always("query_string.lenient", "false"),

@@ -1,0 +1,83 @@
+package io.sluice.query.knn;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.error.SluiceException;
+import io.sluice.json.JsonOptions;
+import io.sluice.mapping.field.MappedVector;
+import io.sluice.query.limit.QueryScope;
+import io.sluice.vector.Space;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
+
+/** Reads the options of a {@code knn} query. */
+public final class KnnParser {
+    /** Also the most that a shard finds within a distance. */
+    private static final int MAX_K = 10_000;
+
+    /** OpenSearch's default, which stands for the usual effort. */
+    private static final int USUAL_EF_SEARCH = 100;
+
+    private KnnParser() {}
+
+    /**
+     * Whatever does not fit the field of that name is a 400.
+     *
+     * @param level that of the documents which the query is about
+     * @param filters compiles a query about the documents that are not nested
+     */
+    public static Query parse(
+            QueryScope scope, String name, JsonOptions options, String level, Function<JsonNode, Query> filters) {
+        JsonNode vector = options.require("vector");
+        KnnQuery.Reach reach = reach(options);
+        JsonNode filter = options.get("filter");
+        boolean optional = options.flag("ignore_unmapped", false);
+        scope.countClause();
+        if (optional && scope.field(name) == null) return MatchNoDocsQuery.INSTANCE;
+        if (!(scope.field(name) instanceof MappedVector field))
+            throw QueryScope.failure("Field '" + name + "' is not knn_vector type.");
+        if (field.space() != Space.INNERPRODUCT && (reach.maxDistance() < 0 || reach.minScore() > 1))
+            throw QueryScope.failure("in the space [" + field.space() + "] of [" + name
+                    + "], no distance is below 0 and no score above 1");
+        String own = scope.schema().levelOf(name);
+        Query query = new KnnQuery(
+                field,
+                field.queryVector(vector),
+                reach,
+                KnnFilter.of(filter == null ? null : filters.apply(filter), own, scope.schema()));
+        return own.equals(level) ? query : MatchNoDocsQuery.INSTANCE;
+    }
+
+    private static KnnQuery.Reach reach(JsonOptions options) {
+        if (Stream.of("k", "max_distance", "min_score")
+                        .filter(limit -> options.get(limit) != null)
+                        .count()
+                != 1) throw options.error("requires exactly one of [k], [max_distance] and [min_score]");
+        if (options.number("min_score", 1) <= 0) throw options.invalid("min_score", "must be greater than 0");
+        return new KnnQuery.Reach(
+                options.integer("k", MAX_K, 1, MAX_K),
+                (float) options.number("max_distance", Double.POSITIVE_INFINITY),
+                (float) options.number("min_score", 0),
+                effort(options),
+                options.flag("expand_nested_docs", false));
+    }
+
+    /** Every hit is rescored, and the depth follows the data. So only a wish for more than the usual recall changes anything. */
+    private static float effort(JsonOptions options) {
+        JsonNode rescore = options.get("rescore");
+        if (rescore != null && !rescore.isBoolean()) {
+            JsonOptions rescoring = JsonOptions.ofSearch(rescore, "[rescore] of [knn]", SluiceException::parsing);
+            if (rescoring.number("oversample_factor", 1) < 1)
+                throw rescoring.invalid("oversample_factor", "must be at least 1");
+            rescoring.finish();
+        }
+        JsonNode method = options.get("method_parameters");
+        if (method == null) return 1;
+        JsonOptions parameters = JsonOptions.ofSearch(method, "[method_parameters] of [knn]", SluiceException::parsing);
+        int candidates = parameters.integer("ef_search", USUAL_EF_SEARCH, 1, Integer.MAX_VALUE);
+        parameters.integer("nprobes", 1, 1, Integer.MAX_VALUE);
+        parameters.finish();
+        return Math.max(1, (float) candidates / USUAL_EF_SEARCH);
+    }
+}

@@ -1,0 +1,107 @@
+package io.sluice.vector.nearest;
+
+import io.sluice.vector.code.Geometry;
+import io.sluice.vector.code.SignBlock;
+import io.sluice.vector.code.SignScanner;
+import io.sluice.vector.format.SignLists;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BitSetIterator;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.NumericUtils;
+
+/** Reads signs for one search, and hands the documents that may be near enough to its {@link Refinery}. */
+final class ListSifter {
+    private static final int SKETCHES_AT_ONCE = 8;
+
+    final Geometry geometry;
+    final float[] point;
+    final float[] centroid;
+    private final Refinery refinery;
+    private final float deviations;
+    private final Runnable pulse;
+    private final SignScanner scanner;
+    private final SignBlock block;
+    private final long[] passed = new long[SignBlock.MOST_MEMBERS];
+    private final int[] docs = new int[SKETCHES_AT_ONCE];
+
+    /** @param deviations by how many standard deviations an estimate may be too large */
+    ListSifter(Geometry geometry, float[] point, Refinery refinery, float deviations, Runnable pulse) {
+        this.geometry = geometry;
+        this.point = point;
+        this.refinery = refinery;
+        this.deviations = deviations;
+        this.pulse = pulse;
+        this.centroid = new float[point.length];
+        this.scanner = new SignScanner(geometry, point);
+        this.block = new SignBlock(point.length);
+    }
+
+    static long heapBytes(int width) {
+        return (long) Integer.BYTES * (SignBlock.MOST_MEMBERS * SignBlock.wordsFor(width) + SKETCHES_AT_ONCE * width);
+    }
+
+    /** A gap and a number that is not negative, in one value that sorts by the gap. */
+    static long keyOf(float gap, int number) {
+        return ((long) NumericUtils.floatToSortableInt(gap) << Integer.SIZE) | number;
+    }
+
+    /** The estimated gap to each list's centroid. */
+    float[] gapsToCentroids(SignLists lists) throws IOException {
+        float[] gaps = new float[lists.count()];
+        if (gaps.length == 1) return gaps;
+        lists.openIndex(centroid);
+        scanner.aimAt(centroid);
+        while (lists.next(block)) System.arraycopy(scanner.gaps(block, 0), 0, gaps, block.id(0), block.size());
+        return gaps;
+    }
+
+    /** Goes through the open list, whose {@link #centroid} has been read. Returns whether any member may be near enough, eligible or not. */
+    boolean sift(Eligible segment, SignLists lists, float depth) throws IOException {
+        scanner.aimAt(centroid);
+        boolean promising = false;
+        while (lists.next(block)) {
+            pulse.run();
+            float[] gaps = scanner.gaps(block, deviations);
+            float bar = refinery.bar();
+            int size = block.size();
+            int count = 0;
+            for (int i = SignScanner.nextWithin(gaps, 0, size, bar);
+                    i < size;
+                    i = SignScanner.nextWithin(gaps, i + 1, size, bar)) {
+                promising = true;
+                if (segment.has(block.id(i))) passed[count++] = keyOf(gaps[i], block.id(i));
+            }
+            refine(segment, count, depth);
+        }
+        return promising;
+    }
+
+    /** The likeliest go first, since each may lower the bar for the rest. */
+    private void refine(Eligible segment, int count, float depth) throws IOException {
+        Arrays.sort(passed, 0, count);
+        for (int next = 0, size = docs.length; size == docs.length; ) {
+            long bar = keyOf(refinery.bar(), Integer.MAX_VALUE);
+            for (size = 0; size < docs.length && next < count && passed[next] <= bar; )
+                docs[size++] = (int) passed[next++];
+            refinery.add(segment, docs, size, depth);
+        }
+    }
+
+    /** Hands over every eligible document, without a look at its signs. */
+    void takeAll(Eligible segment) throws IOException {
+        DocIdSetIterator each = segment.docs() instanceof FixedBitSet set
+                ? new BitSetIterator(set, 0)
+                : segment.vectors().iterator();
+        int size = 0;
+        for (int doc = each.nextDoc(), seen = 0; doc != DocIdSetIterator.NO_MORE_DOCS; doc = each.nextDoc()) {
+            if (++seen % SignBlock.MOST_MEMBERS == 0) pulse.run();
+            if (segment.has(doc) && segment.vectors().rankOf(doc) >= 0) docs[size++] = doc;
+            if (size < docs.length) continue;
+            refinery.add(segment, docs, size, 0);
+            size = 0;
+        }
+        refinery.add(segment, docs, size, 0);
+    }
+}
