@@ -391,6 +391,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`edge_ngram` cut a synonym that had a short word](bugs/short-gram-cuts-synonym.md)
 - [A phrase with `slop` and several synonyms was refused](bugs/sloppy-synonyms-refused.md)
 - [`lamp for*` found nothing](bugs/starred-stop-word-emptied-query.md)
+- [`television*` found less than OpenSearch does](bugs/starred-synonyms-missed.md)
 - [A split word matched without its short part](bugs/split-word-loses-short-part.md)
 - [A stop word before a synonym changed hits and ranking](bugs/stop-word-changes-synonym-query.md)
 - [A text missed itself if one of its stop words had a synonym](bugs/stop-word-synonym.md)

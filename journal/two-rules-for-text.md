@@ -14,7 +14,7 @@ The tests had asked whether a text finds what its *readings* find, and had count
 1. A query never matches a document that lacks a required word in every one of its forms.
 2. It never misses one that OpenSearch finds. Where the two conflict, it answers as Lucene does.
 
-`WordRulesTest` holds 20 kinds of query to them. A seed draws two analyzers from 15 filters, stop words of four languages, synonym rules, a text, and 41 products that have the text or nearly do.
+`WordRulesTest` held 20 kinds of query to them, and has since [gained 14](bugs/starred-synonyms-missed.md) with stars or fuzziness. A seed draws two analyzers from 15 filters, stop words of four languages, synonym rules, a text, and 41 products that have the text or nearly do.
 The reference for rule 2 is Lucene's `QueryBuilder` with OpenSearch's spans. The judge of rule 1 builds no query and no graph of synonyms: it analyzes each word alone.
 `WordRulesOnOpenSearch` runs the same against a real OpenSearch.
 
@@ -74,6 +74,5 @@ The main code is about 100 lines shorter. We had hoped for more, but the two rea
 
 - **`keyword_repeat` with `slop` and over 1,024 clauses** (one miss). Lucene lets a repeated word use both copies of one occurrence. `ChainMatcher` does not.
 - **N-grams over synonyms of several words, in the search analyzer** (the refusals). We count clauses before Lucene merges equal ones, and so reach the limit sooner.
-- `analyze_wildcard` and fuzziness are not in the comparison.
 
 The five cases of the former known issue about tangled synonyms all miss in OpenSearch 3.5 too. An index stores no position length, so no query can mend them. [The manual](../docs/queries.md#synonyms-and-split-words) states that once.

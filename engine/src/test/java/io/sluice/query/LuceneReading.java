@@ -3,8 +3,11 @@ package io.sluice.query;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.query.clause.Queries;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -16,7 +19,9 @@ import org.apache.lucene.queries.spans.SpanQuery;
 import org.apache.lucene.queries.spans.SpanTermQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.QueryBuilder;
@@ -25,6 +30,7 @@ import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 /** Lucene's query builder as OpenSearch sets it up, which runs an exact phrase over a graph as ordered spans. */
 final class LuceneReading extends QueryBuilder {
     private final List<String> fields;
+    private boolean fuzzy;
 
     /** Each term is looked up in all the fields. */
     LuceneReading(Analyzer analyzer, boolean synonymPhrases, String... fields) {
@@ -32,6 +38,36 @@ final class LuceneReading extends QueryBuilder {
         this.fields = List.of(fields);
         setEnableGraphQueries(!Trait.SHINGLED.isOf(analyzer));
         setAutoGenerateMultiTermSynonymsPhraseQuery(synonymPhrases);
+    }
+
+    /** Allows one edit in each word that has no synonym and is in no phrase. */
+    LuceneReading fuzzy() {
+        fuzzy = true;
+        return this;
+    }
+
+    /** With {@code analyze_wildcard}, OpenSearch sees positions and no graph. */
+    Query starred(String text, Occur operator) {
+        String field = fields.getFirst();
+        var positions = new TreeMap<Integer, List<Term>>();
+        try (TokenStream tokens = analyzer.tokenStream(field, text)) {
+            var term = tokens.addAttribute(CharTermAttribute.class);
+            var increment = tokens.addAttribute(PositionIncrementAttribute.class);
+            tokens.reset();
+            for (int position = 0; tokens.incrementToken(); ) {
+                position += increment.getPositionIncrement();
+                positions.computeIfAbsent(position, _ -> new ArrayList<>()).add(new Term(field, term.toString()));
+            }
+            tokens.end();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        var all = new BooleanQuery.Builder();
+        positions.forEach((position, terms) -> {
+            Function<Term, Query> word = position.equals(positions.lastKey()) ? PrefixQuery::new : TermQuery::new;
+            all.add(Queries.any(terms.stream().map(word).toList()), operator);
+        });
+        return all.build();
     }
 
     Query words(String text, Occur operator) {
@@ -61,6 +97,7 @@ final class LuceneReading extends QueryBuilder {
 
     @Override
     protected Query newTermQuery(Term term, float boost) {
+        if (fuzzy) return new FuzzyQuery(term, 1);
         return newSynonymQuery(term.field(), new TermAndBoost[] {new TermAndBoost(term.bytes(), boost)});
     }
 

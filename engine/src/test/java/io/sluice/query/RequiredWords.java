@@ -20,12 +20,21 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import org.apache.lucene.util.automaton.LevenshteinAutomata;
 
 /**
  * Judges which of a text's words a product has, with no query and no graph of synonyms. It knows the text's items and their rules, and
  * analyzes each word alone.
  */
 final class RequiredWords {
+    /** How like a word of the text a product's term must be. */
+    enum Likeness {
+        SAME,
+        START,
+        ONE_EDIT
+    }
+
     private record Token(String term, int from, int to) {}
 
     private static final Map<String, List<String>> SECOND_LIST = Map.of(
@@ -41,6 +50,7 @@ final class RequiredWords {
     private final List<Item> required;
     private final Map<String, List<Token>> analyzed = new HashMap<>();
     private final Map<Item, List<String>> forms = new HashMap<>();
+    private final Map<String, CharacterRunAutomaton> misspellings = new HashMap<>();
 
     RequiredWords(RandomShop shop) {
         this.shop = shop;
@@ -67,17 +77,17 @@ final class RequiredWords {
         return !required.isEmpty();
     }
 
-    /** How many of the required items the product lacks in every form. With {@code prefixes}, a word's start is enough. */
-    long lackedBy(List<String> values, boolean prefixes) {
-        Predicate<String> held = termsOf(values, prefixes);
+    /** How many of the required items the product lacks in every form. */
+    long lackedBy(List<String> values, Likeness enough) {
+        Predicate<String> held = termsOf(values, enough);
         return required.stream()
                 .filter(item -> formsOf(item).noneMatch(form -> hasAll(form, held)))
                 .count();
     }
 
     /** Whether it has any term of any form. */
-    boolean isTouchedBy(List<String> values) {
-        Predicate<String> held = termsOf(values, false);
+    boolean isTouchedBy(List<String> values, Likeness enough) {
+        Predicate<String> held = termsOf(values, enough);
         return shop.items.stream()
                 .flatMap(item -> required.contains(item) ? formsOf(item) : item.forms().stream())
                 .flatMap(RequiredWords::words)
@@ -86,11 +96,21 @@ final class RequiredWords {
                 .anyMatch(word -> tokensOf(word).stream().map(Token::term).anyMatch(held));
     }
 
-    private Predicate<String> termsOf(List<String> values, boolean prefixes) {
+    private Predicate<String> termsOf(List<String> values, Likeness enough) {
         Set<String> terms = new HashSet<>();
         for (String value : values)
             tokens(indexing, value).forEach(token -> words(token.term()).forEach(terms::add));
-        return prefixes ? start -> terms.stream().anyMatch(term -> term.startsWith(start)) : terms::contains;
+        return switch (enough) {
+            case SAME -> terms::contains;
+            case START -> start -> terms.stream().anyMatch(term -> term.startsWith(start));
+            case ONE_EDIT ->
+                word -> terms.stream()
+                        .anyMatch(
+                                misspellings.computeIfAbsent(
+                                        word,
+                                        _ -> new CharacterRunAutomaton(
+                                                new LevenshteinAutomata(word, true).toAutomaton(1)))::run);
+        };
     }
 
     /** A synonym that has lost its first or last word is no form: [shirt] does not say [tee]. */

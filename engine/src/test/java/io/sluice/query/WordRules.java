@@ -1,6 +1,9 @@
 package io.sluice.query;
 
 import static io.sluice.compare.Dice.json;
+import static io.sluice.query.RequiredWords.Likeness.ONE_EDIT;
+import static io.sluice.query.RequiredWords.Likeness.SAME;
+import static io.sluice.query.RequiredWords.Likeness.START;
 import static org.apache.lucene.search.BooleanClause.Occur.MUST;
 import static org.apache.lucene.search.BooleanClause.Occur.SHOULD;
 
@@ -11,12 +14,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each kind of text query to two rules, in one {@link RandomShop}. It finds all that OpenSearch does. Any other hit has each
@@ -45,14 +53,20 @@ final class WordRules {
     }
 
     List<Kind> kinds() {
+        return Stream.of(spelledOut(), starred(), misspelled())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private List<Kind> spelledOut() {
         var title = new LuceneReading(analyzer, true, "title");
         var body = new LuceneReading(analyzer, true, "body");
         var apart = new LuceneReading(analyzer, false, "title");
         var across = new LuceneReading(analyzer, false, "title", "body");
         Predicate<JsonNode> all = product -> lacked(product, "title") == 0;
-        Predicate<JsonNode> any = product -> required.isTouchedBy(values(product, "title"));
+        Predicate<JsonNode> any = product -> required.isTouchedBy(values(product, "title"), SAME);
         Predicate<JsonNode> allInOne = all.or(product -> lacked(product, "body") == 0);
-        Predicate<JsonNode> allStarts = product -> required.lackedBy(values(product, "title"), true) == 0;
+        Predicate<JsonNode> allStarts = product -> required.lackedBy(values(product, "title"), START) == 0;
         // Beside another clause a lone word counts once, however it is split, and a text of stop words matches
         // everything.
         boolean isRun = text.contains(" ") && required.hasAny();
@@ -122,8 +136,56 @@ final class WordRules {
                         all),
                 new Kind(
                         over("simple_query_string", text, "'fields': ['title'], 'default_operator': 'and'"),
-                        () -> wordByWord(title),
+                        () -> wordByWord(word -> title.createBooleanQuery("title", word, MUST), MUST),
                         _ -> true));
+    }
+
+    private List<Kind> starred() {
+        var title = new LuceneReading(analyzer, true, "title");
+        Predicate<JsonNode> all = product -> required.lackedBy(values(product, "title"), START) == 0;
+        Predicate<JsonNode> any = product -> required.isTouchedBy(values(product, "title"), START);
+        String options = "'fields': ['title'], 'analyze_wildcard': true";
+        String whole = text.replace(" ", "\\\\ ") + "*";
+        return Stream.of("query_string", "simple_query_string")
+                .flatMap(type -> Stream.of(
+                        new Kind(over(type, whole, options), () -> title.starred(text, SHOULD), any),
+                        new Kind(
+                                over(type, whole, options + ", 'default_operator': 'and'"),
+                                () -> title.starred(text, MUST),
+                                all),
+                        new Kind(
+                                over(type, whole, options + ", 'minimum_should_match': '100%'"),
+                                () -> title.starred(text, MUST),
+                                all),
+                        // One word of an entry may be an entry too, of which the judge knows nothing.
+                        new Kind(
+                                over(type, text.replace(" ", "* ") + "*", options),
+                                () -> wordByWord(word -> title.starred(word, SHOULD), SHOULD),
+                                _ -> true)))
+                .toList();
+    }
+
+    private List<Kind> misspelled() {
+        LuceneReading title = new LuceneReading(analyzer, true, "title").fuzzy();
+        LuceneReading apart = new LuceneReading(analyzer, false, "title").fuzzy();
+        Predicate<JsonNode> all = product -> required.lackedBy(values(product, "title"), ONE_EDIT) == 0;
+        Predicate<JsonNode> any = product -> required.isTouchedBy(values(product, "title"), ONE_EDIT);
+        String marked = text.replace(" ", "~1 ") + "~1";
+        Supplier<Query> unanalyzed = () ->
+                wordByWord(word -> new FuzzyQuery(new Term("title", analyzer.normalize("title", word)), 1), SHOULD);
+        return List.of(
+                new Kind(of("match", "'fuzziness': 1"), () -> title.words(text, SHOULD), any),
+                new Kind(of("match", "'fuzziness': 1, 'operator': 'and'"), () -> title.words(text, MUST), all),
+                new Kind(
+                        of("match", "'fuzziness': 1, 'minimum_should_match': '100%'"),
+                        () -> title.words(text, "100%"),
+                        all),
+                new Kind(
+                        of("match", "'fuzziness': 1, 'operator': 'and', 'auto_generate_synonyms_phrase_query': false"),
+                        () -> apart.words(text, MUST),
+                        all),
+                new Kind(over("query_string", marked, "'fields': ['title']"), unanalyzed, _ -> false),
+                new Kind(over("simple_query_string", marked, "'fields': ['title']"), unanalyzed, _ -> false));
     }
 
     /** What is wrong with the hits of a query. */
@@ -141,17 +203,17 @@ final class WordRules {
         return breaches;
     }
 
-    private Query wordByWord(LuceneReading reading) {
+    private Query wordByWord(Function<String, @Nullable Query> reading, Occur operator) {
         var all = new BooleanQuery.Builder();
         for (String word : text.split(" ", -1)) {
-            Query query = reading.createBooleanQuery("title", word, MUST);
-            if (query != null) all.add(query, MUST);
+            Query query = reading.apply(word);
+            if (query != null) all.add(query, operator);
         }
         return all.build();
     }
 
     private long lacked(JsonNode product, String... fields) {
-        return required.lackedBy(values(product, fields), false);
+        return required.lackedBy(values(product, fields), SAME);
     }
 
     private static List<String> values(JsonNode product, String... fields) {

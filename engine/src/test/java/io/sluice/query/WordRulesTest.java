@@ -40,6 +40,24 @@ class WordRulesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"or, d0 d1 d2 d3 d4", "and, d0 d1 d2"})
+    void aStarredWordFindsItsWholeFormsBesideWhatOpenSearchDoes(String operator, String ids) throws IOException {
+        Schema schema = Schema.of(json("""
+                {'analysis': {'filter': {'same': {'type': 'synonym_graph', 'synonyms': ['television, tv, flat screen']}},
+                 'analyzer': {'default': {'tokenizer': 'standard'}, 'default_search': {'tokenizer': 'standard', 'filter': ['same']}}}}"""), RandomShop.MAPPING);
+        var index = new MemoryIndex(
+                schema,
+                Stream.of("televisions", "tv", "flat screens", "flat pack", "screen door", "lamp")
+                        .map(title -> json("{'title': '" + title + "'}"))
+                        .toList());
+        for (String type : List.of("query_string", "simple_query_string"))
+            assertThat(index.search(
+                            json("{'%s': {'query': 'television*', 'analyze_wildcard': true, 'default_operator': '%s'}}"
+                                    .formatted(type, operator))))
+                    .containsOnlyKeys(ids.split(" ", -1));
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             long        ; parts long             ; SSD 2TB            ; SSD 2TB            ; SSD 4TB
             french      ; parts french           ; câble USB-C        ; câble USB-C        ; câble USB-A

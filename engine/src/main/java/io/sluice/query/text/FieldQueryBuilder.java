@@ -64,6 +64,7 @@ final class FieldQueryBuilder extends QueryBuilder {
     private boolean spoiled;
 
     private boolean spellingOut;
+    private boolean starred;
 
     /** The group is the field alone, or the fields in which each term is looked up as if they were one. */
     FieldQueryBuilder(
@@ -105,11 +106,8 @@ final class FieldQueryBuilder extends QueryBuilder {
     /** For the text before a {@code *}. Its last word is a prefix, and so is each synonym of that. Null if it has no terms. */
     @Nullable
     Query buildWildcard(String text) {
-        Query query = createBooleanQuery(field.name(), text, matcher.operator());
-        return query == null
-                ? null
-                : withLastWord(
-                        query, word -> word instanceof SynonymQuery synonyms ? asPrefixes(synonyms) : asPrefix(word));
+        starred = true;
+        return createBooleanQuery(field.name(), text, matcher.operator());
     }
 
     @Override
@@ -124,6 +122,7 @@ final class FieldQueryBuilder extends QueryBuilder {
     private @Nullable Query readings(String text, BooleanClause.Occur operator, boolean quoted, int slop) {
         WordGraph graph = WordGraph.ifMisread(analyzer, field.name(), text, matcher.scope(), quoted && slop == 0);
         spoiled = graph != null || Trait.TANGLES_PATHS.isOf(analyzer);
+        if (starred) return starredReadings(text, graph, operator);
         // OpenSearch refuses such an analyzer, so nothing calls for what Lucene makes of it.
         boolean onlyMended = graph != null && graph.isMended() && Trait.SPLITS_BEFORE_SYNONYMS.isOf(analyzer);
         Query usual = clauses.counting(() -> onlyMended
@@ -133,14 +132,36 @@ final class FieldQueryBuilder extends QueryBuilder {
                 ? null
                 : matcher.scope().further(() -> clauses.counting(() -> mended(graph, operator, quoted, slop)));
         if (usual == null) return mended;
+        PhraseQuery own = ifMissed(text, graph, quoted, slop);
+        return quoted ? anyPhrase(usual, mended, own) : Readings.of(usual, mended, own);
+    }
+
+    /** Going by position mixes the words of synonyms, and can miss the very word that was typed. So whole forms are searched too. */
+    private @Nullable Query starredReadings(String text, @Nullable WordGraph graph, BooleanClause.Occur operator) {
+        StarredText tokens = new StarredText(matcher, field, analyzer, text);
+        Query usual = tokens.byPosition();
+        if (usual == null) return null;
+        Query whole = matcher.scope().further(() -> {
+            Query words = clauses.counting(() -> spoiled || !tokens.isGraph()
+                    ? mended(graph, operator, false, 0)
+                    : super.createFieldQuery(analyzer, operator, field.name(), text, false, 0));
+            return words == null
+                    ? null
+                    : withLastWord(
+                            words,
+                            word -> word instanceof SynonymQuery synonyms ? asPrefixes(synonyms) : asPrefix(word));
+        });
+        return Readings.of(usual, whole, ifMissed(text, graph, false, 0));
+    }
+
+    /** The text as it is indexed, unless the usual reading is sure to find that. */
+    private @Nullable PhraseQuery ifMissed(String text, @Nullable WordGraph graph, boolean quoted, int slop) {
         IndexedText indexed = field instanceof MappedText words
                 ? IndexedText.ifUnlike(analyzer, words, text, matcher.scope().meter())
                 : null;
-        PhraseQuery own = indexed == null
-                        || (graph == null && (quoted ? indexed.isFoundByPhrase(slop) : indexed.isFoundByWords()))
+        return indexed == null || (graph == null && (quoted ? indexed.isFoundByPhrase(slop) : indexed.isFoundByWords()))
                 ? null
                 : asIndexed(indexed);
-        return quoted ? anyPhrase(usual, mended, own) : Readings.of(usual, mended, own);
     }
 
     private @Nullable Query mended(@Nullable WordGraph graph, BooleanClause.Occur operator, boolean quoted, int slop) {
