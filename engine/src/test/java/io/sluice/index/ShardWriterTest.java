@@ -195,6 +195,29 @@ class ShardWriterTest extends ShardTestBase {
     }
 
     @Test
+    void aForcedMergeDoesNotCountOnOneThatIsBeingDropped() throws IOException {
+        writeSegments(1);
+        // A dropped merge takes only a moment to end, so not every round meets one.
+        for (int round = 0; round < 50; round++) {
+            writeSegments(1);
+            CompletableFuture<Void> held = new CompletableFuture<>();
+            CompletableFuture<Void> admitted = new CompletableFuture<>();
+            link.onMerge = _ -> held.complete(null) ? admitted : CompletableFuture.completedFuture(null);
+            CompletableFuture<Void> dropped = forceMergeInBackground();
+            held.join();
+
+            admitted.completeExceptionally(new IOException("not stored"));
+            while (writer.mergeStats().dropped() == round) Thread.onSpinWait();
+            writer.forceMerge(1);
+
+            assertThat(refresh().files())
+                    .filteredOn(file -> file.name().endsWith(SegmentFiles.DATA))
+                    .hasSize(1);
+            assertThatThrownBy(dropped::join).hasMessageContaining("could not be stored");
+        }
+    }
+
+    @Test
     void closingDoesNotWaitForAHeldMerge() throws IOException {
         writeSegments(3);
         link.onMerge = _ -> new CompletableFuture<>();

@@ -65,11 +65,11 @@ final class MergeRoom {
         };
     }
 
-    /** Running the result gives the room back. Null if it has gone since the merge was planned. */
+    /** Running the result gives the room back. Null, with the merge dropped, if the room has gone since it was planned. */
     @Nullable
     Runnable claim(MergePolicy.OneMerge merge) {
         Runnable giveBack = disk.claim(folder, roomFor(merge.estimatedMergeBytes));
-        if (giveBack == null) putOff("other merges have taken the room that it needs");
+        if (giveBack == null) putOff(merge, "other merges have taken the room that it needs");
         return giveBack;
     }
 
@@ -83,7 +83,7 @@ final class MergeRoom {
         restingFromBytes = merge.estimatedMergeBytes / 2;
         roundsOfRest = Math.clamp(2L * roundsOfRest, 1, MAX_ROUNDS_OF_REST);
         roundsLeft = roundsOfRest;
-        putOff("it could not be written: " + cause.getMessage());
+        putOff(merge, "it could not be written: " + cause.getMessage());
     }
 
     synchronized void onWritten(MergePolicy.OneMerge merge) {
@@ -123,7 +123,9 @@ final class MergeRoom {
         return kept.merges.isEmpty() ? null : kept;
     }
 
-    private synchronized void putOff(String why) {
+    private synchronized void putOff(MergePolicy.OneMerge merge, String why) {
+        // First, so that whoever sees the refusal counted also sees which merge is ending.
+        merge.setAborted();
         refuse(why);
         await(why);
     }

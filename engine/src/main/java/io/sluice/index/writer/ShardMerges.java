@@ -6,6 +6,7 @@ import io.sluice.index.folder.SegmentFiles;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -115,6 +116,21 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private synchronized void finish(Job job) {
         jobs.remove(job);
         if (!job.merge.isAborted()) total++;
+        notifyAll();
+    }
+
+    /**
+     * Returns once the merges that have been dropped so far have ended. A forced merge would wait for those instead of
+     * merging their segments, and Lucene would then report success.
+     */
+    synchronized void awaitDropped() throws InterruptedIOException {
+        List<Job> ending = jobs.stream().filter(job -> job.merge.isAborted()).toList();
+        try {
+            while (ending.stream().anyMatch(jobs::contains)) wait();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while a dropped merge ended");
+        }
     }
 
     /** Aborts every merge, now and later, without waiting for any. */
@@ -173,7 +189,6 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
             RUNNING_HERE.set(this);
             try {
                 if (!merge.isAborted()) giveRoomBack = room.claim(merge);
-                if (giveRoomBack == null) merge.setAborted();
                 directory.merge(this, () -> source.merge(merge));
                 // Lucene leaves the files of a merge that was aborted halfway until the writer closes.
                 if (outOfRoom) created.forEach(directory::deleteFile);
@@ -220,7 +235,6 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
             if (written != null) return cause;
             if (!merge.isAborted()) room.onWriteFailed(merge, cause);
             outOfRoom = true;
-            merge.setAborted();
             return new MergePolicy.MergeAbortedException(String.valueOf(cause.getMessage()));
         }
     }

@@ -233,12 +233,19 @@ public final class ShardWriter implements Closeable {
 
     /** Returns once the segments so far are merged into at most this many, and admitted. Other calls go on meanwhile. */
     public void forceMerge(int maxSegments) throws IOException {
-        lucene.mergeNow(() -> writer.forceMerge(maxSegments, true));
+        mergeNow(() -> writer.forceMerge(maxSegments, true));
     }
 
     /** Like {@link #forceMerge}, for the segments that have over a tenth of their documents deleted. */
     public void expungeDeletes() throws IOException {
-        lucene.mergeNow(() -> writer.forceMergeDeletes(true));
+        mergeNow(() -> writer.forceMergeDeletes(true));
+    }
+
+    private void mergeNow(IORunnable merge) throws IOException {
+        lucene.mergeNow(() -> {
+            lucene.merges.awaitDropped();
+            merge.run();
+        });
     }
 
     public MarkerFiles markerFiles() {
