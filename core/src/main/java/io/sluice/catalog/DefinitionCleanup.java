@@ -13,17 +13,22 @@ import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
 import io.sluice.format.Stored;
+import io.sluice.history.Chronicle;
+import io.sluice.history.HistoryEntry;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Deletes the definitions that neither the catalog nor a log can name again. A shard's records never use an older version
- * than its latest checkpoint, so the checkpoints tell which are past. Any number may run at once. For fibers only.
+ * than its latest checkpoint, so the checkpoints tell which are past, along with any history. Any number may run at once. For fibers only.
  */
 public final class DefinitionCleanup {
     private final Fibers fibers;
@@ -60,31 +65,52 @@ public final class DefinitionCleanup {
         Map<String, Long> oldestInLogs = new HashMap<>();
         Map<String, Head> heads = new HashMap<>();
         List<String> unused = new ArrayList<>();
+        Set<String> beingRewound = catalog.holds().jobs().stream()
+                .flatMap(job -> job.prepared().stream())
+                .map(ShardId::indexUuid)
+                .collect(Collectors.toSet());
+        Map<String, Long> lowest = keys.stream()
+                .map(Keys::parseDefinitionKey)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toMap(Keys.DefinitionKey::indexUuid, Keys.DefinitionKey::version, Math::min));
         for (String key : keys) {
             Keys.DefinitionKey stored = Keys.parseDefinitionKey(key);
-            if (stored == null) continue;
+            if (stored == null || beingRewound.contains(stored.indexUuid())) continue;
             IndexMetadata index = catalog.byUuid(stored.indexUuid());
             boolean used = index != null
                     && (stored.version() >= index.mappingVersion()
                             ? new Definition.Id(stored.version(), stored.tag())
                                     .equals(index.definition().id())
                             : stored.version()
-                                    >= oldestInLogs.computeIfAbsent(index.uuid(), _ -> oldestInLogs(index, heads)));
+                                    >= oldestInLogs.computeIfAbsent(
+                                            index.uuid(),
+                                            uuid -> oldestInLogs(index, lowest.getOrDefault(uuid, 0L), heads)));
             if (!used) unused.add(key);
         }
         return unused;
     }
 
-    private long oldestInLogs(IndexMetadata index, Map<String, Head> heads) {
-        reads.run(
-                index.uuid(),
-                () -> published.put(
-                        index.uuid(),
-                        index.shardIds().stream()
-                                .mapToLong(shard -> publishedVersion(shard, heads))
-                                .min()
-                                .orElseThrow()));
+    private long oldestInLogs(IndexMetadata index, long lowestStored, Map<String, Head> heads) {
+        boolean hasHistory = index.definition().damage() != null || index.retentionMillis() > 0;
+        reads.run(index.uuid(), () -> {
+            long oldest = Long.MAX_VALUE;
+            // A history keeps an old version for days, and one shard that needs it spares the reads of the rest.
+            for (int i = 0; i < index.shards() && oldest > lowestStored; i++) {
+                if (hasHistory) oldest = Math.min(oldest, oldestInHistory(index.shard(i)));
+                if (oldest > lowestStored) oldest = Math.min(oldest, publishedVersion(index.shard(i), heads));
+            }
+            published.put(index.uuid(), oldest > lowestStored ? oldest : 0);
+        });
         return published.getOrDefault(index.uuid(), 0L);
+    }
+
+    /** With no waypoint yet, the first may be on its way. */
+    private long oldestInHistory(ShardId shard) {
+        return Stream.ofNullable(Chronicle.read(fibers, requests, shard))
+                .flatMap(history -> history.each(HistoryEntry.Waypoint.class))
+                .mapToLong(HistoryEntry.Waypoint::oldestMapping)
+                .findFirst()
+                .orElse(0);
     }
 
     /** A head that was read earlier can only give a lower version. So does 0, for a manifest that is gone by now. */

@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
@@ -30,6 +31,7 @@ public record IndexMetadata(
     public static final int MAX_SHARDS = 4096;
     public static final String GC_DELETES = "gc_deletes";
     public static final String DEFAULT_GC_DELETES = "60s";
+    public static final String HISTORY_RETENTION = "history.retention";
 
     /** The setting by which OpenSearch shows that an index is closed. */
     private static final String CLOSED = "verified_before_close";
@@ -103,6 +105,15 @@ public record IndexMetadata(
         return TimeValues.parse(GC_DELETES, settings().path(GC_DELETES).asText(DEFAULT_GC_DELETES));
     }
 
+    /** For how long it can be rewound, or 0. */
+    public long retentionMillis() {
+        JsonNode value = settings().path("history").path("retention");
+        return value.isTextual()
+                ? Math.max(
+                        0, TimeValues.parse(HISTORY_RETENTION, value.asText()).toMillis())
+                : 0;
+    }
+
     public IndexMetadata withClosed(boolean closed) {
         ObjectNode next = closed
                 ? settings().deepCopy().put(CLOSED, "true")
@@ -132,7 +143,7 @@ public record IndexMetadata(
                 nextName, nextUuid, nowMillis, shards, replicas, refreshMillis, definition.tagged(0), aliases);
     }
 
-    IndexMetadata with(Definition next) {
+    public IndexMetadata with(Definition next) {
         return new IndexMetadata(name, uuid, createdMillis, shards, replicas, refreshMillis, next, aliases);
     }
 

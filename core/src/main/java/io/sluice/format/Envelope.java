@@ -1,5 +1,6 @@
 package io.sluice.format;
 
+import com.github.luben.zstd.Zstd;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -21,12 +22,14 @@ public enum Envelope {
     SNAPSHOT('S'),
     PINS('P'),
     BORROWED('R'),
+    HISTORY('Y'),
     JOB('J'),
     JOB_PART('K'),
     ROLL('V'),
     LOG_LENGTHS('W');
 
     private static final int HEADER_BYTES = 4;
+    private static final int PACKING_LEVEL = 1;
 
     private final char letter;
 
@@ -54,6 +57,16 @@ public enum Envelope {
             throw new CorruptDataException("the " + kind() + " fails its checksum");
         Formats.learnOfVersion(in.format());
         return in;
+    }
+
+    /** For a body that is one compressed frame. */
+    public byte[] wrapPacked(byte[] content) {
+        return wrap(out -> out.number(content.length).bytes(Zstd.compress(content, PACKING_LEVEL)));
+    }
+
+    public byte[] unwrapPacked(byte[] bytes) {
+        Decoder in = unwrap(bytes);
+        return Frames.unpack(in.count(), in.bytes(), "the contents of a " + kind());
     }
 
     /** Reads the start of an object, which cannot be checked. */

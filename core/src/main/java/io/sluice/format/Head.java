@@ -5,6 +5,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,8 @@ public record Head(
         long logStart,
         long logEnd,
         List<Entry> entries,
-        List<Forfeit> forfeits) {
+        List<Forfeit> forfeits,
+        List<Unarchived> unarchived) {
     public static final long LOG_OPEN = -1;
 
     /**
@@ -83,8 +85,20 @@ public record Head(
         }
     }
 
+    /** The stored slots that may have records of a term which its shard's history lacks. They are kept for whoever has the shard. */
+    public record Unarchived(ShardId shard, long term, Owner.LogRange log) {
+        private static Unarchived readFrom(Decoder in) {
+            return new Unarchived(ShardId.readFrom(in), in.number(), Owner.LogRange.readFrom(in));
+        }
+
+        private void writeTo(Encoder out) {
+            shard.writeTo(out);
+            log.writeTo(out.number(term));
+        }
+    }
+
     public static Head empty(String writer) {
-        return new Head(writer, 0, false, 0, LOG_OPEN, List.of(), List.of());
+        return new Head(writer, 0, false, 0, LOG_OPEN, List.of(), List.of(), List.of());
     }
 
     public @Nullable Entry entry(ShardId shard) {
@@ -107,31 +121,45 @@ public record Head(
                 .orElse(null);
     }
 
-    /** No takeover can need an earlier slot. */
+    public Owner.@Nullable LogRange unarchived(ShardId shard, long term) {
+        for (Unarchived each : unarchived) {
+            if (each.shard().equals(shard) && each.term() == term) return each.log();
+        }
+        return null;
+    }
+
+    /** No takeover and no history can need an earlier slot. */
     public long firstSlotKept() {
-        return forfeits.stream()
-                .map(Forfeit::log)
-                .filter(Objects::nonNull)
+        return Stream.concat(
+                        forfeits.stream().map(Forfeit::log).filter(Objects::nonNull),
+                        unarchived.stream().map(Unarchived::log))
                 .mapToLong(Owner.LogRange::from)
                 .reduce(logStart, Math::min);
     }
 
     public Head next(long nextLogStart, List<Entry> nextEntries, List<Forfeit> nextForfeits) {
-        return new Head(writer, counter + 1, false, nextLogStart, LOG_OPEN, nextEntries, nextForfeits);
+        return new Head(writer, counter + 1, false, nextLogStart, LOG_OPEN, nextEntries, nextForfeits, unarchived);
+    }
+
+    public Head keeping(List<Unarchived> next) {
+        return new Head(writer, counter, sealed, logStart, logEnd, entries, forfeits, next);
     }
 
     public Head seal(long nextLogEnd) {
-        return new Head(writer, counter + 1, true, logStart, nextLogEnd, entries, forfeits);
+        return new Head(writer, counter + 1, true, logStart, nextLogEnd, entries, forfeits, unarchived);
     }
 
     public byte[] encode() {
-        return Envelope.HEAD.wrap(out -> out.string(writer)
-                .number(counter)
-                .flag(sealed)
-                .number(logStart)
-                .number(logEnd + 1)
-                .list(entries, Entry::writeTo)
-                .list(forfeits, Forfeit::writeTo));
+        return Envelope.HEAD.wrap(out -> {
+            out.string(writer)
+                    .number(counter)
+                    .flag(sealed)
+                    .number(logStart)
+                    .number(logEnd + 1)
+                    .list(entries, Entry::writeTo)
+                    .list(forfeits, Forfeit::writeTo);
+            if (!unarchived.isEmpty()) out.list(unarchived, Unarchived::writeTo);
+        });
     }
 
     public static Head decode(byte[] bytes) {
@@ -143,6 +171,7 @@ public record Head(
                 in.number(),
                 in.number() - 1,
                 in.list(Entry::readFrom),
-                in.format() == 1 ? List.of() : in.list(Forfeit::readFrom));
+                in.format() == 1 ? List.of() : in.list(Forfeit::readFrom),
+                in.remaining() == 0 ? List.of() : in.list(Unarchived::readFrom));
     }
 }

@@ -1,12 +1,9 @@
 package io.sluice.format;
 
-import com.github.luben.zstd.Zstd;
-import io.sluice.binary.Decoder;
 import io.sluice.error.SluiceException;
 
 /** The object for a job's order, or for a part that it stores for itself. */
 public final class JobPart {
-    private static final int LEVEL = 1;
 
     private JobPart() {}
 
@@ -16,11 +13,10 @@ public final class JobPart {
                     413,
                     "content_too_long_exception",
                     "the job has too many matches to store. Split it by a range or by routing");
-        return Envelope.JOB_PART.wrap(out -> out.number(content.length).bytes(Zstd.compress(content, LEVEL)));
+        return Envelope.JOB_PART.wrapPacked(content);
     }
 
     public static byte[] decode(byte[] object) {
-        Decoder in = Envelope.JOB_PART.unwrap(object);
-        return Frames.unpack(in.count(), in.bytes(), "a job's contents");
+        return Envelope.JOB_PART.unwrapPacked(object);
     }
 }

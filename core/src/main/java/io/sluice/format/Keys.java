@@ -15,6 +15,7 @@ public final class Keys {
     public static final String SNAPSHOTS = "snapshots/";
     public static final String WRITERS = "writers/";
     public static final String SHARDS = "shards/";
+    public static final String CHAPTERS = "chapters/";
     public static final String BEGUN = "begun/";
     public static final String JOBS = "jobs/";
     public static final String PROBES = "probes/";
@@ -29,6 +30,9 @@ public final class Keys {
     private static final Pattern OF_SHARD =
             Pattern.compile("shards/([\\w-]{1,64}\\.\\d{1,9})/segments/(\\d{1,18})-(\\d{1,18})");
 
+    private static final Pattern OF_CHAPTER =
+            Pattern.compile("chapters/([\\w-]{1,64}\\.\\d{1,9})/(\\d{1,18})-(\\d{1,18})");
+    private static final Pattern OF_HISTORY = Pattern.compile("shards/([\\w-]{1,64}\\.\\d{1,9})/history");
     private static final Pattern OF_DEFINITION =
             Pattern.compile("definitions/([\\w-]{1,64})/(\\d{1,18})-(\\p{XDigit}{16})");
 
@@ -43,7 +47,7 @@ public final class Keys {
     /** A key under {@code writers/}. A head's number is 0. */
     public record WriterKey(String writer, Kind kind, long number) {}
 
-    /** A key under a shard's {@code segments/}, with the term that wrote it. */
+    /** A key under a shard's {@code segments/}, or one of its chapters, with the term that wrote it. */
     public record SegmentKey(ShardId shard, long term, long number) {}
 
     public record DefinitionKey(String indexUuid, long version, long tag) {}
@@ -75,6 +79,24 @@ public final class Keys {
 
     public static String borrowed(ShardId shard) {
         return shard(shard) + "borrowed";
+    }
+
+    public static String history(ShardId shard) {
+        return shard(shard) + "history";
+    }
+
+    public static @Nullable ShardId parseHistoryKey(String key) {
+        Matcher match = OF_HISTORY.matcher(key);
+        return match.matches() ? ShardId.parse(match.group(1)) : null;
+    }
+
+    /** They lie apart from the shard's other objects, which are listed for all shards in each round of cleanup. */
+    public static String chapters(ShardId shard) {
+        return CHAPTERS + shard + "/";
+    }
+
+    public static String chapter(ShardId shard, long term, long number) {
+        return chapters(shard) + term + "-" + number;
     }
 
     public static String snapshot(String uuid) {
@@ -127,7 +149,7 @@ public final class Keys {
     }
 
     public static @Nullable SegmentKey parseSegmentKey(String key) {
-        Matcher match = OF_SHARD.matcher(key);
+        Matcher match = (key.startsWith(CHAPTERS) ? OF_CHAPTER : OF_SHARD).matcher(key);
         return match.matches()
                 ? new SegmentKey(
                         ShardId.parse(match.group(1)), Long.parseLong(match.group(2)), Long.parseLong(match.group(3)))

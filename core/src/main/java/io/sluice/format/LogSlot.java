@@ -39,8 +39,38 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
         Native.load();
     }
 
-    /** One record. Only the shard's primary can read its payload. */
-    public record Item(ShardId shard, long term, byte[] payload) {}
+    /**
+     * One record. Only the shard's primary can read its payload.
+     *
+     * @param stampMillis the primary's clock as it applied the record, or 0 if its index keeps no history
+     */
+    public record Item(ShardId shard, long term, byte[] payload, long stampMillis) {
+        /** It marks an item with a stamp, where one without has its term. */
+        private static final long STAMPED = 0;
+
+        public Item(ShardId shard, long term, byte[] payload) {
+            this(shard, term, payload, 0);
+        }
+
+        public boolean isStamped() {
+            return stampMillis != 0;
+        }
+
+        private static Item readFrom(Decoder in) {
+            ShardId shard = ShardId.readFrom(in);
+            long first = in.number();
+            return first == STAMPED
+                    ? new Item(shard, in.number(), in.bytes(), in.number())
+                    : new Item(shard, first, in.bytes());
+        }
+
+        private void writeTo(Encoder out) {
+            shard.writeTo(out);
+            if (isStamped()) out.number(STAMPED);
+            out.number(term).bytes(payload);
+            if (isStamped()) out.number(stampMillis);
+        }
+    }
 
     /** One that says nothing of the slots before it. */
     public LogSlot(boolean seal, List<Item> items) {
@@ -63,12 +93,7 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
     }
 
     public byte[] encode() {
-        byte[] plain = new Encoder()
-                .list(items, (item, out) -> {
-                    item.shard.writeTo(out);
-                    out.number(item.term).bytes(item.payload);
-                })
-                .toBytes();
+        byte[] plain = new Encoder().list(items, Item::writeTo).toBytes();
         int level = plain.length < LOAD_BYTES ? LEVEL : LEVEL_IN_A_LOAD;
         byte[] packed = plain.length < LEAST_PACKED_BYTES ? plain : Zstd.compress(plain, level);
         return Envelope.LOG.wrap(out -> {
@@ -88,10 +113,7 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
         int plainLength = in.format() == 1 ? 0 : in.count();
         Decoder records =
                 plainLength == 0 ? in : new Decoder(Frames.unpack(plainLength, in.bytes(), "a log slot's records"));
-        return new LogSlot(
-                seal,
-                records.list(_ -> new Item(ShardId.readFrom(records), records.number(), records.bytes())),
-                storedBelow);
+        return new LogSlot(seal, records.list(Item::readFrom), storedBelow);
     }
 
     private static long readStoredBelow(boolean seal, Decoder in) {

@@ -20,17 +20,19 @@ public record Owner(long term, String writer, Base base) {
      * @param log the slots to replay on top of the checkpoint, or null after a release
      * @param copies as in that checkpoint's head entry, and so is {@code leaving}
      * @param givenUp the keys of damaged slots that an operator has told the replay to do without
+     * @param rewind what a rewound shard replays in place of a log, until a term has published
      */
     public record Base(
             @Nullable Pointer checkpoint,
             @Nullable LogRange log,
             List<String> copies,
             List<String> leaving,
-            List<String> givenUp) {
+            List<String> givenUp,
+            @Nullable Rewind rewind) {
         public static final Base EMPTY = new Base(null, null, List.of(), List.of());
 
         public Base(@Nullable Pointer checkpoint, @Nullable LogRange log, List<String> copies, List<String> leaving) {
-            this(checkpoint, log, copies, leaving, List.of());
+            this(checkpoint, log, copies, leaving, List.of(), null);
         }
 
         public static Base of(Head.Entry entry, @Nullable LogRange log) {
@@ -40,21 +42,34 @@ public record Owner(long term, String writer, Base base) {
 
     /** The slots from {@code from} up to {@code to}, which is the seal unless the term was forfeited. */
     public record LogRange(String writer, long from, long to) {
-        static LogRange readFrom(Decoder in) {
+        public LogRange startingAt(long slot) {
+            return new LogRange(writer, slot, to);
+        }
+
+        /** With another range of the same log, and all between them. */
+        public LogRange joining(@Nullable LogRange other) {
+            return other == null ? this : new LogRange(writer, Math.min(from, other.from), Math.max(to, other.to));
+        }
+
+        public static LogRange readFrom(Decoder in) {
             return new LogRange(in.string(), in.number(), in.number());
         }
 
-        void writeTo(Encoder out) {
+        public void writeTo(Encoder out) {
             out.string(writer).number(from).number(to);
         }
     }
+
+    /** Another shard's chapters, of which the last counts up to its first record with a later stamp. */
+    public record Rewind(List<String> chapters, long untilMillis) {}
 
     public boolean isTombstone() {
         return writer.equals(TOMBSTONE);
     }
 
     public Owner givingUp(List<String> slots) {
-        return new Owner(term, writer, new Base(base.checkpoint, base.log, base.copies, base.leaving, slots));
+        return new Owner(
+                term, writer, new Base(base.checkpoint, base.log, base.copies, base.leaving, slots, base.rewind));
     }
 
     public byte[] encode() {
@@ -65,7 +80,8 @@ public record Owner(long term, String writer, Base base) {
                     .optional(base.log, LogRange::writeTo)
                     .strings(base.copies)
                     .strings(base.leaving);
-            if (!base.givenUp.isEmpty()) out.strings(base.givenUp);
+            if (!base.givenUp.isEmpty() || base.rewind != null) out.strings(base.givenUp);
+            if (base.rewind != null) out.strings(base.rewind.chapters).number(base.rewind.untilMillis);
         });
     }
 
@@ -79,6 +95,7 @@ public record Owner(long term, String writer, Base base) {
                         in.optional(LogRange::readFrom),
                         in.strings(),
                         in.strings(),
-                        in.remaining() == 0 ? List.of() : in.strings()));
+                        in.remaining() == 0 ? List.of() : in.strings(),
+                        in.remaining() == 0 ? null : new Rewind(in.strings(), in.number())));
     }
 }

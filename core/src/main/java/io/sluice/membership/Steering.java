@@ -140,6 +140,7 @@ final class Steering {
         if (node.surroundings().catalogVersion() != fedVersion) {
             fedVersion = node.surroundings().catalogVersion();
             planner.onCatalog(node.surroundings().shards());
+            planner.onLenders(node.surroundings().lenders());
         }
         Layout before = planner.layout();
         LayoutDelta delta = planner.plan(poller.now());

@@ -2,6 +2,7 @@ package io.sluice.membership;
 
 import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,6 +18,11 @@ public interface Surroundings {
 
     /** Every shard that should exist, in a fixed order, with its number of replicas. */
     Map<ShardId, Integer> shards();
+
+    /** By uuid, the indices among whose files each restored, cloned or rewound one started. */
+    default Map<String, List<String>> lenders() {
+        return Map.of();
+    }
 
     /** The store requests a second that this node may use. */
     void onShare(double requestsPerSecond);

@@ -13,7 +13,6 @@ import io.sluice.replication.publish.Writer;
 import io.sluice.replication.publish.WriterFigures;
 import io.sluice.replication.takeover.Takeover;
 import io.sluice.replication.takeover.Witnesses;
-import io.sluice.snapshot.PinnedShard;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -69,11 +68,11 @@ public final class Replication {
                                     .flag(running == null || Farewells.accept(node, running, from))
                                     .toBytes();
                         }));
-        PinRequests pins = new PinRequests(node.fibers(), shard -> {
-            Writer running = runningWriter();
-            return running == null ? null : running.tenure(shard);
-        });
-        node.transport().register(PinnedShard.PIN, (_, request) -> node.fibers().supply(() -> pins.answer(request)));
+        new TenureRequests(node, shard -> {
+                    Writer running = runningWriter();
+                    return running == null ? null : running.tenure(shard);
+                })
+                .register();
         node.cluster().onChange(_ -> node.fibers().start(this::followLayout));
         followLayout();
     }

@@ -5,7 +5,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A node's disk and indexing side, as replication sees it. Methods may block, and run on worker threads. */
-public interface ShardHost {
+public interface ShardHost extends Annalist {
     /** Opens the shard's folder, keeping whatever it holds. A shard is open at most once at a time. */
     ShardStorage open(ShardId shard) throws IOException;
 
@@ -18,6 +18,11 @@ public interface ShardHost {
      * @param base null for a new shard
      */
     Primary promote(ShardId shard, long term, @Nullable Snapshot base, PrimaryLink link) throws IOException;
+
+    /** Gives the shard a borrowed file without a download, if another shard on this disk has it, and says whether it has. */
+    default boolean share(ShardId shard, IndexFile borrowed) throws IOException {
+        return false;
+    }
 
     /** Whether the shard's index is known to be deleted, which is final. It does not block. */
     boolean isDeleted(ShardId shard);

@@ -7,7 +7,6 @@ import io.sluice.format.Extent;
 import io.sluice.format.Manifest;
 import io.sluice.format.Pointer;
 import io.sluice.format.StoredFile;
-import io.sluice.transport.Transport;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,8 +16,6 @@ import java.util.stream.Stream;
  * @param keys every object that it uses, the one with its manifest included
  */
 public record PinnedShard(Pointer checkpoint, List<String> keys) {
-    /** A snapshot's uuid and a shard, for its primary. The reply is an optional {@code PinnedShard}: none if it is not there. */
-    public static final Transport.Action PIN = new Transport.Action("snapshot.pin", Transport.Lane.CONTROL);
 
     public static PinnedShard of(Manifest manifest, Pointer checkpoint) {
         return new PinnedShard(

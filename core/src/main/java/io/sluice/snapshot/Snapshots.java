@@ -16,6 +16,7 @@ import io.sluice.catalog.SnapshotEntry;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Keys;
+import io.sluice.id.Uuids;
 import io.sluice.runtime.Fibers;
 import io.sluice.transport.Transport;
 import java.util.List;
@@ -106,8 +107,7 @@ public final class Snapshots {
     }
 
     private void store(Holds.Job job, List<IndexMetadata> indices) {
-        Map<String, List<PinnedShard>> pinned =
-                new Pinning(fibers, transport, cluster, job.id(), () -> jobs.isWanted(job)).pin(indices);
+        Map<String, List<PinnedShard>> pinned = primariesFor(job).pin(indices);
         // Read after the checkpoints were made, so that each mapping has every field that they use.
         Catalog latest = fibers.await(catalogs.refresh());
         Jobs.requireListed(latest, job);
@@ -120,8 +120,21 @@ public final class Snapshots {
         PinList.store(fibers, requestsFor(job), job.id(), content);
     }
 
+    PrimaryCalls primariesFor(Holds.Job job) {
+        return new PrimaryCalls(fibers, transport, cluster, job.id(), () -> jobs.isWanted(job));
+    }
+
+    /** For a question that needs nothing kept. */
+    PrimaryCalls primaries() {
+        return new PrimaryCalls(fibers, transport, cluster, Uuids.next(fibers.random()), () -> true);
+    }
+
+    public Branches branches() {
+        return new Branches(fibers, catalogs, jobs, this);
+    }
+
     /** A client is waiting, so a store that keeps failing ends the job, with the cause. */
-    private Requests requestsFor(Holds.Job job) {
+    Requests requestsFor(Holds.Job job) {
         StoreHealth health = bucket.health();
         return bucket.requests(Priority.URGENT, () -> jobs.isWanted(job))
                 .givingUp((_, _) -> health.stuckWrite(STORE_PATIENCE_MILLIS) != null
@@ -168,7 +181,8 @@ public final class Snapshots {
             return jobs.run(job, trial, () -> {
                 Restoration restoration = new Restoration(fibers, requestsFor(job));
                 List<Holds.Loan> loans = indices.stream()
-                        .map(restored -> restoration.prepare(restored.source(), restored.index()))
+                        .map(restored -> restoration.prepare(
+                                Restoration.Origin.at(restored.source().shards()), restored.index()))
                         .toList();
                 return catalog -> {
                     Catalog next = checked.apply(catalog);
@@ -179,16 +193,18 @@ public final class Snapshots {
         });
     }
 
-    /** The fiber that, while this node is the controller, gives up jobs whose nodes have died, and cleans up. */
+    /** The fiber that, while this node is the controller, gives up jobs whose nodes have died, keeps the schedules and cleans up. */
     public void tend(BooleanSupplier isController, long graceMillis) {
         Requests requests = bucket.requests(Priority.CLEANUP, () -> true);
         Chores<String> chores = requests.chores(0, graceMillis);
         Chores<String> lists = requests.chores(Chores.SHORT_MILLIS, graceMillis);
         Deletions deletions = requests.deletions();
+        SnapshotSchedule schedule = new SnapshotSchedule(fibers, catalogs, this, graceMillis);
         for (long sweptAt = fibers.millis(), rounds = 0; ; ) {
             fibers.sleep(ORPHANS_EVERY_MILLIS);
             if (!isController.getAsBoolean()) continue;
             jobs.endOrphans();
+            schedule.tend();
             if (fibers.millis() - sweptAt < graceMillis) continue;
             sweptAt = fibers.millis();
             long round = rounds++;
@@ -242,7 +258,7 @@ public final class Snapshots {
     }
 
     /** What callers do next may take long, and must not hold up the protocol. */
-    private <T> CompletableFuture<T> offFiber(Supplier<T> body) {
+    <T> CompletableFuture<T> offFiber(Supplier<T> body) {
         return fibers.supply(() -> {
                     try {
                         return body.get();

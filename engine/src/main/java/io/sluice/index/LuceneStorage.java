@@ -136,6 +136,11 @@ public final class LuceneStorage implements ShardStorage {
         return intake.has(file);
     }
 
+    /** As {@link FileIntake#link}. */
+    public boolean link(IndexFile file, LuceneStorage other) throws IOException {
+        return intake.link(file, other.folder);
+    }
+
     @Override
     public Download download(IndexFile file, int stripes) throws IOException {
         return intake.download(file, stripes);

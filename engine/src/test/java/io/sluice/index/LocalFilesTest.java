@@ -92,6 +92,27 @@ class LocalFilesTest {
         return folder.resolve(file.name());
     }
 
+    @Test
+    void aSharedFileOutlivesItsLenderAndIsNeverWrittenThrough(@TempDir Path elsewhere) throws IOException {
+        IndexFile file = receiveLarge();
+        LuceneStorage borrower = LuceneStorage.open(elsewhere, resources, damage::add);
+        assertThat(borrower.link(new IndexFile(file.name(), LARGE, file.checksum() + 1), storage))
+                .isFalse();
+        assertThat(borrower.link(file, storage)).isTrue();
+        assertThat(Files.isSameFile(pathOf(file), elsewhere.resolve(file.name())))
+                .isTrue();
+
+        // After a restart, the lender takes its file for the start of a longer one.
+        storage.close();
+        open();
+        assertThat(receive(Shards.describe(file.name(), content(2 * LARGE)), 2 * LARGE))
+                .isZero();
+        assertThat(elsewhere.resolve(file.name())).hasBinaryContent(content(LARGE));
+        assertThat(borrower.has(file)).isTrue();
+        borrower.close();
+        assertThat(damage).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1000, LARGE})
     void aDownloadResumesInThisProcessAndTheNext(int length) throws IOException {

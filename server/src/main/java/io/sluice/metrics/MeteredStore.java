@@ -99,6 +99,7 @@ public record MeteredStore(BlobStore store, Priority priority, MeterRegistry met
         if (ofWriter != null) return label(ofWriter.kind());
         if (Keys.ROLL.contains(key)) return "members";
         if (key.startsWith(Keys.JOBS)) return "job";
+        if (key.startsWith(Keys.CHAPTERS) || Keys.parseHistoryKey(key) != null) return "history";
         if (key.startsWith(Keys.BEGUN)) return "owner";
         if (!key.startsWith(Keys.SHARDS)) return key.equals(Keys.CATALOG) ? "catalog" : "probe";
         return Keys.parseSegmentKey(key) == null ? "owner" : "segment";

@@ -7,11 +7,13 @@ import io.sluice.error.Failures;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
+import io.sluice.shard.IndexFile;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
 import io.sluice.shard.Snapshot;
+import io.sluice.write.primary.Gists;
 import io.sluice.write.primary.Primaries;
 import java.io.IOException;
 import java.util.Map;
@@ -39,6 +41,9 @@ final class LuceneHost implements ShardHost {
     private final Map<ShardId, Object> folderLocks = new ConcurrentHashMap<>();
     private final Map<ShardId, LuceneStorage> opened = new ConcurrentHashMap<>();
 
+    /** A file that went bad in one of these would come back bad from a folder that shares it. */
+    private final Set<ShardId> damaged = ConcurrentHashMap.newKeySet();
+
     LuceneHost(
             ShardDisk disk,
             IndexResources resources,
@@ -58,10 +63,26 @@ final class LuceneHost implements ShardHost {
     @Override
     public ShardStorage open(ShardId shard) throws IOException {
         synchronized (lockOf(shard)) {
-            LuceneStorage storage = LuceneStorage.open(disk.folder(shard), resources, _ -> onDamage.accept(shard));
+            LuceneStorage storage = LuceneStorage.open(disk.folder(shard), resources, _ -> {
+                damaged.add(shard);
+                onDamage.accept(shard);
+            });
             opened.put(shard, storage);
             return storage;
         }
+    }
+
+    /** A shard borrows only from shards of its own number. */
+    @Override
+    public boolean share(ShardId shard, IndexFile borrowed) throws IOException {
+        LuceneStorage own = opened.get(shard);
+        if (own == null || damaged.contains(shard)) return false;
+        for (Map.Entry<ShardId, LuceneStorage> other : opened.entrySet()) {
+            if (other.getKey().number() == shard.number()
+                    && !other.getKey().equals(shard)
+                    && own.link(borrowed, other.getValue())) return true;
+        }
+        return false;
     }
 
     /** Deletes the shard's folder, unless it turns out to be in use. Only that shard's opening waits for it. */
@@ -69,6 +90,7 @@ final class LuceneHost implements ShardHost {
         synchronized (lockOf(shard)) {
             if (inUse.getAsBoolean()) return;
             opened.remove(shard);
+            damaged.remove(shard);
             disk.discard(shard);
         }
     }
@@ -113,6 +135,19 @@ final class LuceneHost implements ShardHost {
     public long refreshIntervalMillis(ShardId shard) {
         IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
         return index == null ? DEFAULT_REFRESH_MILLIS : index.refreshMillis();
+    }
+
+    @Override
+    public @Nullable Keeping keeping(ShardId shard) {
+        IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
+        if (index == null || index.definition().damage() != null) return null;
+        return new Keeping(
+                index.retentionMillis(), Gists.idOf(index.definition().id()));
+    }
+
+    @Override
+    public Gist gistOf(byte[] record) {
+        return Gists.of(record);
     }
 
     /** Neither a silent store nor a deleted index is this disk's fault, so they cancel the step and do not fail it. */

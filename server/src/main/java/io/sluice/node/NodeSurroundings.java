@@ -2,16 +2,19 @@ package io.sluice.node;
 
 import io.sluice.binary.Formats;
 import io.sluice.blob.Bucket;
+import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
 import io.sluice.membership.Surroundings;
 import io.sluice.runtime.Fibers;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +44,12 @@ record NodeSurroundings(Fibers fibers, Bucket bucket, SharedCatalog catalog, Sta
         for (IndexMetadata index : catalog.current().indices().values())
             index.shardIds().forEach(shard -> replicas.put(shard, index.replicas()));
         return replicas;
+    }
+
+    @Override
+    public Map<String, List<String>> lenders() {
+        return catalog.current().holds().loans().stream()
+                .collect(Collectors.toMap(Holds.Loan::borrower, Holds.Loan::lenders));
     }
 
     @Override

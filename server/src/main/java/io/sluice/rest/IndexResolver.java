@@ -126,7 +126,7 @@ public final class IndexResolver {
                 "this node cannot read the catalog of indices from the blob store, and nothing was done: " + why);
     }
 
-    private static IndexTarget single(Catalog catalog, String name) {
+    public static IndexTarget single(Catalog catalog, String name) {
         List<IndexTarget> targets = named(catalog, name);
         if (targets.size() == 1) return targets.getFirst();
         throw SluiceException.illegalArgument("alias [" + name + "] has more than one index associated with it "

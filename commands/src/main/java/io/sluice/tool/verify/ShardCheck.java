@@ -11,7 +11,10 @@ import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
 import io.sluice.format.StoredFile;
+import io.sluice.history.Chronicle;
+import io.sluice.history.HistoryEntry;
 import io.sluice.id.ShardId;
+import io.sluice.shard.Annalist;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.zip.CRC32C;
@@ -49,6 +52,40 @@ final class ShardCheck {
         if (entry != null) entry.merges().forEach(files -> files.forEach(file -> findings.referenced.add(file.key())));
         else if (owner.base().log() != null) checkLog(owner.base().log());
         if (checkpoint != null) checkDefinitions(checkCheckpoint(checkpoint, problems));
+        Owner.Rewind rewind = entry == null ? owner.base().rewind() : null;
+        if (rewind != null) rewind.chapters().forEach(this::checkChapter);
+        Chronicle history = checkpoint == null ? null : bucket.find(Keys.history(shard), Chronicle::decode);
+        if (history != null) findings.referenced.add(Keys.history(shard));
+        if (checkpoint != null
+                && history != null
+                && history.reaches(checkpoint.id().term()))
+            history.entries().forEach(each -> Findings.note(problems, () -> checkEntry(each, problems)));
+    }
+
+    private void checkEntry(HistoryEntry entry, Set<String> problems) {
+        switch (entry) {
+            case HistoryEntry.Waypoint point -> {
+                checkCheckpoint(point.checkpoint(), problems);
+                refer(point.mapping());
+            }
+            case HistoryEntry.Chapter chapter -> {
+                checkChapter(chapter.key());
+                chapter.mappings().forEach(use -> refer(use.mapping()));
+            }
+            case HistoryEntry.Unread unread -> checkLog(unread.log());
+            // That damage is past mending, and a rewind into it says so.
+            case HistoryEntry.Gap _ -> {}
+        }
+    }
+
+    private void refer(Annalist.MappingId mapping) {
+        findings.referenced.add(Keys.definition(shard.indexUuid(), mapping.version(), mapping.tag()));
+    }
+
+    private void checkChapter(String key) {
+        findings.referenced.add(key);
+        if (quick) bucket.stream(new Extent(key, 0, 1), (_, _, _) -> {});
+        else bucket.require(key, LogSlot::decode);
     }
 
     /** A replay uses the definition that each record names. Records that name one from before the checkpoint's are in the checkpoint. */

@@ -126,6 +126,7 @@ final class Goals {
                 .thenComparing(node -> !node.intended.contains(shard))
                 .thenComparing(node -> !node.holds(shard))
                 .thenComparing(node -> !node.stores(shard))
+                .thenComparing(node -> !shard.startsBeside(node))
                 .thenComparing(NodeState::isWriter)
                 .thenComparingInt(node -> node.intended.size())
                 .thenComparing(node -> node.name);
@@ -158,7 +159,8 @@ final class Goals {
         for (ShardState shard : group.shards) {
             if (shard.pin != Pin.NONE
                     || shard.goal().indexOf(from) < 1
-                    || shard.goal().contains(to)) continue;
+                    || shard.goal().contains(to)
+                    || shard.startsBeside(from)) continue;
             if ((shard.wantedReplicas > 1 && from.equals(deputy)) || shard.shuns(to) || !canHold(to, shard)) continue;
             List<NodeState> goal = new ArrayList<>(shard.goal());
             goal.remove(from);

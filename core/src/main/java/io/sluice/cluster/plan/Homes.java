@@ -16,6 +16,7 @@ final class Homes {
     static void house(ShardState shard, Collection<Group> groups) {
         if (groups.isEmpty()) return;
         Comparator<Group> preference = Comparator.comparingInt((Group group) -> -copiesIn(group, shard))
+                .thenComparingInt(group -> -Group.count(group.members, shard::startsBeside))
                 .thenComparingInt(group -> group.shards.size())
                 .thenComparingInt(group -> group.siblingsOf(shard));
         Group best = Collections.min(groups, preference);
@@ -42,6 +43,7 @@ final class Homes {
             if (heavy.shards.size() - light.shards.size() < 2) return;
             List<ShardState> movable = heavy.shards.stream()
                     .filter(shard -> shard.pin == Layout.Pin.NONE && shard.loans.isEmpty())
+                    .filter(shard -> shard.weighed || shard.lenders.isEmpty())
                     .toList();
             double limit = Math.max(1, scales.weight(heavy));
             Optional<ShardState> cheapest = movable.stream()

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,16 @@ public final class Planner {
             state.touch(shard);
             regroupSoon();
         });
+    }
+
+    /** A new shard that borrows files starts on the nodes that have them. The indices are given by uuid. */
+    public void onLenders(Map<String, List<String>> byBorrower) {
+        for (ShardState shard : state.shards.values()) {
+            shard.lenders = byBorrower.getOrDefault(shard.id.indexUuid(), List.of()).stream()
+                    .map(lender -> state.shards.get(new ShardId(lender, shard.id.number())))
+                    .filter(Objects::nonNull)
+                    .toList();
+        }
     }
 
     /** A node has joined or returned. If it has restarted, call {@link #onGone} first. */

@@ -32,6 +32,9 @@ final class ShardState {
     /** Nodes of other groups that are to hold replicas beyond the wanted ones, because it is hot. */
     final List<NodeState> loans = new ArrayList<>();
 
+    /** The shards whose files it started with. */
+    List<ShardState> lenders = List.of();
+
     @Nullable
     Group home;
 
@@ -87,6 +90,11 @@ final class ShardState {
     /** How many of its goal's nodes are search-only. */
     int searchers() {
         return Group.count(goal, node -> node.searchOnly);
+    }
+
+    /** Whether it is new, and that node has most of its files already. */
+    boolean startsBeside(NodeState node) {
+        return !weighed && !lenders.isEmpty() && lenders.stream().anyMatch(node::holds);
     }
 
     boolean isMeantToLead(NodeState node) {

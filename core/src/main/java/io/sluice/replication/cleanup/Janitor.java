@@ -5,6 +5,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Chores;
 import io.sluice.blob.Deletions;
+import io.sluice.blob.Errand;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
@@ -33,11 +34,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Removes the packs and logs of dead writers, and those objects of deleted shards that nothing pins. Heads, seals and owners stay. */
 public final class Janitor {
     /** A slot with a record is longer. */
     private static final int SEAL_BYTES = LogSlot.SEAL.encode().length;
+
+    private static final int CHAPTER_PAGES_PER_ROUND = 10;
 
     private final NodeContext node;
     private final Requests requests;
@@ -58,6 +62,7 @@ public final class Janitor {
     private final Deletions deletions;
 
     private Set<String> suspects = Set.of();
+    private @Nullable String nextChapters;
 
     public Janitor(NodeContext node) {
         this.node = node;
@@ -73,6 +78,7 @@ public final class Janitor {
     public void sweep(Predicate<ShardId> inCatalog) {
         steps.run("dead writers", this::sweepWriters);
         steps.run("deleted shards", () -> sweepDeletedShards(inCatalog));
+        steps.run("chapters", () -> sweepChapters(inCatalog));
         steps.run("unfinished uploads", () -> abortUploads(ofDeletedShards(inCatalog)));
     }
 
@@ -167,18 +173,43 @@ public final class Janitor {
         List<String> garbage = requests.list(Keys.SHARDS).stream()
                 .filter(ofDeletedShards(inCatalog))
                 .toList();
-        retired.retainAll(garbage.stream()
-                .map(key -> Objects.requireNonNull(Keys.parseSegmentKey(key)).shard())
-                .collect(Collectors.toSet()));
-        new UploadNotes(requests, items, deletions).deleteWithTheirUploads(pins.unpinned(garbage));
+        retired.retainAll(garbage.stream().map(Janitor::shardOf).collect(Collectors.toSet()));
+        Map<Boolean, List<String>> byPinnable =
+                garbage.stream().collect(Collectors.partitioningBy(key -> Keys.parseSegmentKey(key) != null));
+        deletions.delete(byPinnable.getOrDefault(false, List.of()));
+        new UploadNotes(requests, items, deletions)
+                .deleteWithTheirUploads(pins.unpinned(byPinnable.getOrDefault(true, List.of())));
+    }
+
+    /** A month's history of a large index has millions of chapters, so each round lists only some more of them. */
+    private void sweepChapters(Predicate<ShardId> inCatalog) {
+        Predicate<String> ofDeletedShard = ofDeletedShards(inCatalog);
+        int pages = 0;
+        do {
+            String from = nextChapters;
+            // A place that the store no longer knows must not be asked for again.
+            nextChapters = null;
+            BlobStore.Page page = requests.send(
+                    new Errand(Errand.Verb.LIST, Keys.CHAPTERS, 0), store -> store.list(Keys.CHAPTERS, from));
+            nextChapters = page.continuation();
+            deletions.delete(pins.unpinned(page.entries().stream()
+                    .map(BlobStore.Entry::key)
+                    .filter(ofDeletedShard)
+                    .toList()));
+        } while (nextChapters != null && ++pages < CHAPTER_PAGES_PER_ROUND);
+    }
+
+    /** Null for a key that stays when its shard is deleted. */
+    private static @Nullable ShardId shardOf(String key) {
+        Keys.SegmentKey segment = Keys.parseSegmentKey(key);
+        return segment == null ? Keys.parseHistoryKey(key) : segment.shard();
     }
 
     private Predicate<String> ofDeletedShards(Predicate<ShardId> inCatalog) {
         Set<ShardId> seen = new HashSet<>();
         return key -> {
-            Keys.SegmentKey segment = Keys.parseSegmentKey(key);
-            if (segment == null || inCatalog.test(segment.shard())) return false;
-            ShardId shard = segment.shard();
+            ShardId shard = shardOf(key);
+            if (shard == null || inCatalog.test(shard)) return false;
             if (!retired.contains(shard) && seen.add(shard))
                 items.run(Keys.owner(shard), () -> {
                     if (isRetired(shard)) retired.add(shard);

@@ -3,6 +3,7 @@ package io.sluice.replication.follow;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.Priority;
 import io.sluice.blob.StoreHealth;
+import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.Pointer;
 import io.sluice.format.StoredFile;
@@ -11,6 +12,7 @@ import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.shard.ShardStorage;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -134,7 +136,7 @@ final class CheckpointLoader {
         }
         if (!missing.isEmpty()) {
             merges.handOver(missing);
-            missing = downloader.missing(missing);
+            missing = unshared(downloader.missing(missing));
             long bytes =
                     missing.stream().mapToLong(stored -> stored.file().length()).sum();
             fetchedWhenDone = downloader.bytesFetched() + bytes;
@@ -148,6 +150,22 @@ final class CheckpointLoader {
             storage.serve(manifest.id(), manifest.snapshot());
         });
         drop(slices.headMap(manifest.id(), true));
+    }
+
+    /** A borrowed file may be on this disk already, in the folder of the shard that it came from. */
+    private List<StoredFile> unshared(List<StoredFile> missing) {
+        if (missing.stream().noneMatch(this::isBorrowed)) return missing;
+        return node.fibers().call(() -> {
+            List<StoredFile> left = new ArrayList<>();
+            for (StoredFile stored : missing) {
+                if (!isBorrowed(stored) || !node.host().share(shard, stored.file())) left.add(stored);
+            }
+            return left;
+        });
+    }
+
+    private boolean isBorrowed(StoredFile stored) {
+        return !Keys.isPack(stored.key()) && !stored.key().startsWith(Keys.shard(shard));
     }
 
     private void fetch(List<StoredFile> files, Priority priority, BooleanSupplier wanted) {

@@ -194,24 +194,17 @@ final class Checkpoints {
     }
 
     /** Stores the manifest again under the shard, with those of its files that are in packs. One pinned pack would keep all later ones. */
-    PinnedShard storeOutsidePacks(Manifest manifest) {
+    PinnedShard storeOutsidePacks(Manifest manifest, Priority priority) {
         List<IndexFile> packed = manifest.files().stream()
                 .filter(stored -> Keys.isPack(stored.key()))
                 .map(StoredFile::file)
                 .toList();
-        return objects.store(Priority.MERGE, bundle -> {
+        return objects.store(priority, bundle -> {
             Map<IndexFile, StoredFile> copies = new HashMap<>();
             bundle.addFiles(storage, packed).forEach(stored -> copies.put(stored.file(), stored));
             Manifest alone = manifest.movedTo(shard, stored -> copies.getOrDefault(stored.file(), stored));
             return PinnedShard.of(alone, bundle.addManifest(alone, bundle.length()));
         });
-    }
-
-    /** The objects outside packs that a held or later checkpoint may use. */
-    Set<String> inUse() {
-        Set<String> keys = new HashSet<>(retention.known());
-        garbage().forEach(keys::remove);
-        return keys;
     }
 
     /** The shard's objects that no held checkpoint uses and no later one can. */

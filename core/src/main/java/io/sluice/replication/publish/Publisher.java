@@ -135,6 +135,7 @@ final class Publisher {
             if (old.term() > forgottenTerms.getOrDefault(old.shard(), 0L)) entries.put(old.shard(), old);
         }
         List<Head.Forfeit> forfeits = takeForfeits();
+        List<Head.Unarchived> unarchived = unarchived();
         forgottenTerms.clear();
         List<Manifest> manifests = new ArrayList<>();
         for (Tenure tenure : writer.tenures()) {
@@ -146,7 +147,8 @@ final class Publisher {
             entries.put(tenure.shard(), entry);
             manifests.add(Objects.requireNonNull(tenure.checkpoints().newest()).manifest());
         }
-        Head next = head().next(logStart(), List.copyOf(entries.values()), forfeits);
+        Head next =
+                head().next(logStart(), List.copyOf(entries.values()), forfeits).keeping(unarchived);
         long packsNamed = writer.packer().firstUnstagedPack();
         if (proposed.keySet().stream().anyMatch(tenure -> tenure.checkpoints().hasUnpublished()))
             hints.announcePacks(next);
@@ -163,6 +165,21 @@ final class Publisher {
         proposed.forEach(Tenure::onPublished);
         hints.announceHead(next, manifests, sentAt);
         changes.announce();
+    }
+
+    /** What a term has left stays until a successor has settled. */
+    private List<Head.Unarchived> unarchived() {
+        List<Head.Unarchived> all = new ArrayList<>();
+        for (Head.Unarchived old : head().unarchived()) {
+            Tenure tenure = writer.tenure(old.shard());
+            if ((tenure == null || tenure.term() != old.term())
+                    && old.term() > forgottenTerms.getOrDefault(old.shard(), 0L)) all.add(old);
+        }
+        for (Tenure tenure : writer.tenures()) {
+            Head.Unarchived own = tenure.history().unarchived();
+            if (own != null) all.add(own);
+        }
+        return List.copyOf(all);
     }
 
     /** One without a log serves only until the owner record moves on, so a shard that fails again and again leaves one. */

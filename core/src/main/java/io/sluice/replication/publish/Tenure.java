@@ -1,6 +1,7 @@
 package io.sluice.replication.publish;
 
 import io.sluice.blob.GiveUp;
+import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
@@ -13,8 +14,10 @@ import io.sluice.shard.DeposedException;
 import io.sluice.shard.Primary;
 import io.sluice.shard.ShardStorage;
 import io.sluice.snapshot.PinnedShard;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,6 +44,7 @@ public final class Tenure {
     private final Visibility visibility;
     private final Signal wake;
     private final Rounds rounds;
+    private final HistoryKeeper history;
     private final UnpublishedRecords unpublished;
     private final PublishTimes publishTimes = new PublishTimes();
     private final Departure departure = new Departure();
@@ -72,6 +76,7 @@ public final class Tenure {
         this.wake = new Signal(node.fibers());
         this.unpublished = new UnpublishedRecords(writer.log(), shard);
         this.rounds = new Rounds(node.fibers(), wake);
+        this.history = new HistoryKeeper(node, writer, this, shard, term);
     }
 
     /** Stops writes, publishes a final checkpoint marked as released, and ends. */
@@ -85,14 +90,34 @@ public final class Tenure {
      * what keeps the objects. Throws {@link CancellationException} if the tenure ends first.
      */
     public PinnedShard pin() {
-        if (state != NodeStatus.PrimaryState.ACTIVE || over)
-            throw new CancellationException("the primary is not active");
-        Rounds.Settled settled = rounds.awaitSettled();
+        Rounds.Settled settled = settle();
         try {
-            return checkpoints.storeOutsidePacks(settled.manifest());
+            return checkpoints.storeOutsidePacks(settled.manifest(), Priority.MERGE);
         } finally {
             settled.files().release();
         }
+    }
+
+    /** As {@link Rounds#awaitSettled}. */
+    Rounds.Settled settle() {
+        if (!isActive()) throw new CancellationException("the primary is not active");
+        return rounds.awaitSettled();
+    }
+
+    boolean isActive() {
+        return state == NodeStatus.PrimaryState.ACTIVE && !over;
+    }
+
+    /** The shard's objects that neither its checkpoints nor its history can need. */
+    List<String> garbage() {
+        return history.unneeded(checkpoints.garbage());
+    }
+
+    /** The other objects outside packs that it knows of. */
+    Set<String> inUse() {
+        Set<String> keys = new HashSet<>(checkpoints.retention().known());
+        garbage().forEach(keys::remove);
+        return keys;
     }
 
     public NodeStatus.PrimaryStatus status() {
@@ -117,18 +142,23 @@ public final class Tenure {
         busy = primary::isBusy;
         tellPrimaryOfCheckpoint = primary::onPublishing;
         try {
+            history.awaitOpen();
             publishChanges(primary);
+            history.onFirstCheckpoint(
+                    Objects.requireNonNull(checkpoints.published()).manifest());
             primary.start();
             enter(NodeStatus.PrimaryState.ACTIVE);
             while (!releaseAsked) serveOneRound(primary);
             enter(NodeStatus.PrimaryState.RELEASING);
             node.fibers().perform(primary::stop);
+            history.awaitLastRecord();
             finalCapture = true;
             publishChanges(primary);
             rounds.onFinalCheckpoint();
         } finally {
             over = true;
             rounds.end();
+            history.onTenureEnded();
             if (capture != null) capture.release();
         }
     }
@@ -159,6 +189,7 @@ public final class Tenure {
         if (refresh && departing) departure.onRefreshed();
         rounds.finish(Objects.requireNonNull(checkpoints.published()).manifest(), Objects.requireNonNull(capture));
         checkpoints.moveOutOfPacks(Objects.requireNonNull(capture));
+        history.review();
     }
 
     private long nextRefreshAt() {
@@ -175,7 +206,7 @@ public final class Tenure {
     /** Adds a record to the log, to be published within the refresh interval of this moment. Any thread may call it. */
     CompletableFuture<Void> append(byte[] record) {
         long interval = refreshMillis();
-        CompletableFuture<Void> stored = writer.log().append(shard, term, record, node.now() + interval);
+        CompletableFuture<Void> stored = history.recent().append(record, node.now() + interval);
         promisedMillis.accumulateAndGet(interval, Math::min);
         return stored;
     }
@@ -243,8 +274,13 @@ public final class Tenure {
 
     /** Whether a head is due although there is no new checkpoint. */
     boolean differsFrom(Head.Entry stored) {
-        return stored.settled() != checkpoints.retention().settled()
+        return stored.settled() != isSettled()
+                || (history.unarchived() == null && writer.publisher().head().unarchived(shard, term) != null)
                 || !stored.merges().equals(checkpoints.merges().pending());
+    }
+
+    private boolean isSettled() {
+        return checkpoints.retention().settled() && history.isSettled();
     }
 
     /** This shard's entry for the head about to be written, or null before its first checkpoint is stored. */
@@ -257,7 +293,7 @@ public final class Tenure {
                 shard,
                 newest.pointer(),
                 released,
-                checkpoints.retention().settled(),
+                isSettled(),
                 roster.propose(),
                 roster.leaving(),
                 released ? List.of() : checkpoints.merges().pending());
@@ -330,7 +366,11 @@ public final class Tenure {
         return checkpoints;
     }
 
-    private boolean running() {
+    HistoryKeeper history() {
+        return history;
+    }
+
+    boolean running() {
         return !over && failure == null && writer.running();
     }
 

@@ -10,7 +10,9 @@ import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Manifest;
+import io.sluice.format.Owner;
 import io.sluice.format.Stored;
+import io.sluice.history.Chapters;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Witnesses;
@@ -23,6 +25,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +54,7 @@ public final class Writer {
     private final Publisher publisher;
     private final WriterCleanup cleanup;
     private final SortedMap<ShardId, Tenure> tenures = new TreeMap<>();
+    private final AtomicLong unarchivedBytes = new AtomicLong();
     private volatile boolean running = true;
     private long fencedManifests;
 
@@ -114,6 +118,7 @@ public final class Writer {
         try {
             try {
                 primary = promote(claim, tenure);
+                tenure.history().open(claim.base());
                 replay(claim, primary);
             } catch (RuntimeException e) {
                 if (node.host().isDeleted(shard)) return false;
@@ -168,16 +173,22 @@ public final class Writer {
 
     private void replay(Claim claim, Primary primary) {
         long start = node.now();
-        claim.log()
-                .replay(
-                        items -> {
-                            checkRunning();
-                            node.fibers()
-                                    .perform(() -> primary.replay(items.stream()
-                                            .map(LogSlot.Item::payload)
-                                            .toList()));
-                        },
-                        primary::allowGap);
+        Consumer<List<LogSlot.Item>> step = items -> {
+            checkRunning();
+            node.fibers()
+                    .perform(() -> primary.replay(
+                            items.stream().map(LogSlot.Item::payload).toList()));
+        };
+        Owner.Rewind rewind = claim.base().rewind();
+        if (rewind == null) claim.log().replay(step, primary::allowGap);
+        else
+            new Chapters(
+                            node.fibers(),
+                            node.bucket()
+                                    .requests(
+                                            Priority.RECOVERY,
+                                            () -> running && !node.host().isDeleted(claim.shard())))
+                    .replay(rewind, step);
         LOG.info("replayed the log of {} in {} ms", claim.shard(), node.now() - start);
     }
 
@@ -270,6 +281,11 @@ public final class Writer {
 
     StoreHealth storeHealth() {
         return node.bucket().health();
+    }
+
+    /** What its shards' {@link RecentRecords} hold together. */
+    AtomicLong unarchivedBytes() {
+        return unarchivedBytes;
     }
 
     Packer packer() {

@@ -106,13 +106,16 @@ final class WriterCleanup {
     }
 
     private void sweep(Tenure tenure) {
-        List<String> keys = requests.list(Keys.shard(tenure.shard()));
+        List<String> keys = new ArrayList<>(requests.list(Keys.shard(tenure.shard())));
+        if (keys.contains(Keys.history(tenure.shard()))) {
+            tenure.history().onListed();
+            keys.addAll(requests.list(Keys.chapters(tenure.shard())));
+        }
         keys.stream()
                 .filter(key -> mayJudge(tenure, key))
                 .forEach(tenure.checkpoints().retention()::onFound);
         // A restored shard never deletes what it borrowed. It only says what it is done with.
-        if (keys.contains(Keys.borrowed(tenure.shard())))
-            Borrowed.keepOnly(requests, tenure.shard(), tenure.checkpoints().inUse());
+        if (keys.contains(Keys.borrowed(tenure.shard()))) Borrowed.keepOnly(requests, tenure.shard(), tenure.inUse());
     }
 
     private void abortUploads(List<Tenure> tenures) {
@@ -152,7 +155,7 @@ final class WriterCleanup {
     private void deleteObjects() {
         List<Tenure> tenures = writer.tenures();
         List<String> objects = pins.unpinned(tenures.stream()
-                .flatMap(tenure -> tenure.checkpoints().garbage().stream().filter(key -> mayJudge(tenure, key)))
+                .flatMap(tenure -> tenure.garbage().stream().filter(key -> mayJudge(tenure, key)))
                 .toList());
         tenures.forEach(tenure -> tenure.checkpoints().retention().onDeleted(objects));
         new UploadNotes(requests, items, deletions).deleteWithTheirUploads(objects);

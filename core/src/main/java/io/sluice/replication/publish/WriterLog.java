@@ -112,12 +112,13 @@ final class WriterLog {
         this.length = new LogLength(node.logBytes());
     }
 
-    synchronized CompletableFuture<Void> append(ShardId shard, long term, byte[] payload, long dueAt) {
+    synchronized CompletableFuture<Void> append(LogSlot.Item item, long dueAt) {
+        byte[] payload = item.payload();
         if (!ended) {
             if (length.hasRoom()) lastHadRoomAt = node.now();
             if (open.bytes > 0 && open.bytes + payload.length > length.fullSlotBytes()) closeSlot();
-            marks.putIfAbsent(shard, new Mark(open.number, length.appendedBytes(), dueAt));
-            open.items.add(new LogSlot.Item(shard, term, payload));
+            marks.putIfAbsent(item.shard(), new Mark(open.number, length.appendedBytes(), dueAt));
+            open.items.add(item);
             open.bytes += payload.length;
             if (length.onAppended(payload.length)) onGrown.run();
         }
@@ -171,6 +172,11 @@ final class WriterLog {
 
     synchronized long confirmedSlots() {
         return confirmedSlots;
+    }
+
+    /** Every record so far is in a slot below this. */
+    synchronized long usedSlots() {
+        return open.nextNumber();
     }
 
     /** The start of the shard's records since {@link #takeMark}, or null if it has none. */

@@ -33,6 +33,22 @@ class PlacementTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1,1", "16,1", "16,3"})
+    void aShardThatBorrowsFilesStartsWhereTheyAre(int shards, int replicas) {
+        var cluster = new PlannedCluster(12, 3).index("a", shards, replicas);
+        Layout before = cluster.layout();
+        cluster.branch("b", "a");
+        before.shards()
+                .forEach((shard, lender) -> assertThat(cluster.layout()
+                                .shards()
+                                .get(new ShardId("b", shard.number()))
+                                .goal()
+                                .copies())
+                        .containsExactlyInAnyOrderElementsOf(lender.copies()));
+        cluster.settle().assertHealthy();
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "1,0", "1,2", "2,1", "3,0", "3,2", "4,1", "5,1", "5,3", "7,2", "7,8", "12,0", "12,1", "12,8", "13,3", "30,5"
     })

@@ -79,6 +79,16 @@ public final class PlannedCluster {
         return settle();
     }
 
+    /** Each shard is given its nodes, and no more happens. */
+    void branch(String uuid, String lender) {
+        new TreeMap<>(catalog).forEach((shard, replicas) -> {
+            if (shard.indexUuid().equals(lender)) catalog.put(new ShardId(uuid, shard.number()), replicas);
+        });
+        planner.onCatalog(catalog);
+        planner.onLenders(Map.of(uuid, List.of(lender)));
+        step();
+    }
+
     void deleteIndex(String uuid) {
         catalog.keySet().removeIf(shard -> shard.indexUuid().equals(uuid));
         planner.onCatalog(catalog);

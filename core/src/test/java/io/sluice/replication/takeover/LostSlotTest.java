@@ -156,7 +156,7 @@ final class LostSlotTest {
     /** Of a checkpoint in term 1. */
     static Owner.Base base(String... givenUp) {
         Pointer checkpoint = new Pointer(new CheckpointId(1, 1), new Extent("pack", 0, 0), 0);
-        return new Owner.Base(checkpoint, null, List.of(), List.of(), List.of(givenUp));
+        return new Owner.Base(checkpoint, null, List.of(), List.of(), List.of(givenUp), null);
     }
 
     private SealedLog seal() {

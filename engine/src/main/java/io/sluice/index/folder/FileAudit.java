@@ -36,12 +36,20 @@ public final class FileAudit {
 
     public void watch() {
         forEachFile(file -> {
-            boolean changed = !SegmentFiles.isCheckedOnEveryRead(file.file.name())
-                    && !FileStamp.of(file.path).equals(file.stamp);
+            boolean changed = !SegmentFiles.isCheckedOnEveryRead(file.file.name()) && wasWritten(file);
             if (!changed && !file.failedARead) return;
             file.failedARead = false;
             verify(file, () -> WholeFile.matches(file.path, file.file));
         });
+    }
+
+    private static boolean wasWritten(WholeFile file) throws IOException {
+        FileStamp now = FileStamp.of(file.path);
+        if (!now.isRelinkingOf(file.stamp)) return !now.equals(file.stamp);
+        // The other folder may have dropped it as damaged.
+        if (now.links() < file.stamp.links()) file.needsChecksum = true;
+        file.stamp = now;
+        return false;
     }
 
     /** A file that a restart left unread first waits out the grace, so that the restart has the disk to itself. */

@@ -58,6 +58,20 @@ public final class FileIntake {
         }
     }
 
+    /**
+     * Takes a file that another folder has whole, by a hard link, so that the two share its blocks and its pages in memory. It is checked
+     * as one that a restart has found. False if it must be downloaded after all.
+     */
+    public boolean link(IndexFile file, ShardFolder other) throws IOException {
+        if (!other.isWhole(file) || !claim(file.name(), Activity.CHECK)) return false;
+        try {
+            if (folder.link(file.name(), other)) checkLeftover(file);
+            return folder.keepIfWhole(file);
+        } finally {
+            release(file.name());
+        }
+    }
+
     public long bytesChecked() {
         return bytesChecked.get();
     }

@@ -4,6 +4,7 @@ import io.sluice.index.codec.checked.ResidentMemory;
 import io.sluice.shard.IndexFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -159,10 +160,23 @@ public final class ShardFolder {
     /** Opens a file that the caller has pinned, to write it or to go on writing it. */
     public synchronized FileChannel openForWriting(String name) throws IOException {
         ensureOpen();
-        if (whole.containsKey(name)) discard(name);
+        if (whole.containsKey(name) || (unproven.contains(name) && FileStamp.isLinked(pathOf(name)))) discard(name);
         unproven.add(name);
         return FileChannel.open(
                 pathOf(name), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    }
+
+    /** False if the name is taken, the other has just lost the file, or the file system has no links. */
+    synchronized boolean link(String name, ShardFolder other) throws IOException {
+        ensureOpen();
+        try {
+            Files.createLink(pathOf(name), other.pathOf(name));
+        } catch (FileSystemException | UnsupportedOperationException e) {
+            LOG.debug("cannot link {} from {}", name, other, e);
+            return false;
+        }
+        unproven.add(name);
+        return true;
     }
 
     /** Declares a file on disk whole. */

@@ -63,6 +63,11 @@ public final class LongWait implements Predicate<ClusterHealth> {
         return result;
     }
 
+    /** What is holding those indices up at this moment, if anything. */
+    public static @Nullable String causeOfDelay(ClusterHealth health) {
+        return new LongWait(false).causeIn(health);
+    }
+
     private LongWait(boolean needsReplicas) {
         this.needsReplicas = needsReplicas;
     }

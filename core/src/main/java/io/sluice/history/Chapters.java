@@ -1,0 +1,51 @@
+package io.sluice.history;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Requests;
+import io.sluice.format.LogSlot;
+import io.sluice.format.Owner;
+import io.sluice.format.Stored;
+import io.sluice.runtime.Fibers;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Reads chapters. For fibers only. */
+public record Chapters(Fibers fibers, Requests requests) {
+    /** Each takes a few megabytes of the heap. */
+    private static final int AT_ONCE = 3;
+
+    /** Hands over the records of a rewound shard's base, a chapter at a time.  */
+    public void replay(Owner.Rewind rewind, Consumer<List<LogSlot.Item>> step) {
+        AtomicInteger left = new AtomicInteger(rewind.chapters().size());
+        forEach(rewind.chapters(), records -> {
+            long until = left.decrementAndGet() == 0 ? rewind.untilMillis() : Long.MAX_VALUE;
+            step.accept(records.stream()
+                    .takeWhile(record -> record.stampMillis() <= until)
+                    .toList());
+        });
+    }
+
+    /** In order. The step may wait. */
+    public void forEach(List<String> keys, Consumer<List<LogSlot.Item>> step) {
+        Deque<CompletableFuture<LogSlot>> reading = new ArrayDeque<>();
+        for (Iterator<String> left = keys.iterator(); left.hasNext() || !reading.isEmpty(); ) {
+            while (left.hasNext() && reading.size() < AT_ONCE) {
+                String key = left.next();
+                reading.add(fibers.supply(() -> read(key)));
+            }
+            step.accept(fibers.await(reading.remove()).items());
+        }
+    }
+
+    private LogSlot read(String key) {
+        BlobStore.Blob blob = requests.get(key);
+        if (blob == null) throw new CorruptDataException(key + " is missing from the bucket");
+        return fibers.call(() -> Stored.of(key, blob, LogSlot::decode).value());
+    }
+}

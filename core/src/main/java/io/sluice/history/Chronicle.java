@@ -1,0 +1,117 @@
+package io.sluice.history;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Requests;
+import io.sluice.format.Envelope;
+import io.sluice.format.Keys;
+import io.sluice.format.Stored;
+import io.sluice.history.HistoryEntry.Chapter;
+import io.sluice.history.HistoryEntry.Waypoint;
+import io.sluice.id.ShardId;
+import io.sluice.runtime.Fibers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The list of all that one shard keeps for rewinds, oldest first. Only its primary writes it, with {@code If-Match}, and each term
+ * does so before it publishes. So a deposed primary can drop nothing from it, and a term that kept no history shows.
+ *
+ * @param revision makes each version's bytes differ from all before
+ * @param term of the primary that wrote it
+ * @param followsTerm of the checkpoint that this term started from
+ * @param nextSlot the term's records in earlier slots of its writer's log are all in the entries
+ */
+public record Chronicle(
+        long revision, long term, String writer, long followsTerm, long nextSlot, List<HistoryEntry> entries) {
+    public static final Chronicle NONE = new Chronicle(0, 0, "", 0, 0, List.of());
+
+    public Chronicle {
+        entries = List.copyOf(entries);
+    }
+
+    /** Whether it has missed no term, given the last that has published. */
+    public boolean reaches(long publishedTerm) {
+        return !entries.isEmpty() && (publishedTerm == term || publishedTerm == followsTerm);
+    }
+
+    public Chronicle inTerm(long nextTerm, String nextWriter, long publishedTerm) {
+        return new Chronicle(revision, nextTerm, nextWriter, publishedTerm, 0, entries);
+    }
+
+    public Chronicle withRevision(long next) {
+        return new Chronicle(next, term, writer, followsTerm, nextSlot, entries);
+    }
+
+    public Chronicle upToSlot(long slot) {
+        return new Chronicle(revision, term, writer, followsTerm, slot, entries);
+    }
+
+    public Chronicle with(List<HistoryEntry> next) {
+        return new Chronicle(revision, term, writer, followsTerm, nextSlot, next);
+    }
+
+    public Chronicle plus(List<? extends HistoryEntry> later) {
+        return with(Stream.concat(entries.stream(), later.stream()).toList());
+    }
+
+    public Chronicle replacing(HistoryEntry old, List<HistoryEntry> replacement) {
+        List<HistoryEntry> next = new ArrayList<>(entries);
+        int place = next.lastIndexOf(old);
+        next.remove(place);
+        next.addAll(place, replacement);
+        return with(next);
+    }
+
+    public <T extends HistoryEntry> Stream<T> each(Class<T> kind) {
+        return entries.stream().filter(kind::isInstance).map(kind::cast);
+    }
+
+    public Stream<String> keys() {
+        return entries.stream().flatMap(entry -> entry.keys().stream());
+    }
+
+    /** Without what only instants before the retention need. A stamp from as far ahead is a clock's mistake, and holds nothing up. */
+    public Chronicle expiredAt(long nowMillis, long retentionMillis) {
+        int first = 0;
+        for (int i = 0; i < entries.size(); i++) {
+            long stamp = switch (entries.get(i)) {
+                case Waypoint point -> point.atMillis();
+                case Chapter chapter -> chapter.lastMillis();
+                case HistoryEntry.Unread _ -> nowMillis;
+                case HistoryEntry.Gap _ -> Long.MIN_VALUE;
+            };
+            if (stamp > nowMillis - retentionMillis && stamp <= nowMillis + retentionMillis) break;
+            if (entries.get(i) instanceof Waypoint && stamp < nowMillis) first = i;
+        }
+        return first == 0 ? this : with(entries.subList(first, entries.size()));
+    }
+
+    /** Null if the shard has never kept one. For fibers only. */
+    public static @Nullable Chronicle read(Fibers fibers, Requests requests, ShardId shard) {
+        BlobStore.Blob blob = requests.get(Keys.history(shard));
+        if (blob == null) return null;
+        return fibers.call(
+                () -> Stored.of(Keys.history(shard), blob, Chronicle::decode).value());
+    }
+
+    public byte[] encode() {
+        Encoder out = new Encoder()
+                .number(revision)
+                .number(term)
+                .string(writer)
+                .number(followsTerm)
+                .number(nextSlot);
+        return Envelope.HISTORY.wrapPacked(
+                out.list(entries, HistoryEntry::writeTo).toBytes());
+    }
+
+    public static Chronicle decode(byte[] bytes) {
+        Decoder in = new Decoder(Envelope.HISTORY.unwrapPacked(bytes));
+        return new Chronicle(
+                in.number(), in.number(), in.string(), in.number(), in.number(), in.list(HistoryEntry::readFrom));
+    }
+}

@@ -1,0 +1,124 @@
+package io.sluice.history;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.format.LogSlot;
+import io.sluice.format.Owner;
+import io.sluice.format.Pointer;
+import io.sluice.shard.Annalist;
+import io.sluice.shard.Annalist.MappingId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One stretch or point of a shard's history. */
+public sealed interface HistoryEntry {
+    /** The objects that it needs. */
+    default List<String> keys() {
+        return List.of();
+    }
+
+    /**
+     * A checkpoint that uses no pack. It has every record of the entries before it, and perhaps the first few after it.
+     *
+     * @param atMillis no record in it has a later stamp of the same term
+     * @param opensTerm the entries before it may not lead up to it, since a checkpoint can have records that never reached the log
+     * @param mapping has every field that the checkpoint uses
+     * @param oldestMapping no later record names a lower version
+     */
+    record Waypoint(
+            long atMillis,
+            boolean opensTerm,
+            Pointer checkpoint,
+            List<String> keys,
+            MappingId mapping,
+            long oldestMapping)
+            implements HistoryEntry {}
+
+    /**
+     * Records of one term, in an object that has the form of a log slot.
+     *
+     * @param lastMillis the highest of their stamps
+     * @param minutes their writes, by the minute
+     */
+    record Chapter(
+            String key, long bytes, long firstMillis, long lastMillis, List<MappingUse> mappings, WriteSeries minutes)
+            implements HistoryEntry {
+        public static Chapter of(String key, long bytes, List<LogSlot.Item> records, Annalist annalist) {
+            List<MappingUse> mappings = new ArrayList<>();
+            WriteSeries minutes = WriteSeries.by(WriteSeries.MINUTE_MILLIS);
+            long first = Long.MAX_VALUE;
+            long last = 0;
+            for (LogSlot.Item record : records) {
+                Annalist.Gist gist = annalist.gistOf(record.payload());
+                first = Math.min(first, record.stampMillis());
+                last = Math.max(last, record.stampMillis());
+                if (mappings.isEmpty() || !mappings.getLast().mapping().equals(gist.mapping()))
+                    mappings.add(new MappingUse(gist.mapping(), last));
+                minutes.add(record.stampMillis(), gist.writes());
+            }
+            return new Chapter(key, bytes, first, last, List.copyOf(mappings), minutes);
+        }
+
+        @Override
+        public List<String> keys() {
+            return List.of(key);
+        }
+    }
+
+    /** A chapter's records name this definition from that instant on. */
+    record MappingUse(MappingId mapping, long fromMillis) {}
+
+    /** Records of an earlier term that are still only in its writer's log. The shard is not settled while it has such an entry. */
+    record Unread(long term, Owner.LogRange log) implements HistoryEntry {}
+
+    /** Records may be lost here, with that log slot. Nothing leads across it to the entries before the next waypoint. */
+    record Gap(String slotKey) implements HistoryEntry {}
+
+    static HistoryEntry readFrom(Decoder in) {
+        return switch (in.count()) {
+            // Successive waypoints have most of their keys in common.
+            case 0 ->
+                new Waypoint(
+                        in.number(),
+                        in.flag(),
+                        Pointer.readFrom(in),
+                        in.list(_ -> in.string().intern()),
+                        MappingId.readFrom(in),
+                        in.number());
+            case 1 ->
+                new Chapter(
+                        in.string(),
+                        in.number(),
+                        in.number(),
+                        in.number(),
+                        in.list(_ -> new MappingUse(MappingId.readFrom(in), in.number())),
+                        WriteSeries.readFrom(in));
+            case 2 -> new Unread(in.number(), Owner.LogRange.readFrom(in));
+            case 3 -> new Gap(in.string());
+            default -> throw new CorruptDataException("unknown kind of entry in a history");
+        };
+    }
+
+    default void writeTo(Encoder out) {
+        switch (this) {
+            case Waypoint point -> {
+                point.checkpoint()
+                        .writeTo(out.number(0).number(point.atMillis()).flag(point.opensTerm()));
+                point.mapping().writeTo(out.strings(point.keys()));
+                out.number(point.oldestMapping());
+            }
+            case Chapter chapter -> {
+                out.number(1).string(chapter.key()).number(chapter.bytes());
+                out.number(chapter.firstMillis()).number(chapter.lastMillis());
+                out.list(chapter.mappings(), (use, _) -> {
+                    use.mapping().writeTo(out);
+                    out.number(use.fromMillis());
+                });
+                chapter.minutes().writeTo(out);
+            }
+            case Unread unread -> unread.log().writeTo(out.number(2).number(unread.term()));
+            case Gap gap -> out.number(3).string(gap.slotKey());
+        }
+    }
+}

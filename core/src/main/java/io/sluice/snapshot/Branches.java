@@ -1,0 +1,150 @@
+package io.sluice.snapshot;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Requests;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.Definition;
+import io.sluice.catalog.Holds;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.format.Keys;
+import io.sluice.format.Owner;
+import io.sluice.format.Stored;
+import io.sluice.history.Retrospect;
+import io.sluice.history.WayBack;
+import io.sluice.runtime.Fibers;
+import io.sluice.shard.Annalist;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Makes a new index on the objects of a live one: a clone as it is now, or a rewind as it was. Each is a snapshot and a restore in one
+ * job, which keeps cleanup away until the loan is in the catalog. Any thread may call it, and no call blocks.
+ */
+public final class Branches {
+    private static final int DEFINITIONS_AT_ONCE = 16;
+
+    private final Fibers fibers;
+    private final CatalogService catalogs;
+    private final Jobs jobs;
+    private final Snapshots snapshots;
+
+    /**
+     * The index to make.
+     *
+     * @param adding is given a copy of the source under the new name and uuid, on a worker thread. Its result adds that to a catalog,
+     *     or throws if it cannot take it
+     */
+    public record Offshoot(String name, String uuid, Function<IndexMetadata, UnaryOperator<Catalog>> adding) {}
+
+    /** The shards are those whose stamps pass the instant more than once. */
+    public record Rewound(CatalogService.Change change, List<Integer> clockWentBack) {}
+
+    private record Past(IndexMetadata source, List<Restoration.Origin> shards) {}
+
+    Branches(Fibers fibers, CatalogService catalogs, Jobs jobs, Snapshots snapshots) {
+        this.fibers = fibers;
+        this.catalogs = catalogs;
+        this.jobs = jobs;
+        this.snapshots = snapshots;
+    }
+
+    /** One for each shard. The index has a retention. */
+    public CompletableFuture<List<Retrospect>> retrospects(IndexMetadata index, Retrospect.Span span) {
+        return snapshots.offFiber(() -> snapshots.primaries().retrospects(index, span));
+    }
+
+    /** Completes once the new index is in the catalog. It has every write that was acknowledged before this call. */
+    public CompletableFuture<CatalogService.Change> cloneOf(IndexMetadata source, Offshoot target) {
+        return snapshots.offFiber(() -> branch(source, target, job -> {
+            List<PinnedShard> pinned =
+                    snapshots.primariesFor(job).pin(List.of(source)).get(source.uuid());
+            // Read after the checkpoints were made, so that the mapping has every field that they use.
+            IndexMetadata latest = fibers.await(catalogs.refresh()).byUuid(source.uuid());
+            if (latest == null) throw SluiceException.indexNotFound(source.name());
+            return new Past(latest, Restoration.Origin.at(Objects.requireNonNull(pinned)));
+        }));
+    }
+
+    /** Completes once the new index is in the catalog. Its first primaries then replay the chapters. */
+    public CompletableFuture<Rewound> rewind(IndexMetadata source, long instantMillis, Offshoot target) {
+        return snapshots.offFiber(() -> {
+            List<WayBack.Found> ways = new ArrayList<>();
+            CatalogService.Change change = branch(source, target, job -> {
+                for (WayBack way : snapshots.primariesFor(job).waysBack(source, instantMillis)) {
+                    switch (way) {
+                        case WayBack.Found found -> ways.add(found);
+                        case WayBack.Lacking lacking ->
+                            throw SluiceException.illegalArgument("cannot rewind [" + source.name() + "][" + ways.size()
+                                    + "] to " + Instant.ofEpochMilli(instantMillis) + ": " + lacking.reason());
+                    }
+                }
+                return new Past(
+                        source.with(copyDefinitions(ways, source.uuid(), target.uuid(), snapshots.requestsFor(job))),
+                        ways.stream()
+                                .map(way -> new Restoration.Origin(
+                                        new PinnedShard(
+                                                way.start().checkpoint(),
+                                                way.start().keys()),
+                                        new Owner.Rewind(way.chapters(), way.untilMillis())))
+                                .toList());
+            });
+            return new Rewound(
+                    change,
+                    IntStream.range(0, ways.size())
+                            .filter(shard -> ways.get(shard).clockWentBack())
+                            .boxed()
+                            .toList());
+        });
+    }
+
+    /** Gives the target the definitions that the records name, and returns the last of them under a version of its own. */
+    private Definition copyDefinitions(List<WayBack.Found> ways, String source, String target, Requests requests) {
+        List<Annalist.MappingId> named = ways.stream()
+                .flatMap(way -> way.mappings().stream())
+                .distinct()
+                .sorted(Comparator.comparingLong(Annalist.MappingId::version))
+                .toList();
+        Function<Annalist.MappingId, Definition> copy = id -> {
+            String key = Keys.definition(source, id.version(), id.tag());
+            BlobStore.Blob blob = requests.get(key);
+            if (blob == null) throw new CorruptDataException(key + " is missing from the bucket");
+            Definition definition =
+                    fibers.call(() -> Stored.of(key, blob, Definition::decode).value());
+            requests.putWhole(Keys.definition(target, id.version(), id.tag()), BlobStore.Body.of(blob.bytes()));
+            return definition;
+        };
+        var _ = fibers.map(named.subList(0, named.size() - 1), DEFINITIONS_AT_ONCE, copy.andThen(Definition::id));
+        Definition last = copy.apply(named.getLast());
+        return fibers.call(() -> new Definition(last.id().version() + 1, last.settings(), last.mappings()));
+    }
+
+    private CatalogService.Change branch(IndexMetadata source, Offshoot target, Function<Holds.Job, Past> find) {
+        long now = fibers.wallMillis();
+        Holds.Job job =
+                jobs.newJob(source.copy(target.name(), target.uuid(), now).shardIds());
+        UnaryOperator<Catalog> start = catalog -> {
+            if (catalog.byUuid(source.uuid()) == null) throw SluiceException.indexNotFound(source.name());
+            return catalog;
+        };
+        return jobs.run(job, start, () -> {
+            Past past = find.apply(job);
+            IndexMetadata index = past.source().copy(target.name(), target.uuid(), now);
+            UnaryOperator<Catalog> add = fibers.call(() -> target.adding().apply(index));
+            Holds.Loan loan = new Restoration(fibers, snapshots.requestsFor(job)).prepare(past.shards(), index);
+            return catalog -> {
+                Catalog next = add.apply(catalog);
+                return next.with(next.holds().with(loan));
+            };
+        });
+    }
+}

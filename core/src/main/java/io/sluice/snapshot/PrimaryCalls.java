@@ -1,0 +1,121 @@
+package io.sluice.snapshot;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.cluster.ClusterView;
+import io.sluice.cluster.Layout;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.history.Retrospect;
+import io.sluice.history.WayBack;
+import io.sluice.id.ShardId;
+import io.sluice.runtime.Fibers;
+import io.sluice.transport.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the primary of each shard, through failovers. A request begins with the id and the shard, and its reply is empty if the
+ * primary is not there. For fibers only.
+ */
+public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView cluster, String id, BooleanSupplier wanted) {
+    public static final Transport.Action PIN = new Transport.Action("snapshot.pin", Transport.Lane.CONTROL);
+    public static final Transport.Action WAY_BACK = new Transport.Action("history.way", Transport.Lane.CONTROL);
+    public static final Transport.Action RETROSPECT = new Transport.Action("history.writes", Transport.Lane.CONTROL);
+
+    /** The type of a failure that asking again will not mend. */
+    public static final String DAMAGE = "corrupt_history_exception";
+
+    private static final int AT_ONCE = 512;
+
+    /** A primary that reads its chapters keeps a few in the heap. */
+    private static final int READING_AT_ONCE = 8;
+    /** A primary that needs longer is asked again, and goes on with what it has begun. */
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+    /** As long as a write waits for a primary. */
+    private static final long WITHOUT_PRIMARY_MILLIS = 30_000;
+
+    private static final long POLL_MILLIS = 200;
+
+    /** Each index's shards, in order. The catalog lists the caller's job already. */
+    Map<String, List<PinnedShard>> pin(List<IndexMetadata> indices) {
+        Map<ShardId, String> names = new LinkedHashMap<>();
+        indices.forEach(index -> index.shardIds().forEach(shard -> names.put(shard, index.name())));
+        List<ShardId> shards = List.copyOf(names.keySet());
+        List<PinnedShard> pinned = fibers.map(
+                shards,
+                AT_ONCE,
+                shard -> ask(Objects.requireNonNull(names.get(shard)), shard, PIN, _ -> {}, PinnedShard::readFrom));
+        Map<String, List<PinnedShard>> byUuid = new HashMap<>();
+        for (int i = 0; i < shards.size(); i++)
+            byUuid.computeIfAbsent(shards.get(i).indexUuid(), _ -> new ArrayList<>())
+                    .add(pinned.get(i));
+        return byUuid;
+    }
+
+    List<WayBack> waysBack(IndexMetadata index, long instantMillis) {
+        return fibers.map(
+                index.shardIds(),
+                AT_ONCE,
+                shard -> ask(index.name(), shard, WAY_BACK, out -> out.number(instantMillis), WayBack::readFrom));
+    }
+
+    List<Retrospect> retrospects(IndexMetadata index, Retrospect.Span span) {
+        return fibers.map(
+                index.shardIds(),
+                span.isInMinutes() ? AT_ONCE : READING_AT_ONCE,
+                shard -> ask(index.name(), shard, RETROSPECT, span::writeTo, Retrospect::readFrom));
+    }
+
+    private <T> T ask(
+            String index,
+            ShardId shard,
+            Transport.Action action,
+            Consumer<Encoder> question,
+            Function<Decoder, T> reader) {
+        Encoder request = new Encoder().string(id);
+        shard.writeTo(request);
+        question.accept(request);
+        for (long workingAt = fibers.millis();
+                fibers.millis() - workingAt < WITHOUT_PRIMARY_MILLIS;
+                fibers.sleep(POLL_MILLIS)) {
+            if (!wanted.getAsBoolean()) throw new CancellationException();
+            String primary = primaryOf(shard);
+            if (primary == null) continue;
+            long askedAt = fibers.millis();
+            CompletableFuture<byte[]> reply = transport.call(primary, action, request.toBytes(), CALL_TIMEOUT);
+            while (!fibers.waitFor(reply, POLL_MILLIS)) {
+                if (!primary.equals(primaryOf(shard))) reply.cancel(false);
+            }
+            if (!reply.isCompletedExceptionally()) {
+                T answer = new Decoder(reply.join()).optional(reader);
+                if (answer != null) return answer;
+            } else if (!reply.isCancelled()
+                    && Failures.unwrap(reply.exceptionNow()) instanceof SluiceException e
+                    && e.type().equals(DAMAGE)) {
+                throw e;
+            } else if (fibers.millis() - askedAt >= CALL_TIMEOUT.toMillis() / 2) {
+                workingAt = fibers.millis();
+            }
+        }
+        throw Jobs.failure("[" + index + "][" + shard.number() + "] has had no active primary for "
+                + WITHOUT_PRIMARY_MILLIS / 1000 + " s");
+    }
+
+    private @Nullable String primaryOf(ShardId shard) {
+        Layout.Assignment assignment = cluster.layout().shards().get(shard);
+        return assignment == null ? null : assignment.primary();
+    }
+}

@@ -1,0 +1,92 @@
+package io.sluice.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.format.Extent;
+import io.sluice.format.Pointer;
+import io.sluice.id.CheckpointId;
+import io.sluice.shard.Annalist;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Times are in seconds, and each entry is named for its first. */
+final class WayBackTest {
+    private static final Annalist.MappingId MAPPING = new Annalist.MappingId(1, 1);
+
+    @Test
+    void aWaypointThatMayHaveLaterWritesIsPassedOver() {
+        Chronicle history = of(waypoint(0, true), chapter(1, 50), waypoint(55, false), chapter(51, 100));
+        assertThat(way(52, history)).isEqualTo("from 0 by [1, 51] until 52");
+        assertThat(way(55, history)).isEqualTo("from 55 by [51] until 55");
+        assertThat(way(100, history)).isEqualTo("from 55 by [51]");
+    }
+
+    @Test
+    void aSuccessorWhoseClockIsBehindBringsInNoWriteStampedLater() {
+        Chronicle history = of(
+                waypoint(0, true),
+                chapter(1, 100),
+                waypoint(60, true),
+                chapter(61, 62),
+                chapter(63, 64),
+                chapter(65, 200));
+        assertThat(way(90, history)).isEqualTo("from 0 by [1] until 90, unsure");
+        assertThat(way(101, history)).isEqualTo("from 60 by [61, 63, 65] until 101");
+    }
+
+    @Test
+    void aClockThatWasBrieflyFarOffIsOutvoted() {
+        Chronicle ahead =
+                of(waypoint(0, true), chapter(1, 86_400), chapter(60, 119), chapter(120, 179), chapter(180, 400));
+        assertThat(way(300, ahead)).isEqualTo("from 0 by [1, 60, 120, 180] until 300, unsure");
+        Chronicle behind =
+                of(waypoint(500, true), chapter(501, 600), chapter(601, 700), waypoint(1, true), chapter(2, 3));
+        assertThat(way(550, behind)).isEqualTo("from 500 by [501] until 550, unsure");
+    }
+
+    @Test
+    void aLostSlotCostsOnlyTheInstantsUpToTheNextWaypoint() {
+        Chronicle history = of(
+                waypoint(10, true),
+                chapter(11, 20),
+                new HistoryEntry.Gap("slot"),
+                chapter(22, 30),
+                waypoint(31, false));
+        assertThat(way(9, history)).contains("begins at 1970-01-01T00:00:10Z");
+        assertThat(way(19, history)).isEqualTo("from 10 by [11] until 19");
+        assertThat(List.of(way(20, history), way(30, history))).allMatch(reason -> reason.contains("slot was damaged"));
+        assertThat(way(31, history)).isEqualTo("from 31 by []");
+    }
+
+    @Test
+    void expiryKeepsTheWaypointThatTheOldestInstantNeeds() {
+        Chronicle history =
+                of(waypoint(0, true), chapter(1, 86_400), waypoint(60, false), chapter(61, 119), waypoint(120, false));
+        assertThat(history.expiredAt(159_000, 100_000)).isEqualTo(history);
+        assertThat(history.expiredAt(219_000, 100_000).entries())
+                .isEqualTo(history.entries().subList(2, 5));
+    }
+
+    private static String way(long second, Chronicle history) {
+        return switch (WayBack.to(second * 1000, history)) {
+            case WayBack.Lacking lacking -> lacking.reason();
+            case WayBack.Found found ->
+                "from " + found.start().atMillis() / 1000 + " by " + found.chapters()
+                        + (found.untilMillis() == Long.MAX_VALUE ? "" : " until " + found.untilMillis() / 1000)
+                        + (found.clockWentBack() ? ", unsure" : "");
+        };
+    }
+
+    private static Chronicle of(HistoryEntry... entries) {
+        return Chronicle.decode(Chronicle.NONE.with(List.of(entries)).encode());
+    }
+
+    private static HistoryEntry waypoint(long second, boolean opensTerm) {
+        Pointer checkpoint = new Pointer(new CheckpointId(1, 1), new Extent("key", 0, 0), 0);
+        return new HistoryEntry.Waypoint(second * 1000, opensTerm, checkpoint, List.of("key"), MAPPING, 1);
+    }
+
+    private static HistoryEntry chapter(long first, long last) {
+        return new HistoryEntry.Chapter("" + first, 1, first * 1000, last * 1000, List.of(), WriteSeries.by(1));
+    }
+}
