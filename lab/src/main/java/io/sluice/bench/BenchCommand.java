@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         subcommands = {
             SearchBoxCommand.class,
+            VectorsCommand.class,
             SaleDayCommand.class,
             MergeCommand.class,
             PhasesCommand.class,

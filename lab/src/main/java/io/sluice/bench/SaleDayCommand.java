@@ -11,6 +11,7 @@ import io.sluice.bench.sale.SaleOptions;
 import io.sluice.bench.sale.Scorecard;
 import io.sluice.bench.shop.ShopCatalog;
 import io.sluice.bench.shop.ShopOptions;
+import io.sluice.bench.shop.ShopWrite;
 import io.sluice.bench.shop.model.SeenSearch;
 import io.sluice.bench.shop.model.ShopModel;
 import io.sluice.client.Client;
@@ -106,7 +107,7 @@ final class SaleDayCommand implements Callable<Integer> {
         index.create(definition, making);
         BenchIndex.awaitGreen(admin, index.name());
         var bulks = index.bulks(catalog);
-        ShopIndex.load(catalog, bulks);
+        ShopIndex.load(catalog.size(), ShopWrite::load, bulks);
         index.refresh();
         return new ShopUpdates(index, making.withWrites(0, 0, bulks.doubled()), catalog);
     }

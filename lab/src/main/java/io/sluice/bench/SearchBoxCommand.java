@@ -2,7 +2,6 @@ package io.sluice.bench;
 
 import static io.sluice.option.Arguments.require;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.bench.ShopIndex.Making;
 import io.sluice.bench.measure.ServerSampler;
@@ -109,12 +108,7 @@ final class SearchBoxCommand implements Callable<Integer> {
         ServerSampler sampler =
                 new ServerSampler(new Client(vertx, List.of(), servers.access()), admin, servers.cluster());
         ShopIndex index = new ShopIndex(admin, name);
-        Making making = reuse
-                ? index.find()
-                        .filter(found -> found.written() >= 0)
-                        .orElseThrow(() -> new IllegalArgumentException(
-                                "there is no loaded index " + name + " to reuse; load it with --load-only"))
-                : load(index, sampler);
+        Making making = reuse ? index.findLoaded() : load(index, sampler);
         ShopCatalog catalog = new ShopCatalog(shop.goods(making.seed()), making.seed(), making.items());
         require(
                 catalog.goods().fingerprint().equals(making.goods()),
@@ -128,7 +122,7 @@ final class SearchBoxCommand implements Callable<Integer> {
             measure(venue(loop, catalog, sampler), writer, kept);
         }
         writer.finish();
-        report.add("index", describe(making, index.primaries()));
+        report.add("index", index.describe(making));
         if (!kept.isEmpty()) {
             System.err.printf("Checking %,d answers against the model%n", kept.size());
             report.addRulings(new ShopModel(catalog, making.shards(), writer.history).judge(kept), catalog.goods());
@@ -158,19 +152,7 @@ final class SearchBoxCommand implements Callable<Integer> {
         index.create(definition, making);
         BenchIndex.awaitGreen(index.client(), name);
         PatientBulks<ShopWrite> bulks = index.bulks(catalog);
-        var _ = sampler.growth();
-        long start = System.nanoTime();
-        ShopIndex.load(catalog, bulks);
-        double seconds = (System.nanoTime() - start) / 1e9;
-        index.refresh();
-        index.awaitMerges(mergeWait);
-        double cpuMicros = ServerSampler.cpuMillis(sampler.growth(), "node") * 1e3;
-        report.add(
-                "load",
-                Json.object()
-                        .put("seconds", ShopReport.round(seconds))
-                        .put("per_second", Math.round(shop.items / seconds))
-                        .put("cpu_us_per_listing", Math.round(cpuMicros / shop.items)));
+        report.add("load", index.measureLoad(shop.items, ShopWrite::load, bulks, sampler, mergeWait));
         making = making.withWrites(0, 0, bulks.doubled());
         index.note(making);
         return making;
@@ -223,15 +205,5 @@ final class SearchBoxCommand implements Callable<Integer> {
         ObjectNode figures = phase.run(length, searches, next);
         kept.addAll(phase.kept);
         return figures;
-    }
-
-    private static ObjectNode describe(Making making, JsonNode primaries) {
-        return Json.object()
-                .put("goods", making.goods())
-                .put("seed", making.seed())
-                .put("items", making.items())
-                .put("shards", making.shards())
-                .put("segments", primaries.at("/segments/count").asLong())
-                .put("bytes", primaries.at("/store/size_in_bytes").asLong());
     }
 }

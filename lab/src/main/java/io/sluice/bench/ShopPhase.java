@@ -93,7 +93,7 @@ final class ShopPhase {
         });
     }
 
-    private static JsonNode read(Reply reply) throws IOException {
+    static JsonNode read(Reply reply) throws IOException {
         JsonNode answer = reply.json();
         if (answer.path("timed_out").asBoolean() || answer.at("/_shards/failed").asInt() > 0)
             throw new IOException("a partial answer: " + reply.summary());
@@ -120,7 +120,7 @@ final class ShopPhase {
         return figures;
     }
 
-    private static ObjectNode percentiles(Histogram histogram) {
+    static ObjectNode percentiles(Histogram histogram) {
         return Json.object()
                 .put("count", histogram.getTotalCount())
                 .put("p50", histogram.getValueAtPercentile(50) / 1e3)

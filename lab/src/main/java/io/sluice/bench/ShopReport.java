@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
 
-/** The figures of a search-box run. Each part is printed as it is added, and all of them again as one line of JSON. */
+/** The figures of a search-box or vector run. Each part is printed as it is added, and all of them again as one line of JSON. */
 final class ShopReport {
     static final String MIX = "mix";
     private static final int MISTAKES_SHOWN = 5;
@@ -25,6 +25,11 @@ final class ShopReport {
     void add(String name, ObjectNode figures) {
         json.set(name, figures);
         System.out.println(name + ": " + figures);
+    }
+
+    void addEach(String name, ObjectNode parts) {
+        json.set(name, parts);
+        parts.forEachEntry((part, figures) -> System.out.printf(Locale.ROOT, "%-16s %s%n", part, figures));
     }
 
     void addPhase(String name, ObjectNode figures) {
@@ -82,6 +87,11 @@ final class ShopReport {
                     "WRONG: %s, for %s%n",
                     ruling.mistake(),
                     ruling.search().body(goods));
+    }
+
+    void addMistakes(List<String> mistakes) {
+        json.put("wrong_answers", mistakes.size());
+        mistakes.stream().limit(MISTAKES_SHOWN).forEach(mistake -> System.out.println("WRONG: " + mistake));
     }
 
     private void addWork(String name, List<Ruling> rulings) {
