@@ -13,6 +13,7 @@ import io.sluice.security.SecureCommand;
 import io.sluice.security.UserCommand;
 import io.sluice.teststore.StoreCommand;
 import io.sluice.tool.DrainCommand;
+import io.sluice.tool.RebuildCommand;
 import io.sluice.tool.StatusCommand;
 import io.sluice.tool.copy.CopySnapshotCommand;
 import io.sluice.tool.export.ExportCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.ScopeType;
             DrainCommand.class,
             LoadCommand.class,
             ExportCommand.class,
+            RebuildCommand.class,
             VerifyCommand.class,
             CopySnapshotCommand.class,
             NodeCommand.class,

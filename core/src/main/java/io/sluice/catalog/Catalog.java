@@ -116,6 +116,15 @@ public final class Catalog {
         return firstRebuild(rebuild -> rebuild.isUnderWay() && rebuild.target().equals(uuid));
     }
 
+    /** Throws a 400 if the index is the source or the target of a rebuild. */
+    public void requireNoRebuild(IndexMetadata index) {
+        Rebuild found = firstRebuild(rebuild -> rebuild.involves(index.uuid()));
+        if (found == null) return;
+        throw SluiceException.illegalArgument(
+                "[" + Objects.requireNonNull(byUuid(found.source())).name() + "] is being rebuilt into ["
+                        + Objects.requireNonNull(byUuid(found.target())).name() + "]. Switch or cancel that first");
+    }
+
     private @Nullable Rebuild firstRebuild(Predicate<Rebuild> test) {
         for (Rebuild rebuild : rebuilds()) {
             if (test.test(rebuild)) return rebuild;
@@ -205,7 +214,7 @@ public final class Catalog {
                 next.toList()));
     }
 
-    /** Throws a 400 while a snapshot of the index is being taken, which its user may be counting on. */
+    /** It ends any rebuild of the index. It throws a 400 while a snapshot of the index is being taken, which its user may be counting on. */
     public Catalog without(IndexMetadata index) {
         for (SnapshotEntry entry : holds().snapshots()) {
             if (entry.state() != SnapshotEntry.State.IN_PROGRESS
@@ -219,6 +228,7 @@ public final class Catalog {
         return withIndices(indices().values().stream()
                         .filter(other -> !other.name().equals(index.name()))
                         .toList())
+                .withRebuilds(rebuilds().stream().filter(rebuild -> !rebuild.involves(index.uuid())))
                 .withUnwanted(index.shardIds());
     }
 

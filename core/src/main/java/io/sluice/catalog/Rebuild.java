@@ -8,10 +8,10 @@ import io.sluice.binary.Encoder;
  * takes no writes but its copies. Both are given by uuid.
  *
  * @param job the number of its task
- * @param firstSeqNo the target's sequence numbers start here, beyond any that the source will give
+ * @param aliases as JSON: those that the target gets at the switch, beside the source's
  * @param attempt counts the times that it has begun {@link Stage#HOLDING}
  */
-public record Rebuild(long job, String source, String target, long firstSeqNo, Stage stage, long attempt) {
+public record Rebuild(long job, String source, String target, String aliases, Stage stage, long attempt) {
     /** How far its switch has got. */
     public enum Stage {
         BUILDING,
@@ -25,16 +25,26 @@ public record Rebuild(long job, String source, String target, long firstSeqNo, S
         return stage != Stage.SWITCHED;
     }
 
+    boolean involves(String uuid) {
+        return isUnderWay() && (source.equals(uuid) || target.equals(uuid));
+    }
+
     public Rebuild at(Stage next) {
-        return new Rebuild(job, source, target, firstSeqNo, next, next == Stage.HOLDING ? attempt + 1 : attempt);
+        return new Rebuild(job, source, target, aliases, next, next == Stage.HOLDING ? attempt + 1 : attempt);
+    }
+
+    /** The catalog in which that job holds no writes. */
+    public static Catalog released(Catalog catalog, long job) {
+        Rebuild rebuild = catalog.rebuild(job);
+        return rebuild != null && rebuild.stage == Stage.HOLDING ? catalog.with(rebuild.at(Stage.BUILDING)) : catalog;
     }
 
     static Rebuild readFrom(Decoder in) {
-        return new Rebuild(in.number(), in.string(), in.string(), in.number(), in.choice(Stage.values()), in.number());
+        return new Rebuild(in.number(), in.string(), in.string(), in.string(), in.choice(Stage.values()), in.number());
     }
 
     void writeTo(Encoder out) {
         out.number(job).string(source).string(target);
-        out.number(firstSeqNo).number(stage.ordinal()).number(attempt);
+        out.json(aliases).number(stage.ordinal()).number(attempt);
     }
 }

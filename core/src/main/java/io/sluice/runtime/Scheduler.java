@@ -27,6 +27,11 @@ public interface Scheduler extends Clock {
     /** A number that no other process draws. */
     long uniqueNumber();
 
+    /** Blocks this thread for so long. */
+    default void pause(long millis) {
+        completeOnTimeout(new CompletableFuture<>(), true, millis).join();
+    }
+
     /** As {@link CompletableFuture#orTimeout}. */
     default <T> CompletableFuture<T> orTimeout(CompletableFuture<T> future, long millis) {
         return unlessDone(future, millis, () -> future.completeExceptionally(new TimeoutException()));

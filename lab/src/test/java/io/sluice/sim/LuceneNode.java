@@ -24,6 +24,7 @@ import io.sluice.shard.ShardStorage;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.transport.Transport;
 import io.sluice.write.primary.Primaries;
+import io.sluice.write.rebuild.Feeds;
 import io.sluice.write.route.WriteRouter;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -108,6 +109,7 @@ final class LuceneNode implements Machine {
         SharedCatalog catalog;
         WriteRouter writes;
         Snapshots snapshots;
+        Feeds.Means rebuilds;
         Replication replication;
         private final Path directory = site.directory().resolve(name + "-" + runs.size());
         private final List<ShardStorage> storages = new CopyOnWriteArrayList<>();
@@ -149,6 +151,8 @@ final class LuceneNode implements Machine {
                     () -> {});
             replication = new Replication(context);
             writes = new WriteRouter(catalog, view, transport, scheduler, memory);
+            rebuilds = new Feeds.Means(catalog, writes, scheduler, memory);
+            primaries.feedWith(new Feeds(rebuilds));
             snapshots = new Snapshots(fibers, bucket, catalog, transport, view);
             fibers.start(() -> snapshots.tend(() -> name.endsWith("1"), GRACE_MILLIS));
             replication.start();

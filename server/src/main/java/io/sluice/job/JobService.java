@@ -210,9 +210,14 @@ public final class JobService implements AutoCloseable {
         return store.onlyWhile(() -> start.ageMillis() < patience.toMillis());
     }
 
-    /** Like the next two, it throws {@link CancellationException} if the store does not answer in time. */
+    /** Like the next three, it throws {@link CancellationException} if the store does not answer in time. */
     public Optional<JobRecord> find(long id) {
         return within(READ_PATIENCE).record(id).map(Stored::value);
+    }
+
+    /** What a job that has not ended was started with. */
+    public Optional<byte[]> order(long id) {
+        return within(READ_PATIENCE).order(id);
     }
 
     /** Those that have not ended. */

@@ -64,6 +64,7 @@ import io.sluice.transport.tcp.TcpTransport;
 import io.sluice.warmup.SlowStart;
 import io.sluice.warmup.WarmUp;
 import io.sluice.write.primary.Primaries;
+import io.sluice.write.rebuild.Feeds;
 import io.sluice.write.route.WriteRouter;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -229,6 +230,7 @@ final class Node {
         staleness = new StalenessSetting(fibers, transport, cluster, disk.loadStaleness(), disk::saveStaleness);
         fibers.start(staleness::run);
         jobs = new JobService(fibers, bucket, transport, cluster);
+        primaries.feedWith(new Feeds(new Feeds.Means(catalog, writes, Scheduler.system(), ledger.requests())));
         admin = new AdminEndpoints(
                 catalog,
                 cluster,
@@ -242,6 +244,7 @@ final class Node {
                 snapshots,
                 new SlotWaivers(fibers, bucket, context.logBytes()),
                 searches,
+                jobs,
                 List.of(new SearchTasks(cluster, transport, searches.answers().running()), new JobTasks(jobs)),
                 staleness,
                 options.wildcardDeletes ? WildcardDeletes.ALLOWED : WildcardDeletes.REFUSED);

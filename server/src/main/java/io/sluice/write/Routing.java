@@ -1,7 +1,9 @@
 package io.sluice.write;
 
 import io.sluice.catalog.IndexMetadata;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.StringHelper;
 
 /** Which shard holds a document. It agrees with OpenSearch, so both place a catalog alike. */
@@ -12,8 +14,25 @@ public final class Routing {
 
     /** The shard number for a key: the routing of a document, or its id if it has none. */
     public static int shardOf(IndexMetadata index, String key) {
-        int slots = index.settings().path("number_of_routing_shards").asInt(defaultSlots(index.shards()));
-        return shardOf(index.shards(), slots, key);
+        return shardOf(index.shards(), slotsOf(index), key);
+    }
+
+    /** The shards of another index in which the keys of one shard can lie. */
+    public static int[] shardsSharingKeys(IndexMetadata index, int shard, IndexMetadata other) {
+        // Some hash falls into both of two slots if they leave the same remainder by this.
+        int common = BigInteger.valueOf(slotsOf(index))
+                .gcd(BigInteger.valueOf(slotsOf(other)))
+                .intValue();
+        int width = slotsOf(index) / index.shards();
+        int otherWidth = slotsOf(other) / other.shards();
+        return IntStream.range(0, other.shards())
+                .filter(number -> Math.floorMod(number * otherWidth - shard * width, common) < width
+                        || Math.floorMod(shard * width - number * otherWidth, common) < otherWidth)
+                .toArray();
+    }
+
+    private static int slotsOf(IndexMetadata index) {
+        return index.settings().path("number_of_routing_shards").asInt(defaultSlots(index.shards()));
     }
 
     /** The same, for an index that does not set {@code number_of_routing_shards}. */

@@ -3,6 +3,7 @@ package io.sluice.write;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
+import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,26 @@ public record WriteCondition(Kind kind, long value, long term) {
         ABSENT,
         EXTERNAL,
         EXTERNAL_GTE,
-        SEQ_NO
+        SEQ_NO,
+        /** A rebuild's copy, which always gets that version. */
+        COPIED,
+        /** A rebuild's deletion of an older copy. The value is the fingerprint of the one state that stays. */
+        OUTDATED
+    }
+
+    /** It holds of any other state than that one. */
+    public static WriteCondition outdatedBy(@Nullable Document latest) {
+        return new WriteCondition(Kind.OUTDATED, latest == null ? 0 : fingerprint(latest), 0);
+    }
+
+    /** Never 0. */
+    private static long fingerprint(Document document) {
+        byte[] state = new Encoder()
+                .number(document.revision().version())
+                .optionalString(document.routing())
+                .optional(document.source(), (source, out) -> out.bytes(source))
+                .toBytes();
+        return StringHelper.murmurhash3_x64_128(state, 0, state.length, 0)[0] >>> 1 | 1;
     }
 
     static WriteCondition readFrom(Decoder in) {
@@ -41,7 +61,8 @@ public record WriteCondition(Kind kind, long value, long term) {
         if (current == null) return kind != Kind.SEQ_NO;
         Revision revision = current.revision();
         return switch (kind) {
-            case NONE -> true;
+            case NONE, COPIED -> true;
+            case OUTDATED -> fingerprint(current) != value;
             case ABSENT -> current.deleted();
             case EXTERNAL -> value > revision.version();
             case EXTERNAL_GTE -> value >= revision.version();
@@ -55,8 +76,9 @@ public record WriteCondition(Kind kind, long value, long term) {
     }
 
     public long versionAfter(@Nullable Document current) {
-        if (kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_GTE) return value;
+        if (kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_GTE || kind == Kind.COPIED) return value;
         if (current == null) return 1;
+        if (kind == Kind.OUTDATED) return current.revision().version();
         if (current.revision().version() == Long.MAX_VALUE) {
             throw SluiceException.illegalArgument("[" + current.id() + "] is at the highest possible version");
         }
@@ -76,7 +98,7 @@ public record WriteCondition(Kind kind, long value, long term) {
         if (found == null) return required + "but no document was found";
         String current = "current version [" + found.version() + "]";
         return switch (kind) {
-            case NONE, ABSENT -> "document already exists (" + current + ")";
+            case NONE, ABSENT, COPIED, OUTDATED -> "document already exists (" + current + ")";
             case EXTERNAL -> current + " is higher or equal to the one provided [" + value + "]";
             case EXTERNAL_GTE -> current + " is higher than the one provided [" + value + "]";
             case SEQ_NO ->

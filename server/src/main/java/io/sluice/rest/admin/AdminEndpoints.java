@@ -4,6 +4,7 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
+import io.sluice.job.JobService;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.TrafficTotals;
@@ -33,13 +34,16 @@ import io.sluice.rest.admin.indices.ScriptEndpoints;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
 import io.sluice.rest.admin.indices.TemplateEndpoints;
 import io.sluice.rest.admin.indices.WildcardDeletes;
+import io.sluice.rest.admin.rebuild.RebuildEndpoints;
 import io.sluice.rest.admin.task.TaskDirectory;
 import io.sluice.rest.admin.task.TaskEndpoints;
 import io.sluice.rest.admin.task.TaskSource;
+import io.sluice.runtime.Scheduler;
 import io.sluice.search.SearchService;
 import io.sluice.shard.LogLoss;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.transport.Transport;
+import io.sluice.write.rebuild.Feeds;
 import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import java.util.stream.Stream;
@@ -63,6 +67,7 @@ public final class AdminEndpoints {
             Snapshots snapshots,
             LogLoss logLoss,
             SearchService searches,
+            JobService jobs,
             List<TaskSource> taskSources,
             StalenessSetting staleness,
             WildcardDeletes wildcards) {
@@ -80,6 +85,13 @@ public final class AdminEndpoints {
                         new PipelineEndpoints(resolver, editor).routes(),
                         new AliasEndpoints(resolver, editor, wildcards).routes(),
                         new SnapshotEndpoints(snapshots, resolver, editor, lifecycle, health, wildcards).routes(),
+                        new RebuildEndpoints(
+                                        new Feeds.Means(catalogs, writes, Scheduler.system(), memory.requests()),
+                                        jobs,
+                                        editor,
+                                        lifecycle,
+                                        health)
+                                .routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),
                         new ForceMergeEndpoint(resolver, writes, health).routes(),
                         new OpenCloseEndpoints(editor, health).routes(),

@@ -5,6 +5,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.source.Wildcards;
@@ -19,12 +20,25 @@ import org.jspecify.annotations.Nullable;
  * the primary looks again.
  *
  * @param catalogVersion the sender's. A primary that knows less must not refuse the batch.
+ * @param copy if the batch is a rebuild's
  */
-public record Addressing(long catalogVersion, List<Alias> aliases, List<View> views) {
+public record Addressing(
+        long catalogVersion,
+        List<Alias> aliases,
+        List<View> views,
+        @Nullable CopyStep copy) {
     public static final Addressing BY_NAME = new Addressing(0, List.of(), List.of());
 
     /** The type of a refusal after which the sender looks the alias up again. */
     public static final String ALIAS_CHANGED = "alias_changed_exception";
+
+    public Addressing(long catalogVersion, List<Alias> aliases, List<View> views) {
+        this(catalogVersion, aliases, views, null);
+    }
+
+    public static Addressing of(long catalogVersion, CopyStep copy) {
+        return new Addressing(catalogVersion, List.of(), List.of(), copy);
+    }
 
     /** An alias as the sender knew it. */
     public record Alias(String name, @Nullable String routing) {
@@ -67,13 +81,34 @@ public record Addressing(long catalogVersion, List<Alias> aliases, List<View> vi
     /** Why the catalog, which must have that index, forbids the batch, or null. An alias comes first, as it may lead on to an index that takes writes. */
     public @Nullable SluiceException refusalBy(Catalog catalog, String indexUuid) {
         IndexMetadata index = Objects.requireNonNull(catalog.byUuid(indexUuid));
+        Rebuild rebuild = catalog.rebuildInto(indexUuid);
+        if (copy != null)
+            return rebuild != null && rebuild.job() == copy.job()
+                    ? null
+                    : SluiceException.rejected("the rebuild has ended");
         for (Alias alias : aliases) {
             if (!alias.leadsTo(index, catalog)) return changed(alias.name());
         }
         for (View view : views) {
             if (!view.shows(index)) return changed(view.name());
         }
-        return index.writeRefusal();
+        return rebuild == null
+                ? index.writeRefusal()
+                : new SluiceException(
+                        403,
+                        "cluster_block_exception",
+                        "index [" + index.name()
+                                + "] is being built from another, and takes no writes before the switch. Write to its source");
+    }
+
+    /** Why gets must look their name up again, or null. Since a switch, the index that an alias has left may be out of date. */
+    public @Nullable SluiceException readRefusalBy(Catalog catalog, String indexUuid) {
+        IndexMetadata index = catalog.byUuid(indexUuid);
+        if (index == null || catalog.version() < catalogVersion) return null;
+        for (Alias alias : aliases) {
+            if (!index.aliases().has(alias.name())) return changed(alias.name());
+        }
+        return null;
     }
 
     private static SluiceException changed(String alias) {
@@ -87,7 +122,8 @@ public record Addressing(long catalogVersion, List<Alias> aliases, List<View> vi
         return new Addressing(
                 in.number(),
                 in.list(_ -> new Alias(in.string(), in.optional(Decoder::string))),
-                in.list(_ -> new View(in.string(), in.string())));
+                in.list(_ -> new View(in.string(), in.string())),
+                in.optional(CopyStep::readFrom));
     }
 
     void writeTo(Encoder out) {
@@ -95,6 +131,7 @@ public record Addressing(long catalogVersion, List<Alias> aliases, List<View> vi
                 .list(
                         aliases,
                         (alias, _) -> out.string(alias.name()).optional(alias.routing(), (key, _) -> out.string(key)))
-                .list(views, (view, _) -> out.string(view.name()).string(view.options()));
+                .list(views, (view, _) -> out.string(view.name()).string(view.options()))
+                .optional(copy, CopyStep::writeTo);
     }
 }

@@ -11,6 +11,9 @@ import io.sluice.binary.Encoder;
  * @param mark the sender has finished with all its batches for this shard below this number
  */
 public record BatchStamp(long sender, long number, long mark) {
+    /** For a batch that needs no receipt. */
+    public static final BatchStamp NONE = new BatchStamp(0, 0, 0);
+
     public static BatchStamp readFrom(Decoder in) {
         return new BatchStamp(in.fixedLong(), in.number(), in.number());
     }

@@ -25,6 +25,9 @@ public sealed interface ShardReply {
     /** The answer to a {@link JobStep}, whether or not that was applied. */
     record Tallied(JobTally tally) implements ShardReply {}
 
+    /** The answer to a {@link ShardRequest.Feed}. */
+    record Fed(FeedState state, boolean caughtUp) implements ShardReply {}
+
     /**
      * A page of a query's matches.
      *
@@ -66,6 +69,7 @@ public sealed interface ShardReply {
             case 4 -> new Unknown(in.string());
             case 5 -> new Chosen(SeqNos.readFrom(in), MatchPage.readFrom(in), in.fixedLong());
             case 6 -> new Tallied(JobTally.readFrom(in));
+            case 7 -> new Fed(FeedState.readFrom(in), in.flag());
             default -> throw new CorruptDataException("unknown reply");
         };
     }
@@ -81,6 +85,10 @@ public sealed interface ShardReply {
                 out.fixedLong(chosen.leastAgeMillis());
             }
             case Tallied tallied -> tallied.tally().writeTo(out.number(6));
+            case Fed fed -> {
+                fed.state().writeTo(out.number(7));
+                out.flag(fed.caughtUp());
+            }
             case NotHere _ -> out.number(2);
             case Refused refused -> out.number(3).string(refused.reason());
             case Unknown unknown -> out.number(4).string(unknown.reason());

@@ -27,7 +27,7 @@ public sealed interface ShardRequest {
         }
 
         public Writes(JobStep step, long mappingVersion, Addressing addressing, List<Operation> operations) {
-            this(new BatchStamp(0, 0, 0), mappingVersion, addressing, operations, step);
+            this(BatchStamp.NONE, mappingVersion, addressing, operations, step);
         }
 
         public Writes(BatchStamp stamp, long mappingVersion, List<Operation> operations) {
@@ -38,7 +38,27 @@ public sealed interface ShardRequest {
     /** Waits until every write that an older catalog let in is in the log, and no primary of the shard can let in another. */
     record Barrier(long catalogVersion) implements ShardRequest {}
 
-    record Reads(List<Operation> operations) implements ShardRequest {}
+    record Reads(Addressing addressing, List<Operation> operations) implements ShardRequest {
+        public Reads(List<Operation> operations) {
+            this(Addressing.BY_NAME, operations);
+        }
+    }
+
+    /**
+     * Asks how far the shard has fed a rebuild.
+     *
+     * @param from where to go on, if this primary has not begun
+     * @param rate in documents a second while it copies, -1 for any, and 0 to send nothing
+     */
+    record Feed(long job, long catalogVersion, Aim aim, FeedState from, double rate) implements ShardRequest {
+        /** Only the first uses {@code from} and {@code rate}. The others wait a little for every write that an older catalog let in. */
+        public enum Aim {
+            GO_ON,
+            CATCH_UP,
+            /** It also sends the refused documents again. */
+            RETRY_AND_CATCH_UP
+        }
+    }
 
     /** Waits until every copy that may serve has the operation. */
     record AwaitVisible(long seqNo, boolean publishNow) implements ShardRequest {}
@@ -62,13 +82,20 @@ public sealed interface ShardRequest {
                         Addressing.readFrom(in),
                         in.list(Operation::readFrom),
                         in.optional(JobStep::readFrom));
-            case 1 -> new Reads(in.list(Operation::readFrom));
+            case 1 -> new Reads(Addressing.readFrom(in), in.list(Operation::readFrom));
             case 2 -> new AwaitVisible(in.number(), in.flag());
             case 3 -> new Refresh();
             case 4 -> new Merge(in.count(), in.flag());
             case 5 -> new Stats();
             case 6 -> new Find(in.number(), PublishedMatches.readFrom(in));
             case 7 -> new Barrier(in.number());
+            case 8 ->
+                new Feed(
+                        in.number(),
+                        in.number(),
+                        in.choice(Feed.Aim.values()),
+                        FeedState.readFrom(in),
+                        Double.longBitsToDouble(in.fixedLong()));
             default -> throw new CorruptDataException("unknown request");
         };
     }
@@ -80,7 +107,15 @@ public sealed interface ShardRequest {
                 writes.addressing().writeTo(out.number(writes.mappingVersion()));
                 out.list(writes.operations(), Operation::writeTo).optional(writes.step(), JobStep::writeTo);
             }
-            case Reads reads -> out.number(1).list(reads.operations(), Operation::writeTo);
+            case Reads reads -> {
+                reads.addressing().writeTo(out.number(1));
+                out.list(reads.operations(), Operation::writeTo);
+            }
+            case Feed feed -> {
+                out.number(8).number(feed.job()).number(feed.catalogVersion());
+                feed.from().writeTo(out.number(feed.aim().ordinal()));
+                out.fixedLong(Double.doubleToLongBits(feed.rate()));
+            }
             case AwaitVisible await -> out.number(2).number(await.seqNo()).flag(await.publishNow());
             case Refresh _ -> out.number(3);
             case Merge merge -> out.number(4).number(merge.maxSegments()).flag(merge.onlyDeletes());
@@ -95,7 +130,7 @@ public sealed interface ShardRequest {
             case Writes writes -> Operation.costBytes(writes.operations());
             case Reads reads -> Operation.costBytes(reads.operations());
             case Find find -> find.matches().costBytes();
-            case AwaitVisible _, Refresh _, Merge _, Stats _, Barrier _ -> 512;
+            case AwaitVisible _, Refresh _, Merge _, Stats _, Barrier _, Feed _ -> 512;
         };
     }
 }

@@ -126,7 +126,7 @@ final class Batch {
         GrowingSchema schema = new GrowingSchema(decider.schema());
         IgnoredValues ignored = new IgnoredValues(decider.schema());
         long loadedBefore = loadedBytes.get();
-        long seqNo = ledger.maxSeqNo();
+        long seqNo = ledger.nextSeqNo() - 1;
         for (int i = 0; i < prepared.length; i++) {
             String id = operations.get(i).id();
             Decision decision = prepared[i] != null ? prepared[i] : decide(operations.get(i));
@@ -202,7 +202,7 @@ final class Batch {
         int indexers = memory.isHeavy() ? 1 : threads;
         for (int i = 0; i < length; i++) {
             Operation operation = operations.get(i);
-            if (refusal == null) ahead.from(i, prepared, ledger.maxSeqNo() + 1 + written.size(), term, indexers);
+            if (refusal == null) ahead.from(i, prepared, ledger.nextSeqNo() + written.size(), term, indexers);
             boolean isLaterScript = isLaterScript(i);
             Decision decision = prepared[i] != null || refusal != null ? prepared[i] : decide(operation);
             prepared[i] = null;
@@ -286,7 +286,7 @@ final class Batch {
         }
         if (document.deleted()) latest.put(document.id(), known(document));
         else latest.remove(document.id());
-        written.add(Logged.whole(document));
+        written.add(Logged.whole(document, write.reroutes()));
         return outcome(operation, write.result(), document.revision(), write.source());
     }
 
@@ -298,7 +298,7 @@ final class Batch {
     }
 
     private Revision nextRevision(long version, long term) {
-        return new Revision(version, ledger.maxSeqNo() + 1 + written.size(), term);
+        return new Revision(version, ledger.nextSeqNo() + written.size(), term);
     }
 
     private static Outcome outcome(

@@ -28,8 +28,13 @@ import org.jspecify.annotations.Nullable;
  * Decides what writes do under one version of the mapping. Deciding reads nothing else and changes nothing.
  *
  * @param mayAmend if not, every write is indexed whole
+ * @param copies if the writes are a rebuild's
  */
-record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
+record Decider(
+        Schema schema,
+        long mappingVersion,
+        boolean mayAmend,
+        @Nullable CopyRules copies) {
     /** A whole document whose length has changed by more is not worth comparing with the one that it replaces. */
     private static final int MAX_GROWTH_BYTES = 64;
 
@@ -71,7 +76,8 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
 
     /** Whether {@link #decide} would use the source of the document that it finds. */
     boolean wantsSource(Operation operation) {
-        return operation.action() instanceof Operation.Change
+        return copies != null
+                || operation.action() instanceof Operation.Change
                 || (mayAmend
                         && operation.action() instanceof Operation.Index
                         && operation.condition().kind() != WriteCondition.Kind.ABSENT);
@@ -79,6 +85,8 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
 
     /** Decides a write, given the document, its delete marker, or null if there is neither. A script pays the account. */
     Decision decide(Operation operation, @Nullable Held held, ScriptAccount account) {
+        Outcome passedOver = copies == null ? null : copies.answer(operation, documentOf(held));
+        if (passedOver != null) return new Decision.Answer(passedOver);
         try {
             return switch (operation.action()) {
                 case Operation.Index index -> index(operation, index.source(), held);
@@ -182,7 +190,8 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
                 null,
                 null,
                 List.of(),
-                IndexedBy.UNKNOWN);
+                IndexedBy.UNKNOWN,
+                false);
     }
 
     /**
@@ -214,7 +223,8 @@ record Decider(Schema schema, long mappingVersion, boolean mayAmend) {
                 if (held != null && edits != null && held.indexedBy().shape() == today.shape())
                     yield new Decision.Amend(held.place(), held.seqNo(), version, source, edits);
                 Result result = exists(current) ? Result.UPDATED : Result.CREATED;
-                yield new Decision.Write(result, version, routing, source, fields, today);
+                boolean reroutes = current != null && !current.deleted() && !Objects.equals(current.routing(), routing);
+                yield new Decision.Write(result, version, routing, source, fields, today, reroutes);
             }
             case ParsedDocument.NeedsMapping needed ->
                 new Decision.NeedsMapping(operation.id(), version, routing, source, needed.addition());

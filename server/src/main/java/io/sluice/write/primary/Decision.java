@@ -27,14 +27,18 @@ sealed interface Decision {
     /** Nothing is written. */
     record Answer(Outcome outcome) implements Decision {}
 
-    /** A write that lacks only its sequence number. A delete has no source and no fields. */
+    /** A write that lacks only its sequence number. A delete has no source and no fields.
+     *
+     * @param reroutes whether it replaces a document that had another routing key
+     */
     record Write(
             Result result,
             long version,
             @Nullable String routing,
             byte @Nullable [] source,
             List<IndexableField> fields,
-            IndexedBy indexedBy)
+            IndexedBy indexedBy,
+            boolean reroutes)
             implements Decision {
         /** Whether no document has its id. */
         boolean findsNothing() {

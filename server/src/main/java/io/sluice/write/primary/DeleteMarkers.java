@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The newest few ride in the writer state, and the rest lie in files of the checkpoint, so there may be any number. A marker
  * counts only while its id has no document.
  *
+ * <p>A rebuild reads them to learn which ids may have a copy in a shard where they no longer belong. So a change of routing key leaves one
+ * too, a new document leaves its id's marker alone, and expired markers can be <em>held</em>.
+ *
  * <p>Markers are timed by the <em>shard's clock</em>, which runs while the shard has a primary and is handed from one to the
  * next, since the clocks of different machines cannot be compared. Callers give this process's monotonic time. Not thread-safe.
  */
@@ -47,6 +50,9 @@ final class DeleteMarkers {
     /** Markers made before this have expired. It never goes back, so a longer {@code gc_deletes} revives none. */
     private long keptFromMillis;
 
+    /** A new primary holds them until it has read the catalog. */
+    private boolean held = true;
+
     DeleteMarkers(long nowMillis) {
         originMillis = nowMillis;
     }
@@ -60,17 +66,46 @@ final class DeleteMarkers {
     @Nullable
     synchronized Document find(String id) throws IOException {
         Marker marker = recent.get(id);
-        for (int i = tables.size() - 1; marker == null && i >= 0; i--)
+        for (int i = tables.size() - 1; marker == null && i >= 0 && filed.get(i).newestMillis() >= keptFromMillis; i--)
             marker = tables.get(i).find(id);
-        return marker == null || marker.madeMillis() < keptFromMillis
-                ? null
-                : new Document(id, marker.revision(), null, null);
+        return marker == null ? null : unlessExpired(marker);
     }
 
-    /** Takes note of a write: a delete leaves a marker. */
+    private @Nullable Document unlessExpired(Marker marker) {
+        return marker.madeMillis() < keptFromMillis ? null : new Document(marker.id(), marker.revision(), null, null);
+    }
+
+    /** All from after that sequence number up to some later one, in no order, and at most a file's worth. Empty if there are none. */
+    List<ChangeScan.Mark> after(long seqNo) {
+        // Each file has later numbers than the one before, so any of its markers tells where it stands.
+        int start = Math.max(0, tables.size() - 1);
+        while (start > 0 && !startsBy(tables.get(start).inOrder(), seqNo)) start--;
+        List<ChangeScan.Mark> found = new ArrayList<>();
+        for (int i = start; i <= tables.size() && found.isEmpty(); i++) {
+            Iterator<Marker> markers = i < tables.size()
+                    ? tables.get(i).inOrder()
+                    : recent.values().iterator();
+            markers.forEachRemaining(marker -> {
+                long own = marker.revision().seqNo();
+                if (own > seqNo) found.add(new ChangeScan.Mark(marker.id(), own, unlessExpired(marker)));
+            });
+        }
+        return found;
+    }
+
+    private static boolean startsBy(Iterator<Marker> markers, long seqNo) {
+        return markers.hasNext() && markers.next().revision().seqNo() <= seqNo;
+    }
+
+    /** While they are held, markers stop counting as they expire, but none is dropped. */
+    void hold(boolean now) {
+        held = now;
+    }
+
+    /** Takes note of a write that leaves a marker. */
     void record(Document written, long nowMillis) throws IOException {
         forget(written.id());
-        if (written.deleted()) remember(new Marker(written.id(), written.revision(), nowMillis - originMillis));
+        remember(new Marker(written.id(), written.revision(), nowMillis - originMillis));
         if (recentBytes > MAX_RECENT_BYTES) fileRecent();
     }
 
@@ -85,7 +120,7 @@ final class DeleteMarkers {
             bytes += older.bytes();
             sources.add(older.inOrder());
         }
-        String name = files().write(out -> MarkerTable.write(sources, keptFromMillis, out));
+        String name = files().write(out -> MarkerTable.write(sources, held ? Long.MIN_VALUE : keptFromMillis, out));
         while (tables.size() > kept) drop(kept);
         filed.add(new Filed(name, recent.lastEntry().getValue().madeMillis()));
         tables.add(new MarkerTable(files().read(name)));
@@ -96,6 +131,7 @@ final class DeleteMarkers {
     /** Returns whether a file went, which only a new checkpoint frees in the bucket. */
     boolean expire(long nowMillis, long keepMillis) throws IOException {
         keptFromMillis = Math.max(keptFromMillis, nowMillis - originMillis - keepMillis + 1);
+        if (held) return false;
         while (!recent.isEmpty() && recent.firstEntry().getValue().madeMillis() < keptFromMillis)
             forget(recent.firstEntry().getKey());
         int before = filed.size();

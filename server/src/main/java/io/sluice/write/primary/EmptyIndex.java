@@ -13,7 +13,7 @@ public final class EmptyIndex {
 
     /** For the writes of one request. */
     public EmptyIndex(Schema schema, MemoryClaim memory) {
-        this.decider = new Decider(schema, 1, false);
+        this.decider = new Decider(schema, 1, false, null);
         this.scripts = new ScriptAccount(memory);
     }
 

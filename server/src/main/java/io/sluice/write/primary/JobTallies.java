@@ -29,6 +29,10 @@ final class JobTallies {
         byJob.put(tally.job(), new Heard(tally, nowMillis));
     }
 
+    void forgetFrom(long job) {
+        byJob.keySet().removeIf(other -> other >= job);
+    }
+
     void expire(long nowMillis) {
         byJob.values()
                 .removeIf(heard -> nowMillis - heard.atMillis()

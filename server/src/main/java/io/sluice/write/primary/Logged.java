@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param document with edits, it has only its id and revision, and an empty source
  * @param editedSeqNo of the write that the edits were made to, or {@link #UNKNOWN}
+ * @param reroutes whether it replaced a document that had another routing key
  */
-record Logged(Document document, @Nullable List<Edit> edits, long editedSeqNo) {
+record Logged(Document document, @Nullable List<Edit> edits, long editedSeqNo, boolean reroutes) {
     /** Release 0.2.0 did not note it. */
     private static final long UNKNOWN = -1;
 
@@ -26,12 +27,22 @@ record Logged(Document document, @Nullable List<Edit> edits, long editedSeqNo) {
     /** Each edit then ends with the place of its nested object. */
     private static final int AMENDED_NESTED = 3;
 
+    private static final int REROUTED = 4;
+
     static Logged whole(Document document) {
-        return new Logged(document, null, UNKNOWN);
+        return whole(document, false);
+    }
+
+    static Logged whole(Document document, boolean reroutes) {
+        return new Logged(document, null, UNKNOWN, reroutes);
     }
 
     static Logged amended(String id, Revision revision, List<Edit> edits, long editedSeqNo) {
-        return new Logged(new Document(id, revision, null, new byte[0]), edits, editedSeqNo);
+        return new Logged(new Document(id, revision, null, new byte[0]), edits, editedSeqNo, false);
+    }
+
+    boolean leavesMarker() {
+        return reroutes || document.deleted();
     }
 
     static Logged readFrom(Decoder in) {
@@ -41,7 +52,7 @@ record Logged(Document document, @Nullable List<Edit> edits, long editedSeqNo) {
         int kind = in.count();
         return switch (kind) {
             case DELETED -> whole(new Document(id, revision, routing, null));
-            case WHOLE -> whole(new Document(id, revision, routing, in.bytes()));
+            case WHOLE, REROUTED -> whole(new Document(id, revision, routing, in.bytes()), kind == REROUTED);
             case AMENDED, AMENDED_NESTED -> {
                 Decoder change = new Decoder(in.bytes());
                 yield amended(
@@ -65,7 +76,7 @@ record Logged(Document document, @Nullable List<Edit> edits, long editedSeqNo) {
                             .list(edits, (edit, to) -> writeEdit(edit, to, nested))
                             .number(editedSeqNo + 1)
                             .toBytes());
-        else if (source != null) out.number(WHOLE).bytes(source);
+        else if (source != null) out.number(reroutes ? REROUTED : WHOLE).bytes(source);
         else out.number(DELETED);
     }
 

@@ -10,6 +10,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.mapping.CostlyRefusalException;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
+import io.sluice.runtime.Scheduler;
 import io.sluice.write.message.Addressing;
 import java.io.IOException;
 import java.util.HashSet;
@@ -95,6 +96,10 @@ final class Mappings {
     @Nullable
     Catalog forWrites() {
         return readSinceTakeover ? catalog.current() : null;
+    }
+
+    SwitchHold switchHold(Scheduler scheduler) {
+        return new SwitchHold(catalog, indexUuid, scheduler);
     }
 
     String indexUuid() {

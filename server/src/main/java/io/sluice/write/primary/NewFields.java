@@ -147,7 +147,11 @@ final class NewFields implements Mappings.Dependents {
                 }
                 yield new ShardReply.Done(outcomes, done.maxSeqNo());
             }
-            case ShardReply.Counted _, ShardReply.Chosen _, ShardReply.Tallied _, ShardReply.Unknown _ -> reply;
+            case ShardReply.Counted _,
+                    ShardReply.Chosen _,
+                    ShardReply.Tallied _,
+                    ShardReply.Fed _,
+                    ShardReply.Unknown _ -> reply;
         };
     }
 

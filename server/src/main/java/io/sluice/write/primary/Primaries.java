@@ -50,6 +50,13 @@ public final class Primaries implements AutoCloseable {
     private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();
     private final Queue<Parked> parked = new ConcurrentLinkedQueue<>();
     private volatile boolean closed;
+    private volatile Feeder feeder = (_, _, _) -> CompletableFuture.completedFuture(new ShardReply.NotHere());
+
+    /** Answers for the rebuilds that this node's primaries feed. */
+    @FunctionalInterface
+    public interface Feeder {
+        CompletableFuture<ShardReply> answer(ShardId shard, ShardChanges changes, ShardRequest.Feed request);
+    }
 
     private record Parked(ShardId shard, CompletableFuture<Boolean> woken) {}
 
@@ -74,6 +81,10 @@ public final class Primaries implements AutoCloseable {
         catalog.onChange(next -> capacity.forget(uuid -> next.byUuid(uuid) == null));
         cluster.onChange(_ -> wakeParked());
         expireNowAndThen();
+    }
+
+    public void feedWith(Feeder next) {
+        feeder = next;
     }
 
     private void expireNowAndThen() {
@@ -145,8 +156,9 @@ public final class Primaries implements AutoCloseable {
                 .thenCompose(_ -> {
                     ShardQueue queue = active.get(envelope.shard());
                     long parkedMillis = scheduler.millis() - arrivedMillis;
-                    return queue == null
-                            ? CompletableFuture.completedFuture(new ShardReply.NotHere())
+                    if (queue == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+                    return envelope.request() instanceof ShardRequest.Feed feed
+                            ? feeder.answer(envelope.shard(), queue.changes(), feed)
                             : queue.handle(envelope.afterWaiting(parkedMillis), claim);
                 })
                 .exceptionally(failure ->

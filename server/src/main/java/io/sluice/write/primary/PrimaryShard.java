@@ -17,9 +17,11 @@ import io.sluice.shard.Admission;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
+import io.sluice.write.FirstSeqNo;
 import io.sluice.write.JobTally;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.message.CopyStep;
 import io.sluice.write.message.JobStep;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
@@ -27,6 +29,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -56,6 +59,7 @@ final class PrimaryShard implements Primary {
     private final Busyness busyness = new Busyness();
     private final WriteTimes writeTimes;
     private final HeldChoices choices;
+    private final SwitchHold hold;
     private final ShardCounts counts = new ShardCounts();
 
     /** Fair, so that a shard which applies one batch after another cannot keep a capture waiting. */
@@ -67,6 +71,8 @@ final class PrimaryShard implements Primary {
     private volatile long capturedAtMillis;
     /** Part of a batch is in the index and not in the log. */
     private boolean torn;
+
+    private @Nullable ChangeTail tail;
 
     private enum State {
         PROMOTED,
@@ -92,6 +98,7 @@ final class PrimaryShard implements Primary {
         this.host = host;
         this.documents = new ShardDocuments(writer, host.helpers());
         this.ledger = ledger;
+        this.hold = host.mappings().switchHold(host.scheduler());
         this.choices = new HeldChoices(host.budget(), host.scheduler());
         this.writeTimes = new WriteTimes(host.scheduler().millis());
     }
@@ -144,6 +151,23 @@ final class PrimaryShard implements Primary {
         return writeTimes;
     }
 
+    SwitchHold hold() {
+        return hold;
+    }
+
+    /** Like the next two, it is for a turn. */
+    DeleteMarkers markers() {
+        return ledger.markers();
+    }
+
+    ChangeTail tail() {
+        return Objects.requireNonNull(tail);
+    }
+
+    void keepTail(@Nullable ChangeTail next) {
+        tail = next;
+    }
+
     boolean isActive() {
         return state == State.ACTIVE;
     }
@@ -154,6 +178,9 @@ final class PrimaryShard implements Primary {
         JobStep step = request.step();
         if (step != null && !step.advances(ledger.tallyOf(step)))
             return new Turn.Answered(after(link.confirm(), new ShardReply.Tallied(ledger.tallyOf(step))));
+        CopyStep copy = request.addressing().copy();
+        if (copy != null && ledger.hasLaterCopies(copy))
+            return Turn.answered(new ShardReply.Refused("the shard has later copies"));
         List<Outcome> earlier = ledger.receipts().find(request.stamp());
         if (earlier != null)
             return new Turn.Answered(
@@ -186,18 +213,24 @@ final class PrimaryShard implements Primary {
         Catalog catalog = host.mappings().forWrites();
         if (catalog == null) return new Turn.NeedsMapping(Map.of());
         boolean knowsAsMuch = catalog.version() >= request.addressing().catalogVersion();
-        if (catalog.byUuid(host.mappings().indexUuid()) == null)
+        IndexMetadata index = catalog.byUuid(host.mappings().indexUuid());
+        if (index == null)
             return knowsAsMuch ? Turn.answered(new ShardReply.NotHere()) : new Turn.NeedsMapping(Map.of());
-        SluiceException forbidden =
-                request.addressing().refusalBy(catalog, host.mappings().indexUuid());
+        CompletableFuture<Void> switched = hold.endUnder(catalog);
+        if (switched != null) return new Turn.NeedsRoom(switched);
+        SluiceException forbidden = request.addressing().refusalBy(catalog, index.uuid());
         if (forbidden != null && !knowsAsMuch) return new Turn.NeedsMapping(Map.of());
         if (forbidden != null && request.step() != null && !request.operations().isEmpty())
             return new Turn.Answered(after(link.confirm(), List.of(new Outcome.Failed(forbidden))));
         Mappings.Versioned mapping =
                 host.mappings().atLeast(Math.max(request.mappingVersion(), ledger.mappingVersion()));
         if (mapping == null) return new Turn.NeedsMapping(Map.of());
-        Decider decider =
-                new Decider(mapping.schema(), mapping.version(), host.memory().hasRoomToAmend());
+        ledger.startSeqNosAt(FirstSeqNo.of(index));
+        Decider decider = new Decider(
+                mapping.schema(),
+                mapping.version(),
+                host.memory().hasRoomToAmend(),
+                CopyRules.of(request.addressing().copy(), catalog));
         try (MemoryClaim claim = host.budget().open()) {
             WriteMemory memory = new WriteMemory(claim, host.memory().trustedCharacters(documents));
             Batch batch = new Batch(
@@ -274,9 +307,7 @@ final class PrimaryShard implements Primary {
             writeTimes.onWrite(now());
             batch.apply(term);
             counts.add(batch.outcomes());
-            JobStep step = request.step();
-            JobTally tally =
-                    step == null ? null : step.count(ledger.tallyOf(step), request.operations(), batch.outcomes());
+            JobTally tally = tallyAfter(request, batch.outcomes());
             // An earlier attempt still on its way must find a receipt, or a "conflict" could be applied after all.
             if (batch.written().isEmpty() && !inDoubt && tally == null) return link.confirm();
             byte[] receipt = Receipts.receipt(tally == null ? batch.outcomes() : List.of());
@@ -285,6 +316,7 @@ final class PrimaryShard implements Primary {
             ledger.record(record, now());
             dirty = true;
             CompletableFuture<Void> stored = link.append(record.toBytes());
+            if (tail != null) tail.add(batch.written(), stored);
             maxSeqNo = ledger.maxSeqNo();
             return stored;
         } catch (IOException | RuntimeException | Error e) {
@@ -293,6 +325,13 @@ final class PrimaryShard implements Primary {
             writer.fail(e);
             throw new IOException("the primary failed while it applied a batch: " + e, e);
         }
+    }
+
+    private @Nullable JobTally tallyAfter(ShardRequest.Writes request, List<Outcome> outcomes) {
+        JobStep step = request.step();
+        if (step != null) return step.count(ledger.tallyOf(step), request.operations(), outcomes);
+        CopyStep copy = request.addressing().copy();
+        return copy == null ? null : copy.tally();
     }
 
     /** Flushes what takes too much memory. It comes after a turn's answer is on its way, and before the next turn. */
@@ -308,6 +347,9 @@ final class PrimaryShard implements Primary {
             if (index == null || index.definition().damage() != null || !isActive()) return;
             documents.tick();
             busyness.tick();
+            Catalog catalog = host.mappings().forWrites();
+            ledger.markers().hold(catalog == null || catalog.rebuildFrom(index.uuid()) != null);
+            if (catalog != null && catalog.rebuildInto(index.uuid()) == null) ledger.forgetCopies();
             if (ledger.expire(now(), index.keepDeletes().toMillis())) dirty = true;
             // A quiet shard too must say when it is done with older mappings, or cleanup would have to keep them all.
             if (index.mappingVersion() > ledger.mappingVersion()) dirty = true;

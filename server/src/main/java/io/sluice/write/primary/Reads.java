@@ -49,7 +49,7 @@ final class Reads {
         return outcomes;
     }
 
-    private static @Nullable Document findPublished(ShardView view, String id) throws IOException {
+    static @Nullable Document findPublished(ShardView view, String id) throws IOException {
         ScoreDoc[] hits = searcherOf(view).search(new TermQuery(new Term(MetadataFields.ID, id)), 1).scoreDocs;
         return hits.length == 0
                 ? null

@@ -1,16 +1,19 @@
 package io.sluice.write.primary;
 
+import io.sluice.catalog.Catalog;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
 import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.WriteEnvelope;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,7 @@ final class ShardQueue {
     private final AtomicReference<CompletableFuture<Void>> lastStep =
             new AtomicReference<>(CompletableFuture.completedFuture(null));
     private final AtomicInteger forcedMerges = new AtomicInteger();
+    private @Nullable ShardChanges changes;
     /** The ids of batches whose new fields are on their way. Other writes to them wait, or those could end in a conflict after all. */
     private final Map<String, CompletableFuture<Void>> reserved = new ConcurrentHashMap<>();
 
@@ -76,8 +80,8 @@ final class ShardQueue {
     CompletableFuture<ShardReply> handle(WriteEnvelope envelope, MemoryClaim memory) {
         CompletableFuture<ShardReply> reply = switch (envelope.request()) {
             case ShardRequest.Writes writes -> writes.step() == null ? write(envelope, writes) : step(envelope, writes);
-            case ShardRequest.Reads reads ->
-                inTurn(envelope, () -> primary.requests().read(reads.operations(), memory));
+            case ShardRequest.Reads reads -> read(envelope, reads, memory);
+            case ShardRequest.Feed _ -> throw new IllegalArgumentException("a feed has no queue");
             case ShardRequest.AwaitVisible await -> primary.requests().awaitVisible(await.seqNo(), await.publishNow());
             case ShardRequest.Refresh _ -> primary.requests().refresh();
             case ShardRequest.Find find -> find(envelope, find, memory);
@@ -94,6 +98,39 @@ final class ShardQueue {
                 LOG.error("a request for {} failed", envelope.shard(), failure);
             }
             return ShardReply.of(failure);
+        });
+    }
+
+    /** The same one each time. */
+    synchronized ShardChanges changes() {
+        if (changes == null) changes = new ShardChanges(primary, this, scheduler);
+        return changes;
+    }
+
+    /** Runs short work in a turn. No limit applies. */
+    <T> CompletableFuture<T> call(Callable<T> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        turns.submit(pools.small(), () -> complete(result, work));
+        return result;
+    }
+
+    /** Such a batch could no longer be sent to another index. */
+    boolean isAddingFields() {
+        return !reserved.isEmpty();
+    }
+
+    /** Under a hold the switch may have happened already, and the target have newer writes. */
+    private CompletableFuture<ShardReply> read(WriteEnvelope envelope, ShardRequest.Reads reads, MemoryClaim memory) {
+        return inTurn(envelope, () -> {
+            Catalog catalog = reads.addressing().aliases().isEmpty() ? null : mappings.forWrites();
+            CompletableFuture<Void> switched =
+                    catalog == null ? null : primary.hold().endUnder(catalog);
+            if (switched != null) return switched.thenCompose(_ -> read(envelope, reads, memory));
+            SluiceException moved =
+                    catalog == null ? null : reads.addressing().readRefusalBy(catalog, mappings.indexUuid());
+            if (moved == null) return primary.requests().read(reads.operations(), memory);
+            return CompletableFuture.completedFuture(
+                    new ShardReply.Done(Collections.nCopies(reads.operations().size(), new Outcome.Failed(moved)), -1));
         });
     }
 

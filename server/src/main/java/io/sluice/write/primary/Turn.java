@@ -15,6 +15,6 @@ sealed interface Turn {
     /** Nothing was applied. It needs these additions to the mapping first, or with none just a newer catalog. */
     record NeedsMapping(Map<Integer, Mappings.Need> additions) implements Turn {}
 
-    /** Nothing was applied. The log is full, and this completes when it is worth trying again. */
+    /** Nothing was applied. The log is full or a switch holds writes, and this completes when it is worth trying again. */
     record NeedsRoom(CompletableFuture<Void> room) implements Turn {}
 }

@@ -6,6 +6,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.Document;
 import io.sluice.write.JobTally;
+import io.sluice.write.message.CopyStep;
 import io.sluice.write.message.JobStep;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class WriteLedger {
     private final JobTallies tallies = new JobTallies();
     private long lastRecord;
     private long maxSeqNo = -1;
+    private long firstSeqNo;
     private long mappingVersion;
     private boolean gapAllowed;
     private boolean hasGap;
@@ -60,8 +62,7 @@ final class WriteLedger {
         else receipts.add(record.stamp(), record.receipt(), nowMillis);
         for (Logged write : record.written()) {
             Document document = write.document();
-            // Edits need a document, so they outdate no marker, and must not if a replay gives them up.
-            if (write.edits() == null) markers.record(document, nowMillis);
+            if (write.leavesMarker()) markers.record(document, nowMillis);
             maxSeqNo = document.revision().seqNo();
         }
     }
@@ -99,12 +100,29 @@ final class WriteLedger {
         return tallies.of(step.job());
     }
 
+    boolean hasLaterCopies(CopyStep step) {
+        return tallies.of(step.tally().job()).next() > step.asOfSeqNo();
+    }
+
+    /** For when the catalog lets no more copies in. */
+    void forgetCopies() {
+        tallies.forgetFrom(CopyStep.FIRST_TALLY);
+    }
+
     long lastRecord() {
         return lastRecord;
     }
 
     long maxSeqNo() {
         return maxSeqNo;
+    }
+
+    void startSeqNosAt(long seqNo) {
+        firstSeqNo = seqNo;
+    }
+
+    long nextSeqNo() {
+        return Math.max(firstSeqNo, maxSeqNo + 1);
     }
 
     long mappingVersion() {

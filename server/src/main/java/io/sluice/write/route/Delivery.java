@@ -104,7 +104,7 @@ final class Delivery {
         return shard;
     }
 
-    /** Completes with {@code Done}, {@code Counted}, {@code Tallied} or {@code Chosen}, or fails with what to tell the client. */
+    /** Completes with {@code Done}, {@code Counted}, {@code Tallied}, {@code Fed} or {@code Chosen}, or fails with what to tell the client. */
     CompletableFuture<ShardReply> reply() {
         return reply;
     }
@@ -189,7 +189,7 @@ final class Delivery {
             if (!isLatest(attempt)) return false;
             awaitingReply = false;
             switch (answer) {
-                case ShardReply.Done _, ShardReply.Counted _, ShardReply.Tallied _ -> finished = true;
+                case ShardReply.Done _, ShardReply.Counted _, ShardReply.Tallied _, ShardReply.Fed _ -> finished = true;
                 case ShardReply.Chosen chosen -> {
                     finished = chosen.isOlderThan(age().mostMillis());
                     doubtfulChoices++;

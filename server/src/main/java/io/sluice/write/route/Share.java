@@ -78,7 +78,7 @@ final class Share {
         List<Operation> batch = nextBatch();
         BatchStamp stamp = first.operation().writes() ? router.stamps().open(first.shard()) : null;
         ShardRequest request = stamp == null
-                ? new ShardRequest.Reads(batch)
+                ? new ShardRequest.Reads(addressing(batch.size()), batch)
                 : new ShardRequest.Writes(stamp, first.index().mappingVersion(), addressing(batch.size()), batch);
         Delivery delivery =
                 new Delivery(first.index().name(), first.shard(), request, Delivery.Patience.of(router.clock(), hold));

@@ -220,6 +220,20 @@ public final class WriteRouter implements AutoCloseable {
         List<Delivery> deliveries = new ArrayList<>();
         steps.forEach((shard, own) -> own.forEach(writes -> deliveries.add(
                 new Delivery(Objects.requireNonNull(writes.step()).index(), shard, writes, patience))));
+        return repliesTo(deliveries);
+    }
+
+    /** Sends requests of a rebuild to shards of one index. The caller has counted their memory. */
+    public Map<ShardId, List<CompletableFuture<ShardReply>>> send(
+            IndexMetadata index, Map<ShardId, ? extends List<? extends ShardRequest>> requests, Duration limit) {
+        Delivery.Patience patience = Delivery.Patience.from(clock, limit, limit);
+        List<Delivery> deliveries = new ArrayList<>();
+        requests.forEach((shard, own) ->
+                own.forEach(request -> deliveries.add(new Delivery(index.name(), shard, request, patience))));
+        return repliesTo(deliveries);
+    }
+
+    private Map<ShardId, List<CompletableFuture<ShardReply>>> repliesTo(List<Delivery> deliveries) {
         courier.deliver(deliveries);
         return deliveries.stream()
                 .collect(Collectors.groupingBy(

@@ -5,6 +5,7 @@ import static io.sluice.write.Operations.external;
 import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.catalog.Rebuild;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.Operation;
@@ -15,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -72,6 +75,32 @@ class DeleteMarkersTest {
         rig.pass(100 * HOUR);
         assertThat(each(3_000, i -> index("new-" + i, "{}", external(5)))).containsOnly("conflict");
         assertThat(each(3_000, i -> index("old-" + i, "{}", external(5)))).doesNotContain("conflict");
+    }
+
+    @Test
+    void aRebuildHoldsThoseThatHaveExpiredThroughAFailover() throws IOException {
+        Rebuild rebuild = new Rebuild(1, "u1", "other", "{}", Rebuild.Stage.BUILDING, 0);
+        rig.catalog.update(catalog -> catalog.with(rebuild)).join();
+        each(10_000, i -> delete("old-" + i, external(9)));
+        rig.pass(3 * HOUR);
+        rig.publish();
+        each(10_000, i -> delete("new-" + i, external(9)));
+        rig.failOver();
+        rig.pass(1);
+        assertThat(rig.write(index("old-1", "{}", external(5))).getFirst()).startsWith("CREATED v5");
+        for (long start : new long[] {-1, 9_000, 19_990}) {
+            SortedMap<Long, ChangeScan.Mark> read = new TreeMap<>();
+            for (var more = rig.primary.markers().after(start);
+                    !more.isEmpty();
+                    more = rig.primary.markers().after(read.lastKey()))
+                more.forEach(mark -> read.put(mark.seqNo(), mark));
+            assertThat(read.values())
+                    .hasSize((int) (19_999 - start))
+                    .allMatch(mark -> (mark.shown() != null) == mark.id().startsWith("new"));
+        }
+        rig.catalog.update(catalog -> catalog.without(rebuild)).join();
+        rig.pass(3 * HOUR);
+        assertThat(rig.primary.markers().after(-1)).isEmpty();
     }
 
     /** Ids of "Aa" and "BB" all have one hash. */

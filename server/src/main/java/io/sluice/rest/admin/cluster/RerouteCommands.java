@@ -15,6 +15,7 @@ import io.sluice.shard.LogLoss;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -51,6 +52,8 @@ record RerouteCommands(List<Move> moves, Set<Target> stale) {
     private static Target parseStale(Catalog catalog, JsonNode body) {
         ObjectNode command = Bodies.object(body, STALE, "index", "shard", "node", CONSENT);
         Target target = target(catalog, command);
+        // A rebuild would not learn which writes are gone.
+        catalog.requireNoRebuild(Objects.requireNonNull(catalog.indices().get(target.index())));
         if (command.has(CONSENT) && Bodies.flag(command.path(CONSENT), CONSENT)) return target;
         throw SluiceException.illegalArgument(
                 "[" + STALE + "] gives up the acknowledged writes in a shard's damaged log"

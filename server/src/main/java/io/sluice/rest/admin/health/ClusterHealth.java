@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.health;
 
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterAdmin.ClusterStatus;
 import io.sluice.cluster.Layout;
@@ -34,6 +35,18 @@ public record ClusterHealth(
                             .toList());
         }
         return new ClusterHealth(status.layout(), status.nodes(), judged);
+    }
+
+    /** Scripts take a green target for the end of a split or shrink. */
+    ClusterHealth whileFilling(Catalog catalog) {
+        SortedMap<String, List<ShardHealth>> judged = new TreeMap<>(indices);
+        judged.replaceAll((_, shards) -> {
+            IndexMetadata index = shards.getFirst().primary().index();
+            return catalog.rebuildInto(index.uuid()) != null && index.closed()
+                    ? shards.stream().map(ShardHealth::beingFilled).toList()
+                    : shards;
+        });
+        return new ClusterHealth(layout, nodes, judged);
     }
 
     /** The same cluster, as if it had only these shards. */

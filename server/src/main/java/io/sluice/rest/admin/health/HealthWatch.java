@@ -23,7 +23,9 @@ public final class HealthWatch {
     }
 
     public CompletableFuture<ClusterHealth> now(IndexExpression indices) {
-        return admin.status().thenApplyAsync(status -> ClusterHealth.of(status, indices.indices(catalogs.current())));
+        return admin.status()
+                .thenApplyAsync(status -> ClusterHealth.of(status, indices.indices(catalogs.current()))
+                        .whileFilling(catalogs.current()));
     }
 
     /** Completes with the first health that is good enough, or with the last one. Cancelling it ends the watch. */

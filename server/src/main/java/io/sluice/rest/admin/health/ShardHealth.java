@@ -136,6 +136,24 @@ public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus write
                 copy.status());
     }
 
+    ShardHealth beingFilled() {
+        return new ShardHealth(
+                copies.stream()
+                        .map(copy -> copy.state() != WantedCopy.State.STARTED
+                                ? copy
+                                : new WantedCopy(
+                                        copy.index(),
+                                        copy.shard(),
+                                        copy.primary(),
+                                        WantedCopy.State.INITIALIZING,
+                                        copy.node(),
+                                        "being filled from another index",
+                                        copy.status()))
+                        .toList(),
+                writer,
+                loans);
+    }
+
     public WantedCopy primary() {
         return copies.getFirst();
     }

@@ -142,6 +142,13 @@ public final class CatalogEditor {
                 .thenCombine(writes.settle(stored.narrowed(), timeout), Boolean::logicalAnd);
     }
 
+    /** The same for a change that this node has stored by other means. */
+    public CompletableFuture<Boolean> acknowledgment(Duration timeout) {
+        return update(UnaryOperator.identity(), timeout)
+                .thenCompose(told -> acknowledgment(new Stored(told, List.of()), timeout))
+                .exceptionally(_ -> false);
+    }
+
     private void tellUntil(CompletableFuture<Boolean> acknowledged, CatalogService.Change last) {
         if (last.acknowledged() && last.missesAbsent()) {
             // A lease runs from the controller's last word to that node, which may have come long after the change was

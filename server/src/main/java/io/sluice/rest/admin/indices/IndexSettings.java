@@ -13,6 +13,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Edition;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.source.Wildcards;
+import io.sluice.write.FirstSeqNo;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,7 @@ import java.util.function.Predicate;
 record IndexSettings(SortedMap<String, JsonNode> values) {
     private static final String PREFIX = "index.";
     private static final int MAX_NAME_PARTS = 10;
+    private static final List<String> HIDDEN = List.of(Edition.SETTING, FirstSeqNo.SETTING);
 
     /** Reads any mix of nested and dotted names, and refuses unknown names and bad values. */
     static IndexSettings parse(JsonNode tree) {
@@ -43,7 +45,7 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
     static IndexSettings of(IndexMetadata index) {
         SortedMap<String, JsonNode> values = new TreeMap<>();
         flatten("", index.settings(), values);
-        values.remove(Edition.SETTING);
+        values.keySet().removeAll(HIDDEN);
         values.put(Setting.SHARDS, new TextNode(String.valueOf(index.shards())));
         values.put(Setting.REPLICAS, new TextNode(String.valueOf(index.replicas())));
         return new IndexSettings(values);
@@ -123,8 +125,9 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         long refreshMillis = TimeValues.parse(Setting.REFRESH, valueOrDefault(Setting.REFRESH))
                 .toMillis();
         ObjectNode rest = tree().remove(List.of(Setting.SHARDS, Setting.REPLICAS));
-        if (index.settings().has(Edition.SETTING))
-            rest.set(Edition.SETTING, index.settings().get(Edition.SETTING));
+        for (String name : HIDDEN) {
+            if (index.settings().has(name)) rest.set(name, index.settings().get(name));
+        }
         boolean newAnalysis = !rest.path("analysis").equals(index.settings().path("analysis"));
         Schema schema = newAnalysis
                 ? Meter.forDefinition(Runtime.getRuntime().maxMemory())

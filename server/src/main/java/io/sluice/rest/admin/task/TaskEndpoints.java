@@ -49,6 +49,7 @@ public record TaskEndpoints(TaskDirectory tasks) {
                                 "POST",
                                 "/_update_by_query/{task_id}/_rethrottle",
                                 "/_delete_by_query/{task_id}/_rethrottle",
+                                "/_rebuild/{task_id}/_rethrottle",
                                 "/_reindex/{task_id}/_rethrottle")
                         .params("requests_per_second")
                         .changes()

@@ -1,0 +1,59 @@
+# Rebuilding a live index
+
+## The problem
+
+A new mapping or number of shards needed dual writes, one export file and a load. By arithmetic from a small trial, the export alone would take 14 days at 40 TB, and a restart of a writer ended it.
+A partial update that went to both indices left `{"price": 9.5}` as a whole listing. `_reindex` misses later writes, and passes every document through one node.
+
+## Where the changes come from
+
+The plan was a checkpoint pinned in the bucket, and then the retained log. Reading the log's records changed that.
+
+| Option | Verdict |
+|---|---|
+| A pinned checkpoint, then the log | Three quarters of the records are edits without their document, which the target cannot use if it has refused that document. Edits and deletes name no routing key, so they cannot be placed. A day of copying ends with a day of log, hot items and all. A successor must download the pinned files beside its own |
+| Primaries write to both indices | Every write would wait for the slower of two shards, and a copy is still needed |
+| **The primary's own index, in the order of sequence numbers** | Chosen. Each document has the number of its last write, so the index is a compacted log. All state is one number, which means the same in every term and after any merge. It needs no request to the store, and pins no file for over 30 s |
+
+Only the first was thought through in detail, and neither was built. What the index lacks is what has gone, so delete markers are held while the catalog lists the rebuild. They stop *counting* on time, so `gc_deletes` means what it did.
+They cost about 30 bytes each until the rebuild ends.
+
+Finding the next 131,072 numbers takes two passes over one column. That is too much for each second of following, and a checkpoint is too late for a switch.
+So the primary also keeps the ids of its newest 20,000 writes. A feed that falls out of those goes back to the checkpoint, and needs no other overflow rule.
+
+## Ids that change their shard
+
+| Case | What goes wrong | Rule |
+|---|---|---|
+| A delete | Its marker has no routing key | It goes to every target shard that shares keys with the source shard. That is 1 or 2 for equal counts or doubling, 5 for 400 into 500, and all for 400 into 401 |
+| A document is written again with another routing key | Its old copy stays in another shard | That write leaves a marker too, and a new document no longer drops its id's marker |
+| An id is deleted in one source shard and created in another, and both lead to one target shard | The delete may come last | A source shard may touch only the documents whose routing key belongs to it |
+| Two live documents share an id, and meet | One would silently replace the other | The second is refused, by name |
+
+A routing key in each marker would end the broadcast. It was left out, since it adds to every manifest of every index, and markers from before it would need the broadcast anyway.
+
+The ids in memory first had one place each, with a flag for "was deleted since". A successor sends only markers past the cursor, so a cursor that passed the delete while the id waited further on lost the flag. A marker now has its own place.
+
+## Late copies
+
+A deposed primary, or a retry, can deliver an old state after a new one. Versions cannot order them, since a version may start again after its marker expires, or repeat under `external_gte`.
+So each batch says which write of its source shard it is *as of*, and a target shard keeps the highest for each source shard, as a job's tally.
+Batches as of one logged write agree whoever sends them, so there is no term in the rule, and many can be in flight. It costs about 20 bytes for each source shard in the target's manifests, until the switch.
+
+## The switch
+
+| Option | Verdict |
+|---|---|
+| Move the alias first, and let the target catch up | Searches go backward |
+| A hold with a lease | The change of the catalog can land after any lease |
+| **A hold in the catalog, which anybody may end there, and a switch that needs the same hold** | Chosen. A primary ends it after 750 ms, so the wait does not depend on the node that switches |
+
+Gets through an alias are held and redirected too. Otherwise a node that has not heard of the switch reads the source after the target has acknowledged a newer write.
+A batch that has stored new fields cannot be redirected without a 503, so a switch that meets one tries again.
+
+`model/rebuild.pml` has seven rules and `model/switch.pml` six, each of which fails an assertion when it is removed. As one model they had not finished after 90 s; apart they take three.
+
+## `if_seq_no`
+
+A copy gets a new sequence number in term 1, so a token from the source could match a later state of the same document. Keeping the source's numbers would let tokens carry over, but a shard relies on its numbers rising, and several shards feed one.
+So the target's numbers start 2^44 higher, and an old token gets the 409 that its client handles anyway.

@@ -1,0 +1,155 @@
+package io.sluice.rest.admin.indices;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
+import io.sluice.catalog.StoredTemplates;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.write.FirstSeqNo;
+import io.sluice.write.rebuild.Parties;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * What a request to rebuild, split or shrink an index asks for, and what that does to the catalog.
+ *
+ * @param body as for a new index
+ */
+public record RebuildOrder(
+        Kind kind, String source, String sourceUuid, String target, String targetUuid, ObjectNode body) {
+    /** A split or shrink keeps the mapping, ends by itself, and moves no alias. Its target is closed until it is whole. */
+    public enum Kind {
+        REBUILD,
+        SPLIT,
+        SHRINK;
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public static RebuildOrder decode(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new RebuildOrder(
+                in.choice(Kind.values()), in.string(), in.string(), in.string(), in.string(), (ObjectNode)
+                        Json.parse(in.bytes()));
+    }
+
+    public byte[] encode() {
+        Encoder out = new Encoder().number(kind.ordinal()).string(source).string(sourceUuid);
+        return out.string(target).string(targetUuid).bytes(Json.toBytes(body)).toBytes();
+    }
+
+    public boolean repeats(RebuildOrder earlier) {
+        return kind == earlier.kind && target.equals(earlier.target) && (body.isEmpty() || body.equals(earlier.body));
+    }
+
+    /** The catalog with the target and its rebuild, or a 4xx. It refuses now what the switch would refuse. */
+    public Catalog begin(Catalog catalog, long job, IndexLifecycle lifecycle) {
+        if (catalog.rebuild(job) != null) return catalog;
+        IndexMetadata from = fitSource(catalog);
+        Blueprint whole = over(
+                from,
+                TemplateRules.apply(
+                        kind == Kind.REBUILD ? catalog.templates() : StoredTemplates.NONE, target, asked()));
+        IndexMetadata index = FirstSeqNo.beyond(from, whole.newIndex(target, targetUuid, System.currentTimeMillis()));
+        checkShards(from.shards(), index.shards());
+        if (kind != Kind.REBUILD) index = index.withClosed(true);
+        Catalog next = lifecycle
+                .add(catalog, index, AliasChanges.forNewIndex(target, Json.object()))
+                .with(new Rebuild(job, sourceUuid, targetUuid, whole.aliases().toString(), Rebuild.Stage.BUILDING, 0));
+        var _ = finish(next, Objects.requireNonNull(Parties.of(next, job)), kind == Kind.REBUILD);
+        return next;
+    }
+
+    private IndexMetadata fitSource(Catalog catalog) {
+        IndexMetadata from = catalog.byUuid(sourceUuid);
+        if (from == null) throw SluiceException.indexNotFound(source);
+        SluiceException closed = from.closedRefusal();
+        if (closed != null) throw closed;
+        catalog.requireNoRebuild(from);
+        return from;
+    }
+
+    private Blueprint asked() {
+        if (kind == Kind.REBUILD)
+            return Blueprint.read(Bodies.object(body, "rebuild", "settings", "mappings", "aliases"));
+        Blueprint asked = Blueprint.read(Bodies.object(body, "resize_request", "settings", "aliases"));
+        if (asked.settings().values().containsKey(Setting.SHARDS)) return asked;
+        if (kind == Kind.SPLIT)
+            throw SluiceException.illegalArgument("index.number_of_shards is required for split operations");
+        return new Blueprint(asked.settings().with(Setting.SHARDS, "1"), asked.mappings(), asked.aliases());
+    }
+
+    /** What is not asked for is as in the source: each setting, each part of the analysis as a whole, and the mapping as a whole. */
+    private Blueprint over(IndexMetadata from, Blueprint asked) {
+        SortedMap<String, JsonNode> values =
+                new TreeMap<>(IndexSettings.of(from).values());
+        Set<String> replaced = asked.settings().values().keySet().stream()
+                .map(RebuildOrder::unitOf)
+                .collect(Collectors.toSet());
+        values.keySet()
+                .removeIf(name ->
+                        replaced.contains(unitOf(name)) || (kind == Kind.REBUILD && name.startsWith("blocks.")));
+        values.putAll(asked.settings().values());
+        boolean hasMapping = body.has("mappings") || !asked.mappings().isEmpty();
+        return new Blueprint(
+                new IndexSettings(values), hasMapping ? asked.mappings() : from.mappings(), asked.aliases());
+    }
+
+    /** Settings of one unit make sense only together. */
+    private static String unitOf(String setting) {
+        if (setting.equals(Setting.ROUTING_SHARDS)) return Setting.SHARDS;
+        List<String> parts = List.of(setting.split("\\.", -1));
+        int length = switch (parts.getFirst()) {
+            case "analysis" -> 3;
+            case "similarity" -> 2;
+            case "sort" -> 1;
+            default -> parts.size();
+        };
+        return String.join(".", parts.subList(0, Math.min(length, parts.size())));
+    }
+
+    private void checkShards(int from, int to) {
+        if (kind == Kind.SPLIT && (to <= from || to % from != 0))
+            throw SluiceException.illegalArgument("the number of source shards [" + from
+                    + "] must be less than and a factor of [" + to + "]. A _rebuild takes any number");
+        if (kind == Kind.SHRINK && (to >= from || from % to != 0))
+            throw SluiceException.illegalArgument("the number of source shards [" + from
+                    + "] must be more than and a multiple of [" + to + "]. A _rebuild takes any number");
+    }
+
+    /** Opens the target and gives it its own aliases, and perhaps those of the source. */
+    public static Catalog finish(Catalog catalog, Parties parties, boolean movesAliases) {
+        IndexMetadata source = parties.source();
+        IndexMetadata target = parties.target();
+        Catalog next = target.closed() ? catalog.with(target.withClosed(false)) : catalog;
+        ObjectNode aliases = Json.object();
+        if (movesAliases && !source.aliases().isEmpty()) {
+            aliases.setAll(source.aliases());
+            next = next.with(CatalogEditor.changeable(source).withAliases(Json.object()));
+        }
+        aliases.setAll((ObjectNode) Json.parse(parties.rebuild().aliases().getBytes(StandardCharsets.UTF_8)));
+        return AliasChanges.forNewIndex(target.name(), aliases).apply(next);
+    }
+
+    /** Ends the rebuild, unless it has switched. The target goes too, unless somebody has pointed an alias at it. */
+    public static Catalog cancel(Catalog catalog, long job) {
+        Parties parties = Parties.of(catalog, job);
+        if (parties == null) return catalog;
+        return parties.target().aliases().isEmpty()
+                ? catalog.without(parties.target())
+                : catalog.without(parties.rebuild());
+    }
+}

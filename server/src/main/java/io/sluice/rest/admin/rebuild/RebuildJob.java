@@ -1,0 +1,176 @@
+package io.sluice.rest.admin.rebuild;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.job.JobRun;
+import io.sluice.json.Json;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.admin.health.ClusterHealth;
+import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.rest.admin.health.WantedCopy;
+import io.sluice.rest.admin.indices.IndexLifecycle;
+import io.sluice.rest.admin.indices.RebuildOrder;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
+import io.sluice.write.message.FeedState;
+import io.sluice.write.rebuild.Feeds;
+import io.sluice.write.rebuild.Parties;
+import io.sluice.write.rebuild.Switch;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One runner's work on a rebuild. The source's primaries do the copying. The runner starts them, saves how far they are for their
+ * successors, throttles them, and stops them while a disk is short.
+ */
+final class RebuildJob {
+    private static final long POLL_MILLIS = 250;
+    private static final long DISK_CHECK_MILLIS = 2_000;
+
+    /** What refreshes and logs may need before the next look at the disks. */
+    private static final long SPARE_DISK_BYTES = 2L << 30;
+
+    private final Feeds.Means means;
+    private final IndexLifecycle lifecycle;
+    private final HealthWatch health;
+    private final RebuildOrder order;
+    private final JobRun run;
+    private RebuildProgress progress;
+    private @Nullable String shortage;
+    private @Nullable Moment disksChecked;
+
+    RebuildJob(Feeds.Means means, IndexLifecycle lifecycle, HealthWatch health, RebuildOrder order, JobRun run) {
+        this.means = means;
+        this.lifecycle = lifecycle;
+        this.health = health;
+        this.order = order;
+        this.run = run;
+        progress = RebuildProgress.decode(run.state());
+    }
+
+    /** It completes {@code begun} once the target exists, or cannot. */
+    ObjectNode run(CompletableFuture<Void> begun) {
+        try {
+            while (!passes(this::begin)) JobRun.sleep(POLL_MILLIS);
+        } catch (RuntimeException e) {
+            begun.completeExceptionally(e);
+            if (e instanceof SluiceException refusal) return failure(refusal);
+            throw e;
+        }
+        begun.complete(null);
+        while (!progress.switched() && parties() != null) {
+            run.requireLease();
+            Moment began = Moment.now(Clock.SYSTEM);
+            if (passes(this::tend)) run.pauseWhile(() -> began.ageMillis() < POLL_MILLIS && parties() != null);
+            else JobRun.sleep(POLL_MILLIS);
+        }
+        while (!passes(this::end)) JobRun.sleep(POLL_MILLIS);
+        if (!progress.switched() && !run.wishes().cancelled())
+            return failure(new SluiceException(
+                    404,
+                    SluiceException.INDEX_NOT_FOUND,
+                    "[" + order.source() + "] or [" + order.target()
+                            + "] was deleted. If the second is still there, it may lack documents"));
+        ObjectNode response = progress.status(null).put("index", order.target());
+        return Json.object()
+                .set("response", progress.switched() ? response : response.put("canceled", "by user request"));
+    }
+
+    private static ObjectNode failure(SluiceException cause) {
+        return Json.object()
+                .set("error", Json.object().put("type", cause.type()).put("reason", cause.reason()));
+    }
+
+    /** False if it has to be tried again. */
+    private boolean passes(Runnable step) {
+        run.requireLease();
+        try {
+            step.run();
+            return true;
+        } catch (SluiceException e) {
+            if (e.status() == 429 || e.status() >= 500) return false;
+            throw e;
+        }
+    }
+
+    private @Nullable Parties parties() {
+        return Parties.of(means.catalog().current(), run.id());
+    }
+
+    private void edit(UnaryOperator<Catalog> change) {
+        Failures.await(means.catalog().update(change));
+    }
+
+    private void begin() {
+        if (!progress.feeds().isEmpty()) {
+            Failures.await(means.catalog().refresh());
+            return;
+        }
+        edit(catalog -> order.begin(catalog, run.id(), lifecycle));
+        IndexMetadata source = means.catalog().current().byUuid(order.sourceUuid());
+        progress =
+                new RebuildProgress(Collections.nCopies(source == null ? 1 : source.shards(), FeedState.START), false);
+        run.save(progress.toSave(null));
+    }
+
+    private void tend() {
+        Parties parties = parties();
+        if (parties == null) return;
+        if (run.wishes().cancelled()) {
+            edit(catalog -> RebuildOrder.cancel(catalog, run.id()));
+            if (means.catalog().current().byUuid(order.targetUuid()) == null)
+                Failures.await(means.catalog().retire(parties.target().shardIds()));
+            return;
+        }
+        String before = shortage;
+        if (disksChecked == null || disksChecked.ageMillis() > DISK_CHECK_MILLIS) {
+            shortage = shortageIn(Failures.await(
+                    health.now(IndexExpression.lenient(List.of(order.target())).andClosed())));
+            disksChecked = Moment.now(Clock.SYSTEM);
+        }
+        var next = new RebuildProgress(
+                parties.drive(
+                        means.router(),
+                        progress.feeds(),
+                        shortage == null ? run.wishes().rate() : 0),
+                false);
+        if (!next.equals(progress) || !Objects.equals(before, shortage)) run.report(next.toSave(shortage));
+        progress = next;
+        if (order.kind() != RebuildOrder.Kind.REBUILD
+                && next.feeds().stream()
+                        .allMatch(feed -> feed.following() && feed.refused().isEmpty())) {
+            var _ = new Switch(means, run.id(), (catalog, now) -> RebuildOrder.finish(catalog, now, false), false)
+                    .attempt();
+        }
+    }
+
+    /** A node must keep a tenth of its disk, or if that is less, room to merge its largest copy of the target. */
+    static @Nullable String shortageIn(ClusterHealth target) {
+        for (WantedCopy copy : target.copies().toList()) {
+            NodeStatus node = copy.node() == null ? null : target.nodes().get(copy.node());
+            if (node != null
+                    && node.freeDiskBytes() < Math.min(node.totalDiskBytes() / 10, SPARE_DISK_BYTES + copy.sizeBytes()))
+                return "the disk of [" + copy.node()
+                        + "] is nearly full. Free some, add nodes, or give the target fewer replicas";
+        }
+        return null;
+    }
+
+    /** The record says that it switched before the catalog forgets it. */
+    private void end() {
+        Rebuild switched = means.catalog().current().rebuild(run.id());
+        if (switched == null) return;
+        progress = new RebuildProgress(progress.feeds(), true);
+        run.save(progress.toSave(null));
+        edit(catalog -> catalog.without(switched));
+    }
+}

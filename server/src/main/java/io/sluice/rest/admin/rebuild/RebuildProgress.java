@@ -1,0 +1,69 @@
+package io.sluice.rest.admin.rebuild;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.job.JobRecord;
+import io.sluice.json.Json;
+import io.sluice.write.message.FeedState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a rebuild's job keeps in its record.
+ *
+ * @param feeds by shard of the source. There are none until the catalog lists the rebuild
+ */
+record RebuildProgress(List<FeedState> feeds, boolean switched) {
+    static final RebuildProgress NONE = new RebuildProgress(List.of(), false);
+
+    private static final int MOST_SHOWN = 100;
+
+    static RebuildProgress decode(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return bytes.length == 0 ? NONE : new RebuildProgress(in.list(FeedState::readFrom), in.flag());
+    }
+
+    JobRecord.Progress toSave(@Nullable String obstacle) {
+        return new JobRecord.Progress(
+                new Encoder().list(feeds, FeedState::writeTo).flag(switched).toBytes(), status(obstacle), 0);
+    }
+
+    ObjectNode status(@Nullable String obstacle) {
+        long done = feeds.stream().mapToLong(FeedState::done).sum();
+        long left = switched ? 0 : feeds.stream().mapToLong(FeedState::left).sum();
+        boolean following = !feeds.isEmpty() && feeds.stream().allMatch(FeedState::following);
+        List<FeedState.Refusal> refused =
+                feeds.stream().flatMap(feed -> feed.refused().stream()).toList();
+        ObjectNode status = Json.object()
+                .put("phase", switched ? "switched" : following ? "following" : "copying")
+                .put("done", done)
+                .put("total", done + left)
+                .put("refused", refused.size());
+        status.set("failures", describe(explainedFirst(refused).limit(MOST_SHOWN)));
+        if (obstacle != null) status.put("waiting", obstacle);
+        else if (feeds.stream().anyMatch(feed -> feed.refused().size() >= FeedState.mostRefusals(feeds.size())))
+            status.put(
+                    "waiting",
+                    "a shard has " + FeedState.mostRefusals(feeds.size())
+                            + " refused documents. Mend or delete some, or cancel");
+        return status;
+    }
+
+    static Stream<FeedState.Refusal> explainedFirst(List<FeedState.Refusal> refused) {
+        return refused.stream().sorted(Comparator.comparing(refusal -> refusal.reason() == null));
+    }
+
+    static ArrayNode describe(Stream<FeedState.Refusal> refused) {
+        ArrayNode all = Json.MAPPER.createArrayNode();
+        refused.forEachOrdered(refusal -> {
+            ObjectNode one = all.addObject().put("id", refusal.id());
+            if (refusal.routing() != null) one.put("routing", refusal.routing());
+            if (refusal.reason() != null) one.put("reason", refusal.reason());
+        });
+        return all;
+    }
+}

@@ -1,0 +1,42 @@
+package io.sluice.write;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.IndexMetadata;
+
+/**
+ * Where an index's sequence numbers start. A rebuild's target starts beyond any that its source will give, so that an {@code if_seq_no}
+ * from before the switch matches no document after it.
+ */
+public final class FirstSeqNo {
+    /** Users neither see nor give it. */
+    public static final String SETTING = "first_seq_no";
+
+    /** A shard would need over five years at 100,000 writes a second. */
+    private static final long OF_ONE_INDEX = 1L << 44;
+
+    /** JavaScript's numbers hold no more, so the 512th rebuild in a row starts from 0 again. */
+    private static final long LIMIT = 1L << 53;
+
+    private FirstSeqNo() {}
+
+    public static long of(IndexMetadata index) {
+        return index.settings().path(SETTING).asLong();
+    }
+
+    /** A new index, with numbers that start beyond another's. */
+    public static IndexMetadata beyond(IndexMetadata other, IndexMetadata index) {
+        ObjectNode settings =
+                index.settings().deepCopy().put(SETTING, Long.toString((of(other) + OF_ONE_INDEX) % LIMIT));
+        return new IndexMetadata(
+                index.name(),
+                index.uuid(),
+                index.createdMillis(),
+                index.shards(),
+                index.replicas(),
+                index.refreshMillis(),
+                settings,
+                index.mappings(),
+                index.mappingVersion(),
+                index.aliases());
+    }
+}

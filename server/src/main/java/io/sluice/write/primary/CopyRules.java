@@ -1,0 +1,55 @@
+package io.sluice.write.primary;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
+import io.sluice.error.SluiceException;
+import io.sluice.write.Document;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import io.sluice.write.Revision;
+import io.sluice.write.Routing;
+import io.sluice.write.WriteCondition;
+import io.sluice.write.message.CopyStep;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of one source shard's copies a rebuild's target passes over. An id is unique only within a shard, so documents from two shards of
+ * the source can meet here. Each shard may touch only its own, which the routing key tells.
+ */
+record CopyRules(IndexMetadata source, int sourceShard) {
+    private static final Outcome NOTHING_TO_DO = new Outcome.Written(Outcome.Result.NOOP, Revision.NONE, null);
+
+    /** Null unless the batch is a rebuild's, and the catalog lets it in. */
+    static @Nullable CopyRules of(@Nullable CopyStep step, Catalog catalog) {
+        if (step == null) return null;
+        Rebuild rebuild = catalog.rebuild(step.job());
+        IndexMetadata source = rebuild == null ? null : catalog.byUuid(rebuild.source());
+        return source == null ? null : new CopyRules(source, step.sourceShard());
+    }
+
+    /** Null if it is to be written. */
+    @Nullable
+    Outcome answer(Operation operation, @Nullable Document current) {
+        WriteCondition condition = operation.condition();
+        boolean evicts = condition.kind() == WriteCondition.Kind.OUTDATED;
+        byte[] copied = operation.action() instanceof Operation.Index index ? index.source() : null;
+        if (current == null) return evicts ? NOTHING_TO_DO : null;
+        long version = current.revision().version();
+        if (current.deleted()) return evicts || (copied == null && version >= condition.value()) ? NOTHING_TO_DO : null;
+        String key = Objects.requireNonNullElse(current.routing(), current.id());
+        if (Routing.shardOf(source, key) != sourceShard) return copied == null ? NOTHING_TO_DO : collision(key);
+        if (evicts) return condition.allows(current) ? null : NOTHING_TO_DO;
+        boolean isThere = version == condition.value()
+                && Objects.equals(current.routing(), operation.routing())
+                && Arrays.equals(current.source(), copied);
+        return isThere ? NOTHING_TO_DO : null;
+    }
+
+    private static Outcome collision(String otherKey) {
+        return new Outcome.Failed(SluiceException.illegalArgument("the document with routing [" + otherKey
+                + "] has the same id, and the new index puts both in one shard. Delete one, or give it another id"));
+    }
+}

@@ -1,0 +1,63 @@
+package io.sluice.write.primary;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.Rebuild;
+import io.sluice.runtime.Scheduler;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one shard's requests waiting while a rebuild switches from its index. The node that began the hold may be slow or dead, so the
+ * primary ends it in the catalog once a request has waited long enough. Thread-safe.
+ */
+final class SwitchHold {
+    /** Ending the hold and logging the write take the rest of a second. */
+    private static final long PATIENCE_MILLIS = 750;
+
+    private static final long POLL_MILLIS = 5;
+
+    private final CatalogService catalog;
+    private final String indexUuid;
+    private final Scheduler scheduler;
+    private CompletableFuture<Void> over = CompletableFuture.completedFuture(null);
+
+    SwitchHold(CatalogService catalog, String indexUuid, Scheduler scheduler) {
+        this.catalog = catalog;
+        this.indexUuid = indexUuid;
+        this.scheduler = scheduler;
+    }
+
+    /** Completes when it is worth trying again. Null if that catalog holds nothing. */
+    @Nullable
+    CompletableFuture<Void> endUnder(Catalog known) {
+        Rebuild rebuild = holderIn(known);
+        return rebuild == null ? null : end(rebuild.job());
+    }
+
+    private @Nullable Rebuild holderIn(Catalog known) {
+        Rebuild rebuild = known.rebuildFrom(indexUuid);
+        return rebuild != null && rebuild.stage() == Rebuild.Stage.HOLDING ? rebuild : null;
+    }
+
+    private synchronized CompletableFuture<Void> end(long job) {
+        if (over.isDone()) {
+            over = new CompletableFuture<>();
+            watch(job, scheduler.millis() + PATIENCE_MILLIS, over);
+        }
+        return over;
+    }
+
+    private void watch(long job, long deadlineMillis, CompletableFuture<Void> ended) {
+        scheduler.after(POLL_MILLIS, () -> {
+            if (holderIn(catalog.current()) == null) {
+                ended.complete(null);
+            } else if (scheduler.millis() < deadlineMillis) {
+                watch(job, deadlineMillis, ended);
+            } else {
+                var _ = catalog.update(latest -> Rebuild.released(latest, job));
+                watch(job, scheduler.millis() + PATIENCE_MILLIS, ended);
+            }
+        });
+    }
+}

@@ -1,0 +1,185 @@
+package io.sluice.write.rebuild;
+
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.write.Document;
+import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
+import io.sluice.write.Routing;
+import io.sluice.write.WriteCondition;
+import io.sluice.write.message.Addressing;
+import io.sluice.write.message.BatchStamp;
+import io.sluice.write.message.CopyStep;
+import io.sluice.write.message.FeedState;
+import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
+import io.sluice.write.primary.ChangeRun;
+import io.sluice.write.route.WriteRouter;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+
+/** Makes a rebuild's target agree with runs of one source shard's changes, through any overload or failover. Thread-safe, and no call blocks. */
+final class Copier {
+    /** A step is one turn of its shard. */
+    private static final long STEP_BYTES = 3 << 20;
+
+    private static final long FIRST_PAUSE_MILLIS = 20;
+    private static final long MAX_PAUSE_MILLIS = 1_000;
+
+    private final Feeds.Means means;
+    private final long job;
+    private final int sourceShard;
+    private final int sourceShards;
+    private final BooleanSupplier wanted;
+    private final long catalogVersion;
+    private final IndexMetadata target;
+
+    /** The target's shards in which this shard's documents can lie. */
+    private final int[] reach;
+
+    Copier(Feeds.Means means, long job, int sourceShard, BooleanSupplier wanted) {
+        this.means = means;
+        this.job = job;
+        this.sourceShard = sourceShard;
+        this.wanted = wanted;
+        Parties parties = Parties.require(means.catalog().current(), job);
+        catalogVersion = parties.catalogVersion();
+        target = parties.target();
+        sourceShards = parties.source().shards();
+        reach = Routing.shardsSharingKeys(parties.source(), sourceShard, target);
+    }
+
+    int sourceShards() {
+        return sourceShards;
+    }
+
+    int mostRefusals() {
+        return FeedState.mostRefusals(sourceShards);
+    }
+
+    /** Completes with the reason for each id that was refused. The target then has no older state of those either. */
+    CompletableFuture<Map<String, String>> send(ChangeRun run) {
+        Map<String, String> reasons = new ConcurrentHashMap<>();
+        Map<Integer, Map<String, Operation>> copies = new TreeMap<>();
+        run.changes().forEach(change -> place(change, copies));
+        return deliver(copies, run.asOfSeqNo(), reasons, FIRST_PAUSE_MILLIS)
+                .thenCompose(_ -> {
+                    Map<Integer, Map<String, Operation>> evictions = new TreeMap<>();
+                    for (ChangeRun.Change change : run.changes()) {
+                        Document refused = reasons.containsKey(change.id()) ? change.document() : null;
+                        // It spares the document itself, which a later try may have brought in before this arrives
+                        // again.
+                        if (refused != null)
+                            add(homeOf(refused), eviction(change.id(), WriteCondition.outdatedBy(refused)), evictions);
+                    }
+                    return deliver(evictions, run.asOfSeqNo(), reasons, FIRST_PAUSE_MILLIS);
+                })
+                .thenApply(_ -> reasons);
+    }
+
+    private void place(ChangeRun.Change change, Map<Integer, Map<String, Operation>> into) {
+        Document document = change.document();
+        byte[] source = document == null ? null : document.source();
+        int home = -1;
+        Operation elsewhere = eviction(change.id(), WriteCondition.outdatedBy(null));
+        if (document != null) {
+            var version = new WriteCondition(
+                    WriteCondition.Kind.COPIED, document.revision().version(), 0);
+            if (source == null) {
+                elsewhere = eviction(change.id(), version);
+            } else {
+                home = homeOf(document);
+                add(home, new Operation(change.id(), document.routing(), version, new Operation.Index(source)), into);
+            }
+        }
+        if (!change.mayHaveLeft()) return;
+        for (int shard : reach) {
+            if (shard != home) add(shard, elsewhere, into);
+        }
+    }
+
+    private static Operation eviction(String id, WriteCondition condition) {
+        return new Operation(id, null, condition, new Operation.Delete());
+    }
+
+    private static void add(int shard, Operation operation, Map<Integer, Map<String, Operation>> into) {
+        into.computeIfAbsent(shard, _ -> new LinkedHashMap<>()).put(operation.id(), operation);
+    }
+
+    private int homeOf(Document document) {
+        return Routing.shardOf(target, Objects.requireNonNullElse(document.routing(), document.id()));
+    }
+
+    /** Each shard's operations are by id. Those that are done with are taken out. */
+    private CompletableFuture<Void> deliver(
+            Map<Integer, Map<String, Operation>> left, long asOfSeqNo, Map<String, String> reasons, long pauseMillis) {
+        if (left.isEmpty()) return CompletableFuture.completedFuture(null);
+        if (!wanted.getAsBoolean()) return CompletableFuture.failedFuture(new CancellationException());
+        Addressing addressing = Addressing.of(catalogVersion, new CopyStep(job, sourceShard, asOfSeqNo));
+        Map<ShardId, List<ShardRequest.Writes>> steps = new LinkedHashMap<>();
+        left.forEach((shard, own) -> steps.put(target.shard(shard), stepsOf(own.values(), addressing)));
+        Map<ShardId, List<CompletableFuture<ShardReply>>> replies =
+                means.router().send(target, steps, WriteRouter.MAX_WAIT);
+        return CompletableFuture.allOf(
+                        replies.values().stream().flatMap(List::stream).toArray(CompletableFuture[]::new))
+                .exceptionally(_ -> null)
+                .thenCompose(_ -> {
+                    steps.forEach((shard, own) -> {
+                        for (int i = 0; i < own.size(); i++) {
+                            ShardReply reply = Objects.requireNonNull(replies.get(shard))
+                                    .get(i)
+                                    .exceptionally(ShardReply::of)
+                                    .join();
+                            if (reply instanceof ShardReply.Done done)
+                                note(
+                                        own.get(i).operations(),
+                                        done.outcomes(),
+                                        Objects.requireNonNull(left.get(shard.number())),
+                                        reasons);
+                        }
+                    });
+                    left.values().removeIf(Map::isEmpty);
+                    if (left.isEmpty()) return CompletableFuture.completedFuture(null);
+                    return means.scheduler()
+                            .completeOnTimeout(new CompletableFuture<>(), true, pauseMillis)
+                            .thenCompose(_ ->
+                                    deliver(left, asOfSeqNo, reasons, Math.min(2 * pauseMillis, MAX_PAUSE_MILLIS)));
+                });
+    }
+
+    private static void note(
+            List<Operation> sent, List<Outcome> outcomes, Map<String, Operation> left, Map<String, String> reasons) {
+        for (int i = 0; i < outcomes.size(); i++) {
+            Operation operation = sent.get(i);
+            if (outcomes.get(i) instanceof Outcome.Failed(SluiceException cause)) {
+                if (cause.status() == 429 || cause.status() >= 500 || operation.action() instanceof Operation.Delete)
+                    continue;
+                reasons.put(operation.id(), cause.reason());
+            }
+            left.remove(operation.id());
+        }
+    }
+
+    private List<ShardRequest.Writes> stepsOf(Collection<Operation> operations, Addressing addressing) {
+        List<ShardRequest.Writes> steps = new ArrayList<>();
+        for (Iterator<Operation> rest = operations.iterator(); rest.hasNext(); ) {
+            List<Operation> step = new ArrayList<>();
+            for (long bytes = 0;
+                    bytes < STEP_BYTES && rest.hasNext();
+                    bytes += step.getLast().costBytes()) step.add(rest.next());
+            steps.add(new ShardRequest.Writes(BatchStamp.NONE, target.mappingVersion(), addressing, step));
+        }
+        return steps;
+    }
+}

@@ -1,0 +1,208 @@
+package io.sluice.write.rebuild;
+
+import io.sluice.catalog.Rebuild;
+import io.sluice.id.ShardId;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.runtime.Scheduler;
+import io.sluice.write.message.FeedState;
+import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
+import io.sluice.write.primary.ChangeRun;
+import io.sluice.write.primary.ShardChanges;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends one primary's documents to a rebuild's target, and then its changes, until the primary or the rebuild ends. One thread runs it,
+ * and any other may ask about it.
+ */
+final class Feed {
+    private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
+
+    /** Only the job's runner watches the disks, so without word from it a feed waits. */
+    private static final long UNWATCHED_MILLIS = 60_000;
+
+    private static final long CATCH_UP_MILLIS = 2_000;
+    private static final long RETRY_REFUSED_MILLIS = 10_000;
+    private static final long IDLE_MILLIS = 50;
+    private static final int RUNS_IN_A_WINDOW = 4;
+
+    private final Feeds.Means means;
+    private final Scheduler scheduler;
+    private final long job;
+    private final ShardId shard;
+    private final ShardChanges changes;
+    private final LongSupplier windowBytes;
+    private final Deque<Flight> flights = new ArrayDeque<>();
+    private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+    private volatile FeedState state;
+    private volatile double rate;
+    private volatile boolean ended;
+    private volatile long askedMillis;
+    private volatile long retryMillis;
+    private volatile CompletableFuture<Boolean> woken = new CompletableFuture<>();
+
+    private long sentThrough;
+    private double allowance;
+    private long allowedMillis;
+
+    private record Flight(ChangeRun run, MemoryClaim memory, CompletableFuture<Map<String, String>> refusals) {}
+
+    private record Waiter(long seqNo, CompletableFuture<Boolean> reached) {}
+
+    Feed(Feeds.Means means, ShardId shard, ShardChanges changes, ShardRequest.Feed first, LongSupplier windowBytes) {
+        this.means = means;
+        this.scheduler = means.scheduler();
+        this.job = first.job();
+        this.shard = shard;
+        this.changes = changes;
+        this.windowBytes = windowBytes;
+        state = first.from();
+        sentThrough = first.from().cursor();
+        allowedMillis = scheduler.millis();
+        retryMillis = allowedMillis;
+        askedMillis = allowedMillis;
+    }
+
+    long job() {
+        return job;
+    }
+
+    boolean isWanted() {
+        Rebuild rebuild = means.catalog().current().rebuild(job);
+        return rebuild != null && rebuild.isUnderWay() && changes.isActive() && !ended;
+    }
+
+    CompletableFuture<ShardReply> answer(ShardRequest.Feed request) {
+        askedMillis = scheduler.millis();
+        if (request.aim() == ShardRequest.Feed.Aim.GO_ON) {
+            rate = request.rate();
+            return CompletableFuture.completedFuture(new ShardReply.Fed(state, false));
+        }
+        if (request.aim() == ShardRequest.Feed.Aim.RETRY_AND_CATCH_UP) retryMillis = askedMillis;
+        return changes.barrier().thenCompose(barrier -> {
+            Waiter waiter = new Waiter(barrier.seqNo(), new CompletableFuture<>());
+            waiters.add(waiter);
+            woken.complete(true);
+            return scheduler
+                    .completeOnTimeout(waiter.reached(), false, CATCH_UP_MILLIS)
+                    .thenCombine(
+                            barrier.isFinal(), (reached, isFinal) -> new ShardReply.Fed(state, reached && isFinal));
+        });
+    }
+
+    /** After a failure, the next request starts another feed. */
+    void run() {
+        try (changes) {
+            changes.open();
+            Copier copier = new Copier(means, job, shard.number(), this::isWanted);
+            while (isWanted()) {
+                woken = new CompletableFuture<>();
+                boolean advanced = advance(copier);
+                if (!isRetryDue()) waiters.removeIf(this::isServed);
+                if (!advanced)
+                    scheduler.completeOnTimeout(woken, false, IDLE_MILLIS).join();
+            }
+        } catch (IOException | RuntimeException e) {
+            if (isWanted()) LOG.warn("{} stopped feeding its rebuild, and will go on: {}", shard, e.toString());
+        } finally {
+            ended = true;
+            flights.forEach(flight -> flight.memory().close());
+        }
+    }
+
+    private boolean isServed(Waiter waiter) {
+        if (state.cursor() >= waiter.seqNo()) waiter.reached().complete(true);
+        return waiter.reached().isDone();
+    }
+
+    /** A refused document may fit once the target's mapping has changed, or its namesake has gone. */
+    private boolean isRetryDue() {
+        return !state.refused().isEmpty() && scheduler.millis() >= retryMillis;
+    }
+
+    /** Says whether there was anything to do. */
+    private boolean advance(Copier copier) throws IOException {
+        changes.dropOldScan();
+        long window = windowBytes.getAsLong();
+        long flying =
+                flights.stream().mapToLong(flight -> flight.memory().bytes()).sum();
+        if (!flights.isEmpty()
+                && (flying >= window || flights.getFirst().refusals().isDone())) {
+            land(copier);
+            return true;
+        }
+        var size = new ChangeRun.Size(Integer.MAX_VALUE, window / RUNS_IN_A_WINDOW);
+        boolean stalled = state.refused().size() >= copier.mostRefusals();
+        if (isRetryDue() && (stalled || state.following())) return retryRefused(copier, size);
+        if (stalled || rate == 0 || scheduler.millis() - askedMillis > UNWATCHED_MILLIS) return false;
+        ChangeRun run = changes.recentAfter(sentThrough, size);
+        if (run == null) {
+            int allowed = allowed();
+            if (allowed == 0) return false;
+            run = changes.publishedAfter(sentThrough, new ChangeRun.Size(allowed, size.bytes()));
+            allowance -= run.changes().size();
+        } else if (run.changes().isEmpty() && (state.following() || !flights.isEmpty())) {
+            return false;
+        }
+        launch(run, copier);
+        return true;
+    }
+
+    private boolean retryRefused(Copier copier, ChangeRun.Size size) {
+        while (!flights.isEmpty()) land(copier);
+        List<String> ids = state.refused().stream().map(FeedState.Refusal::id).toList();
+        while (!ids.isEmpty()) {
+            ChangeRun run = changes.latestOf(ids, sentThrough, size);
+            ids = ids.subList(run.changes().size(), ids.size());
+            state = Landing.ofRetry(state, run, copier.send(run).join(), copier.sourceShards());
+        }
+        retryMillis = scheduler.millis() + RETRY_REFUSED_MILLIS;
+        return true;
+    }
+
+    /** How many documents the throttle lets it copy now. It saves up for a second at most. */
+    private int allowed() {
+        long now = scheduler.millis();
+        double perSecond = rate;
+        allowance = perSecond < 0
+                ? 0
+                : Math.min(Math.max(1, perSecond), allowance + perSecond * (now - allowedMillis) / 1_000);
+        allowedMillis = now;
+        if (perSecond < 0) return Integer.MAX_VALUE;
+        return allowance < perSecond / 10 ? 0 : (int) allowance;
+    }
+
+    private void launch(ChangeRun run, Copier copier) {
+        long after = sentThrough;
+        // It would shut out those as of an earlier write.
+        while (!flights.isEmpty() && flights.getFirst().run().asOfSeqNo() != run.asOfSeqNo()) land(copier);
+        if (sentThrough != after) return;
+        MemoryClaim memory = means.budget().open();
+        memory.force(
+                run.changes().stream().mapToLong(ChangeRun.Change::costBytes).sum());
+        flights.add(new Flight(run, memory, copier.send(run)));
+        var _ = flights.getLast().refusals().whenComplete((_, _) -> woken.complete(true));
+        sentThrough = run.throughSeqNo();
+    }
+
+    private void land(Copier copier) {
+        Flight flight = flights.getFirst();
+        state = Landing.of(state, flight.run(), flight.refusals().join(), copier.sourceShards());
+        flights.removeFirst().memory().close();
+        if (state.cursor() == flight.run().throughSeqNo()) return;
+        // It has no room for more refusals, so all from there on is sent again later.
+        for (; !flights.isEmpty(); flights.removeFirst().memory().close())
+            flights.getFirst().refusals().join();
+        sentThrough = state.cursor();
+    }
+}

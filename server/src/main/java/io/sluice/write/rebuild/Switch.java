@@ -1,0 +1,132 @@
+package io.sluice.write.rebuild;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.Rebuild;
+import io.sluice.error.Failures;
+import io.sluice.write.message.FeedState;
+import io.sluice.write.message.ShardReply;
+import io.sluice.write.message.ShardRequest;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ends a rebuild at an instant when its target shows every write of its source. Any node may try that at any time, and may die at any
+ * step. It blocks.
+ *
+ * @param change what else the catalog gets at that instant, such as moved aliases
+ * @param acceptsLoss whether the target may lack the documents that it has refused
+ */
+public record Switch(Feeds.Means means, long job, BiFunction<Catalog, Parties, Catalog> change, boolean acceptsLoss) {
+    private static final long POLL_MILLIS = 2;
+    private static final long REFRESH_MILLIS = 5_000;
+
+    /** What came of one try. */
+    public enum Result {
+        SWITCHED,
+        /** It had been switched or cancelled already. */
+        ENDED,
+        /** Some feed has not caught up, or has no primary. */
+        BEHIND,
+        REFUSED_DOCUMENTS,
+        /** The target did not show the last writes before the next had waited long enough. */
+        TOO_SLOW
+    }
+
+    /** The refusals are complete only if the feeds had caught up. */
+    public record Attempt(Result result, List<FeedState.Refusal> refused) {}
+
+    /** Throws what the catalog or the change throws. */
+    public Attempt attempt() {
+        Parties parties = Parties.of(means.catalog().current(), job);
+        if (parties == null) return new Attempt(Result.ENDED, List.of());
+        // The same steps without the hold show that all can answer, and leave little for the hold.
+        Attempt rehearsal = level(parties, ShardRequest.Feed.Aim.RETRY_AND_CATCH_UP);
+        if (rehearsal.result() != Result.SWITCHED) return rehearsal;
+        try {
+            Parties held = hold();
+            if (held == null) return new Attempt(Result.TOO_SLOW, List.of());
+            Attempt last = level(held, ShardRequest.Feed.Aim.CATCH_UP);
+            return last.result() == Result.SWITCHED && commit(held.rebuild())
+                    ? last
+                    : new Attempt(Result.TOO_SLOW, List.of());
+        } finally {
+            if (holding() != null) store(catalog -> Rebuild.released(catalog, job), () -> holding() == null);
+        }
+    }
+
+    /** Has the target show what the source has now. The result is {@code SWITCHED} if nothing stands in the way. */
+    private Attempt level(Parties parties, ShardRequest.Feed.Aim aim) {
+        var request = new ShardRequest.Feed(job, parties.catalogVersion(), aim, FeedState.START, 0);
+        Collection<ShardReply.Fed> answers =
+                parties.ask(means.router(), _ -> request).values();
+        List<FeedState.Refusal> refused =
+                answers.stream().flatMap(fed -> fed.state().refused().stream()).toList();
+        if (answers.stream().filter(ShardReply.Fed::caughtUp).count()
+                < parties.source().shards()) return new Attempt(Result.BEHIND, refused);
+        if (!refused.isEmpty() && !acceptsLoss) return new Attempt(Result.REFUSED_DOCUMENTS, refused);
+        CompletableFuture<Boolean> shown =
+                means.router().refresh(List.of(parties.target())).handle((_, failure) -> failure == null);
+        return new Attempt(
+                means.scheduler()
+                                .completeOnTimeout(shown, false, REFRESH_MILLIS)
+                                .join()
+                        ? Result.SWITCHED
+                        : Result.TOO_SLOW,
+                refused);
+    }
+
+    /** Null if the hold is over already. */
+    private @Nullable Parties hold() {
+        store(
+                catalog -> {
+                    Rebuild rebuild = catalog.rebuild(job);
+                    return rebuild != null && rebuild.stage() == Rebuild.Stage.BUILDING
+                            ? catalog.with(rebuild.at(Rebuild.Stage.HOLDING))
+                            : catalog;
+                },
+                () -> holding() != null);
+        return holding();
+    }
+
+    private @Nullable Parties holding() {
+        Parties parties = Parties.of(means.catalog().current(), job);
+        return parties != null && parties.rebuild().stage() == Rebuild.Stage.HOLDING ? parties : null;
+    }
+
+    /** Under a later hold than that one, the source may have taken more writes. */
+    private boolean commit(Rebuild held) {
+        Rebuild switched = held.at(Rebuild.Stage.SWITCHED);
+        AtomicBoolean applied = new AtomicBoolean();
+        BooleanSupplier isStored =
+                () -> switched.equals(means.catalog().current().rebuild(job));
+        return store(
+                        catalog -> {
+                            applied.set(held.equals(catalog.rebuild(job)));
+                            return applied.get()
+                                    ? change.apply(catalog.with(switched), Parties.require(catalog, job))
+                                    : catalog;
+                        },
+                        isStored)
+                || applied.get();
+    }
+
+    /**
+     * Waits until a change has ended or is seen to be stored, and says whether it was seen. Its end waits for every node to hear of it,
+     * which held writes need not.
+     */
+    private boolean store(UnaryOperator<Catalog> edit, BooleanSupplier isStored) {
+        CompletableFuture<?> told = means.catalog().update(edit);
+        while (!told.isDone()) {
+            if (isStored.getAsBoolean()) return true;
+            means.scheduler().pause(POLL_MILLIS);
+        }
+        Failures.await(told);
+        return false;
+    }
+}
