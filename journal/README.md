@@ -147,6 +147,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 - [A kept count's correction lowered `sum_other_doc_count`](bugs/unwanted-term-corrected.md)
 - [A stopping node had clients repeat an update by query](bugs/stopping-node-repeats-job.md)
+- [A reindex that was only to create deleted documents](bugs/create-only-reindex-deleted.md)
 - [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
 - [Many bad items with new fields failed their whole bulk](bugs/bad-items-stall-bulk.md)
 - [A write that waited for a blocked network thread overwrote a newer one](bugs/blocked-network-thread.md)
@@ -340,6 +341,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 ### Orders, drains and moves
 
 - [An acknowledged move was never made](bugs/acknowledged-move-was-dropped.md)
+- [A move that had begun got a 400](bugs/repeated-move-refused.md)
 - [A drain was forgotten when a partition healed](bugs/heal-forgets-orders.md)
 - [Of two abandoned orders a few milliseconds apart, the later was dropped](bugs/later-order-dropped.md)
 - [After a lost campaign, orders get a 503 until the coordinator returns (open)](bugs/lost-campaign-stalls-orders.md)
