@@ -113,8 +113,11 @@ public final class SignScanner {
     public static int nextWithin(float[] gaps, int from, int end, float bar) {
         int i = from;
         for (; i < end && i + FLOATS.length() <= gaps.length; i += FLOATS.length()) {
-            VectorMask<Float> within = FloatVector.fromArray(FLOATS, gaps, i).compare(VectorOperators.LE, bar);
-            if (within.anyTrue()) return i + within.firstTrue();
+            // A mask that is used in a rare branch would be made an object.
+            long within = FloatVector.fromArray(FLOATS, gaps, i)
+                    .compare(VectorOperators.LE, bar)
+                    .toLong();
+            if (within != 0) return i + Long.numberOfTrailingZeros(within);
         }
         while (i < end && !(gaps[i] <= bar)) i++;
         return i;

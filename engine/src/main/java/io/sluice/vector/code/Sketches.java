@@ -55,11 +55,9 @@ public final class Sketches {
     /** Whatever its sign. */
     static float largestIn(float[] point) {
         // Positive floats are ordered as their bits are, and those compare in one instruction.
-        IntVector largest = IntVector.zero(INTS);
-        for (int i = 0; i < point.length; i += FLOATS.length())
-            largest = largest.max(
-                    FloatVector.fromArray(FLOATS, point, i).reinterpretAsInts().and(Integer.MAX_VALUE));
-        return Float.intBitsToFloat(largest.reduceLanes(VectorOperators.MAX));
+        int largest = 0;
+        for (float number : point) largest = Math.max(largest, Float.floatToRawIntBits(number) & Integer.MAX_VALUE);
+        return Float.intBitsToFloat(largest);
     }
 
     /** Of the sketch that starts there. */

@@ -11,6 +11,9 @@ final class ListOrder {
     private static final int MEASURED_FOR_EACH = 2;
     private static final int LEAST_MEASURED = 16;
 
+    /** Among later lists, a centroid says so little of what its list holds that the estimate will do. */
+    private static final int MOST_IN_EXACT_ORDER = 128;
+
     private final SignLists lists;
     private final ListSifter sifter;
 
@@ -55,10 +58,14 @@ final class ListOrder {
         }
         for (int i = 1; i <= nearest.size(); i++) {
             int list = (int) ~nearest.get(i);
+            measured.push(ListSifter.keyOf(taken < MOST_IN_EXACT_ORDER ? gapTo(list) : estimates[list], list));
             estimates[list] = Float.NaN;
-            lists.open(list, sifter.centroid);
-            measured.push(ListSifter.keyOf(sifter.geometry.gap(sifter.point, sifter.centroid), list));
         }
+    }
+
+    private float gapTo(int list) throws IOException {
+        lists.open(list, sifter.centroid);
+        return sifter.geometry.gap(sifter.point, sifter.centroid);
     }
 
     /** Negative if there are no more. */

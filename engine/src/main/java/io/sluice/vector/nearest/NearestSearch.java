@@ -17,9 +17,17 @@ import java.util.function.LongConsumer;
  * @param effort 1 for the usual depth, or how many times as deep to go
  */
 public record NearestSearch(Space space, float[] query, int k, float farthest, float effort) {
-    private static final float LEAST_DEPTH = 1;
+    private static final float LEAST_DEPTH = 0.25f;
+
+    /** How many times as deep it goes as it had to for {@link #SHARE_MET} of its neighbours. */
     private static final float PATIENCE = 3;
+
+    /** A long vector may be the best for a query that its centroid is far from. */
+    private static final float PATIENCE_FOR_PRODUCTS = 4;
+
     private static final double SHARE_MET = 0.9;
+
+    /** A sketch is read unless its signs put it so many standard deviations too far. */
     private static final float DEVIATIONS = 2;
 
     private static final int BYTES_FOR_A_CANDIDATE = 160;
@@ -43,13 +51,14 @@ public record NearestSearch(Space space, float[] query, int k, float farthest, f
         }
         // The nearest lists of the largest segments set a bar that spares the others most of their sketches.
         probes.sort(Comparator.comparingInt(SegmentProbe::size).reversed());
-        for (SegmentProbe probe : probes) probe.deepenTo(Float.MIN_NORMAL);
+        for (SegmentProbe probe : probes) probe.readFirstList();
+        float patience = effort * (space == Space.INNERPRODUCT ? PATIENCE_FOR_PRODUCTS : PATIENCE);
         for (float depth = 0, wanted = effort * LEAST_DEPTH; wanted > depth && !probes.isEmpty(); ) {
             depth = Math.max(wanted, 1.25f * depth);
             float promising = 0;
             for (SegmentProbe probe : probes) promising = Math.max(promising, probe.deepenTo(depth));
             probes.removeIf(SegmentProbe::isDone);
-            wanted = effort * PATIENCE * (refinery.hasEnough() ? refinery.depthOf(SHARE_MET) : promising);
+            wanted = patience * (refinery.hasEnough() ? refinery.depthOf(SHARE_MET) : promising);
         }
         return refinery.finish();
     }

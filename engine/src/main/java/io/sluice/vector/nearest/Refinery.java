@@ -13,7 +13,10 @@ import org.apache.lucene.util.ArrayUtil;
 /** Takes the documents that their signs do not rule out, narrows them down by their sketches, and measures the rest by their floats. */
 final class Refinery {
     /** More wait only if very many are equally near. */
-    static final int MOST_WAITING = 16_384;
+    private static final int MOST_WAITING = 4_096;
+
+    /** Fewer neighbours tell too little of how deep the others lie. */
+    private static final int LEAST_TRACKED = 10;
 
     /** A longer page must not fill the disk's queue. */
     private static final int MOST_PREFETCHED = 100;
@@ -38,7 +41,7 @@ final class Refinery {
         this.sketches = new Sketches(geometry, point);
         this.sketchWords = Sketches.wordsFor(point.length);
         this.exact = new NearestSoFar(search.k(), search.farthest());
-        this.sketched = new NearestSoFar(search.k(), geometry.gapAt(search.farthest()));
+        this.sketched = new NearestSoFar(Math.max(LEAST_TRACKED, search.k()), geometry.gapAt(search.farthest()));
     }
 
     /** No document with a larger gap can be among the nearest. */

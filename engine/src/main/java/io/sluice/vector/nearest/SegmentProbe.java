@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * step against two others: first finding the lists that have any eligible document, and reading the sketches of all those documents.
  */
 final class SegmentProbe {
+    /** Fewer tell too little of how deep the neighbours lie. */
+    private static final int LEAST_LISTS = 12;
+
     // What each takes, in the time of one member's signs.
     private static final int COST_OF_A_LIST = 32;
     private static final int COST_OF_A_SKETCH = 16;
@@ -47,15 +50,22 @@ final class SegmentProbe {
         return done;
     }
 
+    void readFirstList() throws IOException {
+        spend(1);
+    }
+
     /** Returns the depth at the end of the last list in which any document, eligible or not, seemed near enough. */
     float deepenTo(float depth) throws IOException {
-        float allowed = Math.clamp(depth * costOfADepth, usualListCost, 2 * usualListCost * lists.count());
-        if (done) return 0;
-        if (spent >= allowed) return promising;
-        if (listed * COST_OF_A_SKETCH <= Math.min(size(), Math.max(allowed, costOfADepth))) {
+        spend(Math.min(Math.max(depth * costOfADepth, LEAST_LISTS * usualListCost), 2 * usualListCost * lists.count()));
+        return done ? 0 : promising;
+    }
+
+    private void spend(float allowed) throws IOException {
+        if (done || spent >= allowed) return;
+        if (listed * COST_OF_A_SKETCH <= Math.min(size(), Math.max(allowed, 2 * costOfADepth))) {
             sifter.takeAll(segment);
             done = true;
-            return 0;
+            return;
         }
         if (order == null) order = new ListOrder(lists, sifter);
         if (!narrowed
@@ -75,7 +85,6 @@ final class SegmentProbe {
             if (sifter.sift(segment, lists, reached)) promising = (float) spent / costOfADepth;
         }
         done |= lists.count() == 1;
-        return done ? 0 : promising;
     }
 
     private FixedBitSet homesOf(FixedBitSet docs) throws IOException {
