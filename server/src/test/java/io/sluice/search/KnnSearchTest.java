@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -187,6 +188,25 @@ final class KnnSearchTest {
         rig.publish();
         assertThat(ids(byPhotos(""))).containsExactly("1", "2");
         assertThat(ids(byPhotos(",'filter':" + front))).containsExactly("2", "1");
+    }
+
+    @Test
+    void manyShardsGiveTheSamePageAndTotalHoweverTheNeighboursAreSpread(@TempDir Path root) throws IOException {
+        rig.close();
+        rig = new SearchRig(root, 8, 2, new IndexResources(), MAPPINGS);
+        // Near 0 the shards take turns. From 1,000 on, all are in one.
+        for (int i = 0; i < 400; i++) rig.shards.get(i % 8).put("" + i, "{\"l2\":[" + i + ",0]}");
+        for (int i = 1_000; i < 1_100; i++) rig.shards.get(3).put("" + i, "{\"l2\":[" + i + ",0]}");
+        rig.publish();
+        for (int place : List.of(0, 1_000)) {
+            JsonNode answer =
+                    search("{'from':5,'size':20,'query':{'knn':{'l2':{'vector':[" + place + ",0],'k':100}}}}");
+            assertThat(ids(answer))
+                    .isEqualTo(IntStream.range(place + 5, place + 25)
+                            .mapToObj(String::valueOf)
+                            .toList());
+            assertThat(answer.at("/hits/total/value").asInt()).isEqualTo(7 * 50 + 100);
+        }
     }
 
     @Test

@@ -1,6 +1,10 @@
 package io.sluice.vector.nearest;
 
 import io.sluice.vector.format.SegmentVectors;
+import java.io.IOException;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FilteredDocIdSetIterator;
+import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,17 @@ public record Eligible(
         @Nullable FixedBitSet roots) {
     public boolean has(int doc) {
         return docs == null || docs.get(doc);
+    }
+
+    /** Those that have a vector. */
+    public DocIdSetIterator iterator() {
+        return new FilteredDocIdSetIterator(
+                docs instanceof FixedBitSet set ? new BitSetIterator(set, 0) : vectors.iterator()) {
+            @Override
+            protected boolean match(int doc) throws IOException {
+                return has(doc) && vectors.rankOf(doc) >= 0;
+            }
+        };
     }
 
     /** Its number in the shard. */

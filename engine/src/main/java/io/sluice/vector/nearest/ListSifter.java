@@ -7,8 +7,6 @@ import io.sluice.vector.format.SignLists;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.util.BitSetIterator;
-import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.NumericUtils;
 
 /** Reads signs for one search, and hands the documents that may be near enough to its {@link Refinery}. */
@@ -91,17 +89,13 @@ final class ListSifter {
 
     /** Hands over every eligible document, without a look at its signs. */
     void takeAll(Eligible segment) throws IOException {
-        DocIdSetIterator each = segment.docs() instanceof FixedBitSet set
-                ? new BitSetIterator(set, 0)
-                : segment.vectors().iterator();
-        int size = 0;
-        for (int doc = each.nextDoc(), seen = 0; doc != DocIdSetIterator.NO_MORE_DOCS; doc = each.nextDoc()) {
-            if (++seen % SignBlock.MOST_MEMBERS == 0) pulse.run();
-            if (segment.has(doc) && segment.vectors().rankOf(doc) >= 0) docs[size++] = doc;
-            if (size < docs.length) continue;
-            refinery.add(segment, docs, size, 0);
-            size = 0;
+        DocIdSetIterator each = segment.iterator();
+        int taken = 0;
+        while (each.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+            docs[taken++ % SKETCHES_AT_ONCE] = each.docID();
+            if (taken % SKETCHES_AT_ONCE == 0) refinery.add(segment, docs, SKETCHES_AT_ONCE, 0);
+            if (taken % SignBlock.MOST_MEMBERS == 0) pulse.run();
         }
-        refinery.add(segment, docs, size, 0);
+        refinery.add(segment, docs, taken % SKETCHES_AT_ONCE, 0);
     }
 }
