@@ -25,7 +25,7 @@ import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /** One way to write a date: a format that OpenSearch names, or a java.time pattern. */
-sealed interface DateLayout {
+sealed interface DateLayout permits DateLayout.Epoch, DateLayout.Calendar, UsualTimestamp {
     /** Epoch milliseconds, or nothing if the text is not in this layout. */
     OptionalLong parse(String text, ZoneId zone, boolean roundUp);
 
@@ -35,7 +35,7 @@ sealed interface DateLayout {
         return switch (name.startsWith("strict_") ? name.substring("strict_".length()) : name) {
             case "epoch_millis" -> new Epoch(0);
             case "epoch_second" -> new Epoch(3);
-            case "date_optional_time", "date_optional_time_nanos" -> Calendar.optionalTime(name.startsWith("strict_"));
+            case "date_optional_time", "date_optional_time_nanos" -> new UsualTimestamp(Calendar.optionalTime(name.startsWith("strict_")));
             case "date", "year_month_day" -> Calendar.of("uuuu-MM-dd");
             case "year_month" -> Calendar.of("uuuu-MM");
             case "year" -> Calendar.of("uuuu");
