@@ -32,6 +32,7 @@ public final class SegmentMemory {
     private final Account unflushedBytes;
     private final Account changes;
     private final Account vectors;
+    private final Account idFilters;
 
     public SegmentMemory(MemoryLedger ledger) {
         this.ledger = ledger;
@@ -40,6 +41,7 @@ public final class SegmentMemory {
         this.unflushedBytes = ledger.account("writes.segments");
         this.changes = ledger.account("index.changes");
         this.vectors = ledger.account("index.vectors");
+        this.idFilters = ledger.account("writes.ids", heapBytes / 32);
     }
 
     public Crowding pressure() {
@@ -122,6 +124,11 @@ public final class SegmentMemory {
         /** Counts more or less of what a flush or merge takes to put vectors in lists. It has begun, so that is never refused. */
         public void onWritingVectors(long more) {
             vectors.force(more);
+        }
+
+        /** For what spares a writer the search for an id in every segment. It manages without. */
+        public Account roomForIdFilters() {
+            return idFilters;
         }
 
         public Unflushed nextSegment() {

@@ -36,13 +36,18 @@ final class GuardedWriter implements Closeable {
     private volatile boolean loading;
 
     GuardedWriter(
-            WriterDirectory directory, Analyzer analyzer, Amender amender, PrimaryLink link, ShardWriter.Home home)
+            WriterDirectory directory,
+            Analyzer analyzer,
+            Amender amender,
+            IdFilters filters,
+            PrimaryLink link,
+            ShardWriter.Home home)
             throws IOException {
         this.directory = directory;
         this.link = link;
         this.audit = home.audit();
         this.room = new MergeRoom(home.room(), home.folder(), this::planMerges);
-        this.merges = new ShardMerges(home, directory, room, link, this::fail);
+        this.merges = new ShardMerges(home, directory, room, filters, link, this::fail);
         this.folding = new FoldingMergePolicy(
                 new CrowdingMergePolicy(
                         new LoadMergePolicy(

@@ -9,15 +9,12 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
 /**
- * A Bloom filter of a small segment's ids, with all of an id's bits in one word. A load has hundreds of such segments, and
+ * A Bloom filter of a segment's ids, with all of an id's bits in one word. A load has hundreds of segments, and
  * each new id would be sought in them all.
  */
 final class IdFilter {
     /** Lets every id through. */
     static final IdFilter NONE = new IdFilter(new long[] {-1});
-
-    /** A filter is made during a flush, and takes two bytes for an id. */
-    private static final int MOST_DOCS = 16_384;
 
     private static final int IDS_A_WORD = 4;
 
@@ -28,14 +25,25 @@ final class IdFilter {
     }
 
     static IdFilter of(LeafReader segment) throws IOException {
-        if (segment.maxDoc() > MOST_DOCS) return NONE;
-        IdFilter filter = new IdFilter(new long[1 + segment.maxDoc() / IDS_A_WORD]);
+        IdFilter filter = new IdFilter(new long[wordsFor(segment)]);
         TermsEnum ids = Terms.getTerms(segment, MetadataFields.ID).iterator();
         for (BytesRef id = ids.next(); id != null; id = ids.next()) {
             long hash = hash(id);
             filter.words[filter.wordOf(hash)] |= bitsOf(hash);
         }
         return filter;
+    }
+
+    private static int wordsFor(LeafReader segment) {
+        return 1 + segment.maxDoc() / IDS_A_WORD;
+    }
+
+    static long bytesFor(LeafReader segment) {
+        return (long) Long.BYTES * wordsFor(segment);
+    }
+
+    long bytes() {
+        return (long) Long.BYTES * words.length;
     }
 
     static long hash(BytesRef id) {

@@ -22,22 +22,23 @@ final class IdLookups {
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
     private final Deque<Idle> idle = new ConcurrentLinkedDeque<>();
+    private final IdFilters filters;
     private @Nullable Flush latest;
-    private Map<String, IdFilter> filters = Map.of();
+
+    IdLookups(IdFilters filters) {
+        this.filters = filters;
+    }
 
     /** One thread at a time calls it. Once it returns, the readers of earlier flushes may be closed. */
     void show(List<SegmentReader> segments, Map<String, Amendments> amendments) throws IOException {
         Map<String, IdFilter> next = new HashMap<>();
-        for (SegmentReader segment : segments) {
-            IdFilter known = filters.get(segment.getSegmentName());
-            next.put(segment.getSegmentName(), known != null ? known : IdFilter.of(segment));
-        }
-        filters = next;
+        for (SegmentReader segment : segments) next.put(segment.getSegmentName(), filters.of(segment));
         replace(new Flush(segments, next, amendments));
     }
 
     void close() {
         replace(null);
+        filters.close();
     }
 
     private void replace(@Nullable Flush next) {

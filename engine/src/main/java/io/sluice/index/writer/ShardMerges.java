@@ -38,6 +38,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private final ShardWriter.Home home;
     private final WriterDirectory directory;
     private final MergeRoom room;
+    private final IdFilters filters;
     private final PrimaryLink link;
     private final Consumer<Throwable> onFailure;
     private final Set<Job> jobs = new HashSet<>();
@@ -50,11 +51,13 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
             ShardWriter.Home home,
             WriterDirectory directory,
             MergeRoom room,
+            IdFilters filters,
             PrimaryLink link,
             Consumer<Throwable> onFailure) {
         this.home = home;
         this.directory = directory;
         this.room = room;
+        this.filters = filters;
         this.link = link;
         this.onFailure = onFailure;
     }
@@ -88,6 +91,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
             files.add(home.folder().require(name).file);
         home.cores().offer(List.of(segment));
         job.onWritten(files);
+        filters.onMerged(segment);
         beginHold(job);
         try {
             CompletableFuture.anyOf(link.admitMerge(files), job.merge.aborted).join();

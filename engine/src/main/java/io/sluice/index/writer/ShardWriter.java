@@ -42,7 +42,7 @@ public final class ShardWriter implements Closeable {
     private final Amender amender;
     private final GuardedWriter lucene;
     private final IndexWriter writer;
-    private final IdLookups lookups = new IdLookups();
+    private final IdLookups lookups;
     private DirectoryReader reader;
     private volatile SegmentMemory.Unflushed unflushed;
 
@@ -75,11 +75,13 @@ public final class ShardWriter implements Closeable {
         this.captures = new Captures(home.folder(), directory, term, base.segments());
         this.markerFiles = new MarkerFiles(directory, term);
         this.amender = new Amender(base.segments());
+        IdFilters filters = new IdFilters(home.cores().memory().roomForIdFilters());
+        this.lookups = new IdLookups(filters);
         GuardedWriter opened = null;
         DirectoryReader first = null;
         try {
             Promotion.commit(term, base.segments(), directory);
-            opened = new GuardedWriter(directory, analyzer, amender, link, home);
+            opened = new GuardedWriter(directory, analyzer, amender, filters, link, home);
             this.lucene = opened;
             this.writer = opened.writer;
             // Only now, or Lucene would delete them as files that it has lost track of.
@@ -92,7 +94,7 @@ public final class ShardWriter implements Closeable {
             requireRoomToGoOn();
             lookups.show(segmentsOf(reader), amender.bySegment());
         } catch (IOException | RuntimeException e) {
-            IOUtils.closeWhileHandlingException(first, opened, directory);
+            IOUtils.closeWhileHandlingException(lookups::close, first, opened, directory);
             throw e;
         }
     }

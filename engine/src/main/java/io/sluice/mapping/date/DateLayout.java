@@ -35,7 +35,8 @@ sealed interface DateLayout permits DateLayout.Epoch, DateLayout.Calendar, Usual
         return switch (name.startsWith("strict_") ? name.substring("strict_".length()) : name) {
             case "epoch_millis" -> new Epoch(0);
             case "epoch_second" -> new Epoch(3);
-            case "date_optional_time", "date_optional_time_nanos" -> new UsualTimestamp(Calendar.optionalTime(name.startsWith("strict_")));
+            case "date_optional_time", "date_optional_time_nanos" ->
+                new UsualTimestamp(Calendar.optionalTime(name.startsWith("strict_")));
             case "date", "year_month_day" -> Calendar.of("uuuu-MM-dd");
             case "year_month" -> Calendar.of("uuuu-MM");
             case "year" -> Calendar.of("uuuu");
