@@ -27,7 +27,7 @@ On 3,000 seeds that were not used for the fixing, with 59,692 queries. The shops
 | Texts that miss themselves with `and` | 408 | 68 | 196 |
 | Texts that miss themselves as a phrase | 954 | 80 | 219 |
 
-The six are unfinished words in Lucene's own query, which the reference takes for finished. The three are the second case under "Left open".
+The six are unfinished words in Lucene's own query, which the reference takes for finished. The three are mended under "Counting clauses".
 
 Against OpenSearch 3.5, on 2,000 other seeds, it answered 24,566 queries; it refuses the other analyzers. Of ours, 44 missed a hit, one added a hit that lacks a word, and five were refused. The added hit and 43 of the misses had two lenient lists of synonyms that share a word. OpenSearch leaves out the second list's entry, and [we kept it](bugs/chained-synonyms-lost-entry.md),
 so it took words from the entries that OpenSearch applies. A new index now leaves it out too, which costs a synonym that worked, and the same seeds give one miss and five refusals. An older index keeps its `Edition`, since its documents were indexed by it.
@@ -70,9 +70,22 @@ The main code is about 100 lines shorter. We had hoped for more, but the two rea
 - *Mending is safe if each kept path is whole.* `SynonymPaths` also passed over the dropped part of a word, so `USB-C cable` matched the entry `usb cable`.
 - The judge was wrong twice. A rule is compiled without the stop words that end an entry, and a word whose only forms are broken is not required.
 
-## Left open
+## Counting clauses
 
-- **`keyword_repeat` with `slop` and over 1,024 clauses** (one miss). Lucene lets a repeated word use both copies of one occurrence. `ChainMatcher` does not.
-- **N-grams over synonyms of several words, in the search analyzer** (the refusals). We count clauses before Lucene merges equal ones, and so reach the limit sooner.
+The one miss and the five refusals had one cause. Lucene merges equal clauses before it counts them, and we counted first. `keyword_repeat` and n-grams give a graph the same path many times.
+So we refused some texts, and sent a sloppy phrase too early to `ChainMatcher`, which lets no repeated word use both copies of one occurrence. We had taken that for a fault of the matcher.
+
+`TextClauses` now counts distinct leaves. If a text has repeats, it has Lucene rewrite the query on an empty index, and counts the rest. Merging by hand would have copied Lucene's rules.
+On 6,000 seeds with 119,410 queries, refusals fell from 37 to 2, and misses from 2 to none. The two are phrase prefixes, which OpenSearch refuses too.
+
+The same run found a synonym that had lost its last word inside a split word: `ascorbic acid-free` found `vitamin d free`. `WordGraph` had looked for lost ends only at the ends of a path.
+
+## Assertions that the rules cost
+
+| Test | OpenSearch 3.5 | Now |
+|---|---|---|
+| `RandomSynonymsTest`: a phrase prefix finds exactly its readings | | Restored, with Lucene's own hits. The reference has learnt unfinished words |
+| `FurtherReadingTest`: `the tv of oak` finds itself under `synonym` | Passes before `unique`. Fails before `stop` and `shingle` | Restored for `unique` |
+| `SynonymsAfterFiltersTest`: a `match` of `tv stand` does not find `stand tv` | Fails, so rule 2 forbids it | Asserted of the phrase |
 
 The five cases of the former known issue about tangled synonyms all miss in OpenSearch 3.5 too. An index stores no position length, so no query can mend them. [The manual](../docs/queries.md#synonyms-and-split-words) states that once.

@@ -108,6 +108,10 @@ class FurtherReadingTest {
     @ValueSource(strings = {"stop", "unique", "shingle"})
     void aTextWhoseOwnWordIsReplacedDoesNotFindItself(String filter) throws IOException {
         var index = titles(schema(filter, "boxes " + filter), "the tv of oak", "the tv of apple");
+        // Under the other two filters OpenSearch misses it too.
+        if (filter.equals("unique"))
+            assertThat(index.search(json("{'match_phrase': {'title': 'the tv of oak'}}")))
+                    .containsOnlyKeys("d0");
         assertThat(index.search(json("{'match_phrase': {'title': 'the tv of apple'}}")))
                 .isEmpty();
     }

@@ -2,6 +2,7 @@ package io.sluice.query;
 
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.query.clause.Queries;
+import io.sluice.query.phrase.PhrasePrefixQuery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -29,8 +30,11 @@ import org.apache.lucene.util.graph.GraphTokenStreamFiniteStrings;
 
 /** Lucene's query builder as OpenSearch sets it up, which runs an exact phrase over a graph as ordered spans. */
 final class LuceneReading extends QueryBuilder {
+    private static final int EXPANSIONS = 50;
+
     private final List<String> fields;
     private boolean fuzzy;
+    private boolean unfinished;
 
     /** Each term is looked up in all the fields. */
     LuceneReading(Analyzer analyzer, boolean synonymPhrases, String... fields) {
@@ -95,6 +99,15 @@ final class LuceneReading extends QueryBuilder {
         return query == null ? MatchNoDocsQuery.INSTANCE : query;
     }
 
+    Query phrasePrefix(String text) {
+        unfinished = true;
+        try {
+            return PhrasePrefixQuery.from(phrase(text, 0), EXPANSIONS);
+        } finally {
+            unfinished = false;
+        }
+    }
+
     @Override
     protected Query newTermQuery(Term term, float boost) {
         if (fuzzy) return new FuzzyQuery(term, 1);
@@ -127,12 +140,13 @@ final class LuceneReading extends QueryBuilder {
         var stretches = new SpanQuery[joints.length + 1];
         for (int i = 0; i < stretches.length; i++) {
             int start = i == 0 ? 0 : joints[i - 1];
+            boolean endsInPrefix = unfinished && i == joints.length;
             List<SpanQuery> any = new ArrayList<>();
             if (graph.hasSidePath(start)) {
                 var paths = graph.getFiniteStrings(start, i == joints.length ? -1 : joints[i]);
-                while (paths.hasNext()) any.add(spans(field, paths.next()));
+                while (paths.hasNext()) any.add(spans(field, paths.next(), endsInPrefix));
             } else {
-                for (Term term : graph.getTerms(field, start)) any.add(new SpanTermQuery(term));
+                for (Term term : graph.getTerms(field, start)) any.add(endsInPrefix ? PhrasePrefixQuery.firstEndings(term, EXPANSIONS) : new SpanTermQuery(term));
             }
             stretches[i] = new SpanOrQuery(any.toArray(SpanQuery[]::new));
         }
@@ -140,7 +154,7 @@ final class LuceneReading extends QueryBuilder {
     }
 
     /** OpenSearch puts each gap one word too early. */
-    private static SpanQuery spans(String field, TokenStream path) throws IOException {
+    private static SpanQuery spans(String field, TokenStream path, boolean endsInPrefix) throws IOException {
         var term = path.getAttribute(CharTermAttribute.class);
         var increment = path.getAttribute(PositionIncrementAttribute.class);
         List<SpanQuery> words = new ArrayList<>();
@@ -150,6 +164,7 @@ final class LuceneReading extends QueryBuilder {
             gaps.add(increment.getPositionIncrement() - 1);
         }
         gaps.add(0);
+        if (endsInPrefix) words.add(PhrasePrefixQuery.firstEndings(((SpanTermQuery) words.removeLast()).getTerm(), EXPANSIONS));
         if (words.size() == 1 && gaps.getFirst() == 0) return words.getFirst();
         var near = SpanNearQuery.newOrderedNearQuery(field);
         if (gaps.getFirst() > 0) near.addGap(gaps.getFirst());

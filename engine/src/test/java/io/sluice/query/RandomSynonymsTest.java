@@ -65,8 +65,6 @@ class RandomSynonymsTest {
             for (String query : List.of(PHRASE, PREFIX, SLOPPY, ALL_WORDS)) {
                 // Lucene lets no two forms of repeated words share a position, unless it is given each form by itself.
                 boolean exact = !query.equals(SLOPPY) || !filters.matches(".*(edges|kstem).*");
-                // The reference takes no word for unfinished, so it lacks those hits of a graph that filters have cut.
-                exact &= !query.equals(PREFIX) || filters.equals("lowercase");
                 Set<String> expected = new HashSet<>();
                 for (String reading : readings)
                     expected.addAll(index.search(json(query.formatted(reading, "default")))
@@ -77,7 +75,7 @@ class RandomSynonymsTest {
                             index,
                             query.equals(ALL_WORDS)
                                     ? lucene.words(text(parts), Occur.MUST)
-                                    : lucene.phrase(text(parts), query.equals(SLOPPY) ? 2 : 0)));
+                                    : query.equals(PREFIX) ? lucene.phrasePrefix(text(parts)) : lucene.phrase(text(parts), query.equals(SLOPPY) ? 2 : 0)));
                 } catch (IndexSearcher.TooManyClauses _) {
                     exact = false;
                 }

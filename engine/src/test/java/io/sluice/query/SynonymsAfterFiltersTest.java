@@ -110,9 +110,12 @@ class SynonymsAfterFiltersTest {
     }
 
     @Test
-    void aSynonymThatIndexingTearsApartIsFound() throws IOException {
+    void aSynonymThatIndexingTearsApartIsFoundButItsWordsInAnotherOrderAreNoPhrase() throws IOException {
         assertThat(found(index("units screens", "units screens"), "{'match': {'title': 'tv stand in oak'}}"))
                 .contains("tv stand", "media unit");
+        assertThat(found(index("units screens", "units screens"), "{'match_phrase': {'title': 'tv stand'}}"))
+                .contains("tv stand", "media unit")
+                .doesNotContain("stand for tv", "stand tv");
     }
 
     @Test

@@ -86,7 +86,7 @@ final class WordRules {
                 new Kind(of("match", "'minimum_should_match': 2"), () -> title.words(text, "2"), any),
                 new Kind(of("match_phrase", "'slop': 0"), () -> title.phrase(text, 0), all),
                 new Kind(of("match_phrase", "'slop': 2"), () -> title.phrase(text, 2), all),
-                new Kind(of("match_phrase_prefix", "'slop': 0"), () -> title.phrase(text, 0), allStarts),
+                new Kind(of("match_phrase_prefix", "'slop': 0"), () -> title.phrasePrefix(text), allStarts),
                 new Kind(of("match_bool_prefix", "'operator': 'and'"), () -> title.words(text, MUST), allStarts),
                 new Kind(
                         over("multi_match", text, fields + "'operator': 'and'"),
