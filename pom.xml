@@ -41,6 +41,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <!-- Its phonetic codes are in indices, so another version must give the same ones. -->
+      <dependency>
+        <groupId>commons-codec</groupId>
+        <artifactId>commons-codec</artifactId>
+        <version>1.17.1</version>
+      </dependency>
       <!-- Netty comes first, so that all who use it share one version. -->
       <dependency>
         <groupId>io.netty</groupId>

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -47,13 +48,18 @@ public final class AnalyzeRequest {
 
     /** The same, with what it makes added to a claim. */
     public static ObjectNode answer(@Nullable Schema schema, JsonNode request, MemoryClaim memory) {
+        return reportingTo(memory::add, schema, request);
+    }
+
+    /** The same, with a listener that is told of further bytes. */
+    public static ObjectNode reportingTo(LongConsumer memory, @Nullable Schema schema, JsonNode request) {
         var options = new JsonOptions(request, "[_analyze]", SluiceException::illegalArgument);
         options.require("text");
         options.onlyDefault("explain", "false");
         List<String> texts = options.texts("text");
         if (texts.stream().mapToLong(text -> text.length() + 1).sum() > MAX_LENGTH)
             throw options.error("takes at most " + MAX_LENGTH + " characters");
-        Meter meter = Meter.forTexts(memory::add);
+        Meter meter = Meter.forTexts(memory);
         Analysis analysis = meter.run(() -> analysis(schema, options));
         options.finish();
         ObjectNode response = Json.object();

@@ -13,6 +13,7 @@ import io.sluice.mapping.field.Mapped;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedObject;
 import io.sluice.mapping.field.MappedObject.Dynamic;
+import io.sluice.source.SourceFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,6 +50,7 @@ final class MappingCompiler {
     private final List<DynamicTemplate> templates = new ArrayList<>();
     private final Map<String, MappedField> fields = new LinkedHashMap<>();
     private final Map<String, MappedObject> nested = new LinkedHashMap<>();
+    private SourceFilter shownSource = SourceFilter.ALL;
     private int count;
 
     MappingCompiler(IndexRules rules) {
@@ -74,6 +76,10 @@ final class MappingCompiler {
         return nested;
     }
 
+    SourceFilter shownSource() {
+        return shownSource;
+    }
+
     List<DynamicTemplate> templates() {
         return templates;
     }
@@ -90,6 +96,9 @@ final class MappingCompiler {
         routing.finish();
         JsonOptions source = section(options, "_source");
         source.onlyDefault("enabled", "true");
+        shownSource = new SourceFilter(true, source.texts("includes"), source.texts("excludes"));
+        shownSource.includes().forEach(pattern -> options.changed().withObjectProperty("_source").withArrayProperty("includes").add(pattern));
+        shownSource.excludes().forEach(pattern -> options.changed().withObjectProperty("_source").withArrayProperty("excludes").add(pattern));
         source.finish();
         for (String detection : List.of("date_detection", "numeric_detection")) {
             if (options.get(detection) != null) options.changed().put(detection, options.flag(detection, false));

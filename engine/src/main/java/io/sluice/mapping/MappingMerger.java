@@ -74,8 +74,8 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
     private static void requireSameNesting(@Nullable Nesting was, @Nullable Nesting is, String name) {
         if (Objects.equals(was, is)) return;
         if (was == null || is == null)
-            throw SluiceException.illegalArgument("cannot change object mapping [" + name + "] from "
-                    + (was == null ? "non-nested to nested" : "nested to non-nested"));
+            throw SluiceException.illegalArgument("cannot change object mapping from "
+                    + (was == null ? "non-nested to nested" : "nested to non-nested") + " for [" + name + "]");
         throw was.inParent() != is.inParent()
                 ? conflict(name, "include_in_parent", was.inParent(), is.inParent())
                 : conflict(name, "include_in_root", was.inRoot(), is.inRoot());
@@ -157,9 +157,10 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
                 + "] has been exceeded due to object field [" + prefix.substring(0, prefix.length() - 1) + "]");
     }
 
+    /** Shopware looks for these very words, with their white space, to know that it must build a new index. */
     static SluiceException conflict(String name, String parameter, Object was, Object is) {
         return SluiceException.illegalArgument(
-                "Mapper for [" + name + "] conflicts with existing mapper: Cannot update parameter [" + parameter
+                "Mapper for [" + name + "] conflicts with existing mapper:\n\tCannot update parameter [" + parameter
                         + "] from [" + was + "] to [" + is + "]");
     }
 }

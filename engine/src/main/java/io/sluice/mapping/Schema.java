@@ -14,6 +14,7 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedObject;
 import io.sluice.mapping.field.MappedText;
+import io.sluice.source.SourceFilter;
 import io.sluice.source.Wildcards;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,6 +36,7 @@ public final class Schema {
     private final List<DynamicTemplate> templates;
     private final Map<String, MappedField> fields;
     private final Map<String, MappedObject> nested;
+    private final SourceFilter shownSource;
     private final int roomForFields;
     private final Similarity similarity;
     private final Map<String, MappedField> metadataFields;
@@ -48,6 +50,7 @@ public final class Schema {
         root = compiler.root(expanded);
         fields = compiler.fields();
         nested = compiler.nested();
+        shownSource = compiler.shownSource();
         similarity = rules.similarities().of(fields.values());
         roomForFields = rules.maxFields() - compiler.counted();
         for (MappedField field : fields.values()) {
@@ -190,6 +193,11 @@ public final class Schema {
         return text.contains("\"false_allow_templates\"")
                 || text.contains("\"null_value\"")
                 || mappings().path("dynamic_templates").findValue("copy_to") != null;
+    }
+
+    /** The part of a source that answers show. All of it is stored, so that an update or a copy loses no field. */
+    public SourceFilter shownSource() {
+        return shownSource;
     }
 
     public boolean routingRequired() {

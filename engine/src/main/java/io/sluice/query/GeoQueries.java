@@ -7,7 +7,9 @@ import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.query.limit.QueryScope;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.geo.Polygon;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -20,6 +22,7 @@ import org.apache.lucene.search.Query;
 record GeoQueries(QueryScope scope) {
     private static final Set<String> OPTIONS =
             Set.of("boost", "_name", "distance", "distance_type", "validation_method", "ignore_unmapped", "type");
+    private static final int MAX_CORNERS = 20_000;
     private static final Pattern DISTANCE = Pattern.compile("([0-9.eE+-]++)\\s*+([a-zA-Z]*+)");
 
     /** OpenSearch reads these two options and then ignores them. Spring Data always asks for a plane. */
@@ -72,6 +75,20 @@ record GeoQueries(QueryScope scope) {
                         topLeft.latitude(),
                         topLeft.longitude(),
                         bottomRight.longitude()));
+    }
+
+    /** Its last point is joined to its first. */
+    Query polygon(JsonNode body, JsonOptions options) {
+        String name = fieldName(body, options);
+        JsonOptions shape = QueryScope.options(options.require(name), "geo_polygon");
+        List<GeoPoint> corners = new ArrayList<>(shape.list("points").stream().map(GeoPoint::parse).toList());
+        shape.finish();
+        if (corners.size() < 3 || corners.size() > MAX_CORNERS) throw shape.error("needs from 3 to " + MAX_CORNERS + " [points]");
+        if (!corners.getFirst().equals(corners.getLast())) corners.add(corners.getFirst());
+        var polygon = new Polygon(
+                corners.stream().mapToDouble(GeoPoint::latitude).toArray(),
+                corners.stream().mapToDouble(GeoPoint::longitude).toArray());
+        return on(name, options, LatLonPoint.newPolygonQuery(name, polygon));
     }
 
     private static double side(JsonOptions box, String name) {

@@ -5,7 +5,9 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.pattern.Fuzziness;
+import io.sluice.query.text.CommonWords;
 import io.sluice.query.text.FieldWeights;
+import java.util.function.UnaryOperator;
 import io.sluice.query.text.MatchType;
 import io.sluice.query.text.MinimumShouldMatch;
 import io.sluice.query.text.TextMatcher;
@@ -52,7 +54,7 @@ final class MatchQueries {
                 fields.everything(),
                 distance == null ? null : limits.withDistance(distance),
                 limits.maxExpansions());
-        String minimumShouldMatch = options.text("minimum_should_match");
+        UnaryOperator<Query> requirement = requirement(type, options);
         ZeroTerms zeroTerms = options.choice("zero_terms_query", ZeroTerms.NONE);
         Query ifNoTerms = zeroTerms == ZeroTerms.ALL ? MatchAllDocsQuery.INSTANCE : MatchNoDocsQuery.INSTANCE;
         return Queries.best(
@@ -62,7 +64,17 @@ final class MatchQueries {
                         text,
                         slop,
                         tieBreaker,
-                        query -> query == null ? ifNoTerms : MinimumShouldMatch.apply(query, minimumShouldMatch)),
+                        query -> query == null ? ifNoTerms : requirement.apply(query)),
                 tieBreaker);
+    }
+
+    /** Decides which of a field's words must match. */
+    private static UnaryOperator<Query> requirement(MatchType type, JsonOptions options) {
+        String minimum = options.text("minimum_should_match");
+        if (options.get("cutoff_frequency") == null) return words -> MinimumShouldMatch.apply(words, minimum);
+        if (type == MatchType.CROSS_FIELDS || type == MatchType.BOOL_PREFIX)
+            throw options.error("does not support [cutoff_frequency] with a prefix or across fields");
+        float cutoff = Queries.factor(options, "cutoff_frequency", 1);
+        return words -> CommonWords.apply(words, cutoff, minimum);
     }
 }

@@ -55,11 +55,16 @@ public final class QueryCompiler {
 
     /** Whatever is wrong with the query is a 400. The same JSON and schema give equal queries. */
     public static CompiledQuery compile(Schema schema, JsonNode query, long nowMillis) {
-        return compile(schema, query, nowMillis, false);
+        return compile(schema, List.of(), query, nowMillis);
     }
 
-    private static CompiledQuery compile(Schema schema, JsonNode query, long nowMillis, boolean compact) {
-        var scope = new QueryScope(schema, nowMillis, compact);
+    /** @param indexNames the index's own and its aliases. Without them a query on {@code _index} is refused */
+    public static CompiledQuery compile(Schema schema, List<String> indexNames, JsonNode query, long nowMillis) {
+        return compile(schema, indexNames, query, nowMillis, false);
+    }
+
+    private static CompiledQuery compile(Schema schema, List<String> indexNames, JsonNode query, long nowMillis, boolean compact) {
+        var scope = new QueryScope(schema, indexNames, nowMillis, compact);
         var compiler = new QueryCompiler(scope);
         try {
             Query compiled = Queries.requireFiniteBoosts(Automatons.sharingEffort(() -> compiler.query(query)));
@@ -68,7 +73,7 @@ public final class QueryCompiler {
             return new CompiledQuery(
                     compiled, scope.usedNow(), scope.phrases().mostBytes(), scope.lists(), compiler.named);
         } catch (IndexSearcher.TooManyClauses e) {
-            if (scope.hasSpelledOut()) return compile(schema, query, nowMillis, true);
+            if (scope.hasSpelledOut()) return compile(schema, indexNames, query, nowMillis, true);
             throw new SluiceException(
                     400, "too_many_clauses", "a query may have at most " + e.getMaxClauseCount() + " clauses");
         } catch (BadDateException e) {
@@ -111,12 +116,17 @@ public final class QueryCompiler {
             case "terms" -> boosted(type, body, options -> new TermQueries(scope).terms(body, options));
             case "geo_distance" -> boosted(type, body, options -> new GeoQueries(scope).distance(body, options));
             case "geo_bounding_box" -> boosted(type, body, options -> new GeoQueries(scope).boundingBox(body, options));
+            case "geo_polygon" -> boosted(type, body, options -> new GeoQueries(scope).polygon(body, options));
             case "term" -> onField(type, body, "value", new TermQueries(scope)::term);
             case "knn" -> onField(type, body, null, this::knn);
             case "range" -> onField(type, body, null, new TermQueries(scope)::range);
             case "prefix" -> onField(type, body, "value", new TermQueries(scope)::prefix);
             case "wildcard" -> onField(type, body, "value", new TermQueries(scope)::wildcard);
             case "regexp" -> onField(type, body, "value", new TermQueries(scope)::regexp);
+            case "span_term" -> onField(type, body, "value", new SpanQueries(this, scope)::term);
+            case "span_near" -> boosted(type, body, new SpanQueries(this, scope)::near);
+            case "span_or" -> boosted(type, body, new SpanQueries(this, scope)::any);
+            case "span_first" -> boosted(type, body, new SpanQueries(this, scope)::first);
             case "wrapper" -> boosted(type, body, this::wrapper);
             case "fuzzy" -> onField(type, body, "value", new TermQueries(scope)::fuzzy);
             case "match" -> match(type, body, MatchType.BEST_FIELDS);
@@ -163,7 +173,7 @@ public final class QueryCompiler {
 
     private Query script(JsonOptions options) {
         return leaf(new ScriptQuery(
-                new SearchScript(Script.parse(options.require("script")), Purpose.FILTER, scope.schema(), scope::now),
+                new SearchScript(Script.parseFilter(options.require("script")), Purpose.FILTER, scope.schema(), scope::now),
                 nested.level()));
     }
 

@@ -11,7 +11,9 @@ import io.sluice.query.pattern.Fuzziness;
 import io.sluice.query.pattern.Patterns;
 import io.sluice.query.pattern.Regexps;
 import java.util.Arrays;
+import io.sluice.source.Wildcards;
 import java.util.List;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import java.util.Map;
 import java.util.function.Function;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -31,6 +33,7 @@ record TermQueries(QueryScope scope) {
     Query term(String name, JsonOptions options) {
         String value = options.requireText("value");
         boolean ignoreCase = options.flag("case_insensitive", false);
+        if (isIndex(name) && !ignoreCase) return inIndices(List.of(value));
         return on(
                 name,
                 field -> ignoreCase && !field.type().equals("boolean")
@@ -76,6 +79,7 @@ record TermQueries(QueryScope scope) {
         String value = options.requireText("value");
         boolean ignoreCase = options.flag("case_insensitive", false);
         options.onlyDefault("rewrite", "constant_score");
+        if (isIndex(name) && !ignoreCase) return inIndices(List.of(value + "*"));
         return on(
                 name,
                 field -> ignoreCase
@@ -87,6 +91,7 @@ record TermQueries(QueryScope scope) {
         String pattern = options.requireText(options.get("wildcard") == null ? "value" : "wildcard");
         boolean ignoreCase = options.flag("case_insensitive", false);
         options.onlyDefault("rewrite", "constant_score");
+        if (isIndex(name) && !ignoreCase) return inIndices(List.of(pattern));
         return on(name, field -> Patterns.wildcard(field, pattern, ignoreCase));
     }
 
@@ -126,7 +131,19 @@ record TermQueries(QueryScope scope) {
                     + "] used in the Terms Query request has exceeded the allowed maximum of [" + limit
                     + "]. This maximum can be set by changing the [index.max_terms_count] index level setting.");
         }
+        if (isIndex(name)) return inIndices(values);
         return on(name, field -> values.isEmpty() ? MatchNoDocsQuery.INSTANCE : field.termsQuery(values, scope::now));
+    }
+
+    private boolean isIndex(String name) {
+        return name.equals("_index") && !scope.indexNames().isEmpty();
+    }
+
+    private Query inIndices(List<String> patterns) {
+        scope.countClause();
+        return scope.indexNames().stream().anyMatch(name -> Wildcards.matchesAny(patterns, name))
+                ? MatchAllDocsQuery.INSTANCE
+                : MatchNoDocsQuery.INSTANCE;
     }
 
     private Query on(String name, Function<MappedField, Query> builder) {

@@ -56,7 +56,7 @@ class AnalyzeRequestTest {
             {'filter': {'s': {'type': 'stop', 'stopwords_path': 'words.txt'}}}      | [stopwords_path]
             {'filter': {'s': {'type': 'stemmer', 'language': 'x.Y'}}}               | [x.y]
             {'filter': {'s': {'type': 'ngram', 'max_gram': 9}}}                     | max_ngram_diff
-            {'analyzer': {'a': {'tokenizer': 'standard', 'filter': ['phonetic']}}}  | [phonetic]
+            {'analyzer': {'a': {'tokenizer': 'standard', 'filter': ['hunspell']}}}  | [hunspell]
             {'filter': {'s': {'type': 'word_delimiter', 'type_table': ['ab => DIGIT']}}} | [type_table]
             {'filter': {'s': {'type': 'pattern_capture', 'patterns': ['(']}}}       | invalid [patterns]
             {'filter': {'s': {'type': 'icu_transform', 'id': 'Any-Hex; Any-Hex'}}}  | [Hex]

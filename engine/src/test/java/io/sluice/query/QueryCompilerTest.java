@@ -140,7 +140,7 @@ class QueryCompilerTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
-            {'span_term': {'title': 'a'}}                            ; parsing_exception          ; [span_term]
+            {'intervals': {'title': 'a'}}                            ; parsing_exception          ; [intervals]
             {'match_all': {'_name': ['a']}} ; parsing_exception ; [_name]
             {'match': {'title': {'query': 'a', 'slop': 1}}}          ; parsing_exception          ; [slop]
             {'term': {'a': 1, 'b': 2}}                               ; parsing_exception          ; one field

@@ -25,14 +25,24 @@ public record Script(String source, String params) {
 
     /** For a place where a stored script's source has been filled in already, if it may be used at all. */
     public static Script parse(JsonNode json) {
-        return parse(json, id -> {
-            throw SluiceException.illegalArgument(
-                    "the stored script [" + id + "] cannot be used here; give its [source]");
-        });
+        return parse(json, Script::refuseStored);
+    }
+
+    /** The same for a filter, which an {@code expression} passes with any number but 0. */
+    public static Script parseFilter(JsonNode json) {
+        return parse(json, Script::refuseStored, true);
+    }
+
+    private static String refuseStored(String id) {
+        throw SluiceException.illegalArgument("the stored script [" + id + "] cannot be used here; give its [source]");
     }
 
     /** {@code stored} gives the source of the stored script with an id, or throws. */
     public static Script parse(JsonNode json, UnaryOperator<String> stored) {
+        return parse(json, stored, false);
+    }
+
+    private static Script parse(JsonNode json, UnaryOperator<String> stored, boolean isFilter) {
         if (json.isTextual()) return new Script(json.asText(), "{}");
         JsonOptions options = new JsonOptions(
                 json, "[script]", reason -> new SluiceException(400, "x_content_parse_exception", reason));
@@ -45,13 +55,15 @@ public record Script(String source, String params) {
         if (compilerOptions != null && !compilerOptions.isEmpty()) throw options.error("does not support [options]");
         options.finish();
         if (params != null && !params.isObject()) throw options.invalid("params", "must be an object");
-        if (!language.equals(LANGUAGE))
+        boolean isExpression = language.equals(ExpressionTranslator.LANGUAGE) && source != null;
+        if (!language.equals(LANGUAGE) && !isExpression)
             throw SluiceException.illegalArgument("script_lang not supported [" + language + "]");
         if (source != null && id != null) throw options.error("may have [source] or [id], not both");
         if (source == null && id == null)
             throw SluiceException.illegalArgument(
                     "must specify either [source] for an inline script or [id] for a stored script");
-        return new Script(source != null ? source : stored.apply(id), params == null ? "{}" : params.toString());
+        var script = new Script(source != null ? source : stored.apply(id), params == null ? "{}" : params.toString());
+        return isExpression ? new Script(ExpressionTranslator.translate(script.source, isFilter), script.params) : script;
     }
 
     public static Script readFrom(Decoder in) {

@@ -185,7 +185,7 @@ class RunawayAnalysisTest {
     @Test
     void aHighlightStopsBeforeItHasMillionsOfMatches() throws IOException {
         Schema schema = schema(times(4, "'keyword_repeat'"));
-        Highlight options = new Highlight("t", null, "<em>", "</em>", 100, 5, 0, false, false, true, List.of());
+        Highlight options = new Highlight("t", null, "<em>", "</em>", 100, 5, 0, false, false, true, List.of(), false);
         Highlighter highlighter = new Highlighter(List.of(options), schema, _ -> new TermQuery(new Term("t", "a")));
         byte[] matching = Operations.json("{'t': '" + "a ".repeat(400_000) + "'}");
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -1,7 +1,11 @@
 package io.sluice.mapping.analysis;
 
 import io.sluice.json.JsonOptions;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
+import org.apache.lucene.analysis.no.NorwegianLightStemFilterFactory;
+import org.apache.lucene.analysis.no.NorwegianMinimalStemFilterFactory;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.TokenStream;
@@ -92,7 +96,10 @@ final class Stemmers {
             case "hindi" -> HindiStemFilter::new;
             case "indonesian" -> IndonesianStemFilter::new;
             case "latvian" -> LatvianStemFilter::new;
-            case "light_finnish" -> FinnishLightStemFilter::new;
+            case "german2" -> snowball("german", options);
+            case "light_nynorsk" -> new NorwegianLightStemFilterFactory(nynorsk())::create;
+            case "minimal_nynorsk" -> new NorwegianMinimalStemFilterFactory(nynorsk())::create;
+            case "light_finnish", "light_finish" -> FinnishLightStemFilter::new;
             case "light_hungarian" -> HungarianLightStemFilter::new;
             case "light_norwegian" -> NorwegianLightStemFilter::new;
             case "light_russian" -> RussianLightStemFilter::new;
@@ -105,6 +112,11 @@ final class Stemmers {
             case "sorani" -> SoraniStemFilter::new;
             default -> snowball(language, options);
         };
+    }
+
+    /** A factory takes its options out of the map. */
+    private static Map<String, String> nynorsk() {
+        return new HashMap<>(Map.of("variant", "nn"));
     }
 
     static UnaryOperator<TokenStream> snowball(String language, JsonOptions options) {

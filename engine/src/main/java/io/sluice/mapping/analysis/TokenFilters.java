@@ -7,6 +7,8 @@ import io.sluice.mapping.analysis.Chain.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
+import org.apache.lucene.analysis.core.TypeTokenFilter;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -41,6 +43,11 @@ import org.apache.lucene.analysis.util.ElisionFilter;
 final class TokenFilters {
     private static final int MAX_SHINGLE_SIZE = 20;
     private static final int MAX_JOINT_LENGTH = 16;
+
+    private enum TypeMode {
+        INCLUDE,
+        EXCLUDE
+    }
 
     private TokenFilters() {}
 
@@ -85,6 +92,13 @@ final class TokenFilters {
                 options.onlyDefault("remove_trailing", "true");
                 yield dropping(term -> words.contains(term.buffer(), 0, term.length()));
             }
+            case "keep_types" -> {
+                options.require("types");
+                Set<String> types = Set.copyOf(options.texts("types"));
+                boolean keeps = options.choice("mode", TypeMode.INCLUDE) == TypeMode.INCLUDE;
+                yield other(in -> new TypeTokenFilter(in, types, keeps)).with(Trait.SHIFTS_NODES);
+            }
+            case "phonetic" -> other(PhoneticFilter.read(options)).with(Trait.MULTIPLIES).with(Trait.TRANSLITERATES);
             case "keyword_marker" -> keywordMarker(options);
             case "length" -> {
                 int min = options.integer("min", 0, 0, Integer.MAX_VALUE);
@@ -155,6 +169,8 @@ final class TokenFilters {
         boolean unigramsIfNone = options.flag("output_unigrams_if_no_shingles", false);
         String separator = options.text("token_separator", ShingleFilter.DEFAULT_TOKEN_SEPARATOR);
         String filler = options.text("filler_token", ShingleFilter.DEFAULT_FILLER_TOKEN);
+        // ElasticSuite sends this, which means nothing to OpenSearch either.
+        options.get("output_false");
         if (min > max) throw options.error("has a [min_shingle_size] above its [max_shingle_size]");
         if (separator.length() + filler.length() > MAX_JOINT_LENGTH)
             throw options.error(

@@ -95,7 +95,7 @@ public abstract non-sealed class MappedField implements Mapped {
                 switch (this) {
                     case MappedText _ ->
                         "Text fields are not optimised for sorting and aggregations. Use a keyword field instead of ["
-                                + name + "]: [fielddata] is not supported";
+                                + name + "], or map it with [fielddata] in a new index";
                     case MappedOpaque _ ->
                         "sorts, aggregations, score functions and [docvalue_fields] do not support " + this;
                     default ->

@@ -8,7 +8,13 @@ import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.Trait;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.SortedSetDocValuesField;
+import org.apache.lucene.document.StringField;
 import java.util.function.LongSupplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.StopwordAnalyzerBase;
@@ -45,6 +51,7 @@ public final class MappedText extends MappedTerms {
 
     private final Analyzer analyzer;
     private final boolean alwaysMeasured;
+    private final boolean keepsTerms;
     private final int positionGap;
     private final IndexingAnalyzer indexingAnalyzer;
     private final Analyzer searchAnalyzer;
@@ -76,8 +83,9 @@ public final class MappedText extends MappedTerms {
         luceneType.freeze();
         // Highlighting analyzes the source again, so neither these nor offsets need to be indexed.
         options.choice("term_vector", TermVector.NO);
-        // A sort or an aggregation of the field is refused all the same.
-        options.flag("fielddata", false);
+        // Its terms become doc values when it is indexed, where OpenSearch turns the postings round in the heap.
+        keepsTerms = options.flag("fielddata", false);
+        if (keepsTerms && !indexed) throw options.error("cannot have [fielddata] unless it is indexed");
         options.onlyDefault("doc_values", "false");
         options.onlyDefault("index_phrases", "false");
     }
@@ -93,7 +101,7 @@ public final class MappedText extends MappedTerms {
 
     @Override
     public DocValues docValues() {
-        return DocValues.NONE;
+        return keepsTerms ? DocValues.KEYWORD : DocValues.NONE;
     }
 
     @Override
@@ -114,20 +122,34 @@ public final class MappedText extends MappedTerms {
 
     @Override
     boolean showsExistence() {
-        return !luceneType.omitNorms();
+        return !luceneType.omitNorms() && !keepsTerms;
     }
 
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
         if (!indexed) return;
         Meter meter = Meter.current();
+        if (keepsTerms) {
+            indexWithDocValues(text, meter, out);
+            return;
+        }
         // The standard and language analyzers cut long words, so they are spared this second pass.
         boolean mayHaveLongTerm = text.length() > SAFE_LENGTH && !(analyzer instanceof StopwordAnalyzerBase);
-        if (alwaysMeasured || mayHaveLongTerm || !meter.trusts(text.length())) measure(text, meter);
+        if (alwaysMeasured || mayHaveLongTerm || !meter.trusts(text.length())) measure(text, meter, _ -> {});
         out.add(indexingAnalyzer.field(name(), text, luceneType));
     }
 
-    private void measure(String text, Meter meter) {
+    private void indexWithDocValues(String text, Meter meter, List<IndexableField> out) {
+        Set<BytesRef> terms = new LinkedHashSet<>();
+        measure(text, meter, term -> {
+            if (terms.add(BytesRef.deepCopyOf(term))) meter.addBytes(Meter.bytesOfKeptToken(term.length));
+        });
+        for (BytesRef term : terms) out.add(new SortedSetDocValuesField(name(), term));
+        // Lucene wants doc values wherever the field is, so a text without terms only shows that it exists.
+        out.add(terms.isEmpty() ? new StringField(FIELD_NAMES, name(), Field.Store.NO) : indexingAnalyzer.field(name(), text, luceneType));
+    }
+
+    private void measure(String text, Meter meter, Consumer<BytesRef> onTerm) {
         meter.addText(analyzer, text.length());
         try (TokenStream tokens = IndexingAnalyzer.tokensOf(analyzer, name(), text)) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
@@ -136,6 +158,7 @@ public final class MappedText extends MappedTerms {
                 BytesRef bytes = term.getBytesRef();
                 requireIndexable(bytes);
                 meter.addTerm(name(), bytes);
+                onTerm.accept(bytes);
             }
             tokens.end();
         } catch (IOException e) {

@@ -6,6 +6,7 @@ import io.sluice.json.JsonOptions;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.MappedField;
+import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.AutomatonQuery;
@@ -26,6 +27,7 @@ public final class QueryScope {
     private static final int BYTES_FOR_A_REPEATED_CLAUSE = 1 << 10;
 
     private final Schema schema;
+    private final List<String> indexNames;
     private final long nowMillis;
     private final Meter meter = Meter.forTexts(RequestWork::claim);
     private boolean usedNow;
@@ -41,9 +43,10 @@ public final class QueryScope {
     private boolean spelledOut;
 
     /** @param compact see {@link #maySpellOut} */
-    public QueryScope(Schema schema, long nowMillis, boolean compact) {
+    public QueryScope(Schema schema, List<String> indexNames, long nowMillis, boolean compact) {
         this.compact = compact;
         this.schema = schema;
+        this.indexNames = indexNames;
         this.nowMillis = nowMillis;
     }
 
@@ -66,6 +69,12 @@ public final class QueryScope {
 
     public Schema schema() {
         return schema;
+    }
+
+    /** The index's name and aliases, or none if they are not known. Aliases move, so the query then counts as one that reads the clock. */
+    public List<String> indexNames() {
+        usedNow = true;
+        return indexNames;
     }
 
     /** For all the texts that the query analyzes. */

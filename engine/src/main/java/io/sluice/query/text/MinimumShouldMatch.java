@@ -25,7 +25,7 @@ public final class MinimumShouldMatch {
     }
 
     /** The text as it is indexed is a phrase, to which no minimum applies. It counts for all the words, and for no more. */
-    private static boolean canBeMet(Query query, String rule) {
+    static boolean canBeMet(Query query, String rule) {
         if (!(query instanceof BooleanQuery words)) return true;
         int optional = words.getClauses(BooleanClause.Occur.SHOULD).size();
         return required(optional, rule) <= optional;

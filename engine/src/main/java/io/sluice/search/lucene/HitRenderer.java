@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
@@ -44,7 +43,7 @@ final class HitRenderer {
     private final IndexRef index;
     private final Schema schema;
     private final HitContents contents;
-    private final UnaryOperator<byte[]> sourceFilter;
+    private final Function<byte[], byte[]> sourceFilter;
     private final SerializedString indexName;
     private final HitFields fields;
     private final ScriptFields scriptFields;
@@ -60,7 +59,7 @@ final class HitRenderer {
         this.index = index;
         this.schema = schema;
         this.contents = request.contents();
-        this.sourceFilter = contents.source().compiled();
+        this.sourceFilter = schema.shownSource().compiled().andThen(contents.source().compiled());
         this.indexName = new SerializedString(index.name());
         this.fields = new HitFields(contents, schema, collapse);
         this.scriptFields = new ScriptFields(contents, schema, nowMillis);
@@ -141,7 +140,7 @@ final class HitRenderer {
     private long memoryFor(byte[] source) {
         boolean parsed = highlighter != null || fields.needsSource();
         return 3L * source.length
-                + contents.source().workingBytes(source)
+                + Math.max(schema.shownSource().workingBytes(source), contents.source().workingBytes(source))
                 + (parsed ? JsonSize.of(source).treeBytes() : 0)
                 + (highlighter != null ? 4L * source.length : 0);
     }

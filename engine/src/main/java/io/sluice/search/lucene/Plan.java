@@ -145,9 +145,14 @@ final class Plan {
         return compiled.query();
     }
 
-    private CompiledQuery compiled(JsonNode json) {
-        CompiledQuery compiled = QueryCompiler.compile(schema, json, nowMillis);
+    private CompiledQuery uncounted(JsonNode json) {
+        CompiledQuery compiled = QueryCompiler.compile(schema, request.refinements().namesOf(index.name()), json, nowMillis);
         if (compiled.usesNow()) usesClock = true;
+        return compiled;
+    }
+
+    private CompiledQuery compiled(JsonNode json) {
+        CompiledQuery compiled = uncounted(json);
         phraseBytes.addAndGet(compiled.phraseBytes());
         return compiled;
     }
@@ -179,9 +184,7 @@ final class Plan {
 
     /** A query that the plan does not keep. */
     Query passing(JsonNode json) {
-        CompiledQuery compiled = QueryCompiler.compile(schema, json, nowMillis);
-        if (compiled.usesNow()) usesClock = true;
-        return compiled.query();
+        return uncounted(json).query();
     }
 
     /** The query of a filter aggregation. */

@@ -35,6 +35,7 @@ public final class SearchBody {
     private final List<String> aggregatedFields;
     private final boolean usesStoredScripts;
     private final boolean profiled;
+    private final boolean namesIndexField;
     private int automatonBytes;
     private volatile boolean repeats;
 
@@ -52,6 +53,7 @@ public final class SearchBody {
                 this::countAutomaton, () -> Automatons.sharingEffort(() -> Aggregations.parse(options)));
         this.profiled = options.flag("profile", false);
         options.finish();
+        this.namesIndexField = json.findValue("_index") != null;
         this.lookups = TermsLookup.in(json);
         this.aggregatedFields = aggregations.isEmpty()
                 ? List.of()
@@ -135,6 +137,11 @@ public final class SearchBody {
     /** If so, no shard can run it before {@link StoredScriptUses#inline}. */
     public boolean usesStoredScripts() {
         return usesStoredScripts;
+    }
+
+    /** Whether it may have a query on {@code _index}. */
+    public boolean namesIndexField() {
+        return namesIndexField;
     }
 
     /** If so, it must be run even if its answer is known. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param query null for the search's own
  * @param fragments how many to show, or 0 for whole values
  * @param matchedFields other fields, whose analysis of the same text also finds matches
+ * @param plain whether that highlighter was asked for. It marks the same words, but would cut other fragments
  */
 public record Highlight(
         String pattern,
@@ -25,11 +26,12 @@ public record Highlight(
         boolean bestFirst,
         boolean escapeHtml,
         boolean requireFieldMatch,
-        List<String> matchedFields) {
+        List<String> matchedFields,
+        boolean plain) {
     private static final int MAX_PATTERNS = 100;
     private static final int MAX_TAG_LENGTH = 256;
     private static final Highlight DEFAULTS =
-            new Highlight("", null, "<em>", "</em>", 100, 5, 0, false, false, true, List.of());
+            new Highlight("", null, "<em>", "</em>", 100, 5, 0, false, false, true, List.of(), false);
 
     /** From a body's {@code highlight}, whose options are the defaults for each of its fields. */
     static List<Highlight> parseAll(@Nullable JsonNode definition) {
@@ -44,11 +46,13 @@ public record Highlight(
                 throw options.error("has more than " + MAX_PATTERNS + " fields");
             group.forEachEntry((pattern, own) -> all.add(shared.with(pattern, Options.of("highlight", own))));
         }
+        if (all.stream().anyMatch(each -> each.plain && each.fragments > 0))
+            throw options.error("supports the [type] [plain] only with a [number_of_fragments] of 0");
         return all;
     }
 
     private Highlight with(String fieldPattern, JsonOptions options) {
-        options.onlyDefault("type", "unified");
+        String type = Options.choice(options, "type", "unified", "plain");
         options.onlyDefault("boundary_scanner", "sentence");
         // The source is always what is highlighted.
         options.flag("force_source", false);
@@ -71,7 +75,8 @@ public record Highlight(
                 order == null ? bestFirst : order.equals("score"),
                 encoder == null ? escapeHtml : encoder.equals("html"),
                 options.flag("require_field_match", requireFieldMatch),
-                matched.isEmpty() ? matchedFields : matched);
+                matched.isEmpty() ? matchedFields : matched,
+ type == null ? plain : type.equals("plain"));
         options.finish();
         return highlight;
     }

@@ -33,6 +33,15 @@ public record InnerRequest(@Nullable String name, ObjectNode body, SearchRequest
 
     /** The query is what finds them, or null for everything. */
     public static InnerRequest parse(JsonNode definition, @Nullable JsonNode query) {
+        return parse(definition, query, false);
+    }
+
+    /** Those of a collapsed hit, which may be collapsed by another field in their turn. */
+    static InnerRequest ofGroup(JsonNode definition) {
+        return parse(definition, null, true);
+    }
+
+    private static InnerRequest parse(JsonNode definition, @Nullable JsonNode query, boolean ofGroup) {
         JsonOptions options = Options.of("inner_hits", definition);
         String name = options.text("name");
         // It is the query's own option that decides.
@@ -41,6 +50,8 @@ public record InnerRequest(@Nullable String name, ObjectNode body, SearchRequest
         for (String option : OPTIONS) {
             if (options.get(option) != null) body.set(option, options.get(option));
         }
+        if (ofGroup && options.get("collapse") != null) body.set("collapse", options.get("collapse"));
+        if (body.path("collapse").has("inner_hits")) throw options.error("does not support [inner_hits] in its [collapse]");
         options.finish();
         if (query != null) body.set("query", query);
         SearchRequest request = SearchRequest.parse(Options.of("inner_hits", body));

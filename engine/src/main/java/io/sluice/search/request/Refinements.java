@@ -16,16 +16,20 @@ import org.jspecify.annotations.Nullable;
  * The parts of a search body that few searches have.
  *
  * @param indexBoosts of which the first that matches an index counts
+ * @param aliases by index. The node that takes a search adds them if it may query {@code _index}
  * @param namedScores whether a hit's {@code matched_queries} show their scores
  * @param pipeline the name or the definition of a search pipeline
  */
 public record Refinements(
         List<Rescore> rescores,
         List<IndexBoost> indexBoosts,
+        @Nullable JsonNode aliases,
         Suggesters suggesters,
         boolean namedScores,
         @Nullable Hybrid hybrid,
         @Nullable JsonNode pipeline) {
+    public static final String ALIASES = "_aliases";
+
     private static final int MAX_RESCORES = 16;
 
     public record IndexBoost(String pattern, float boost) {}
@@ -43,6 +47,7 @@ public record Refinements(
                 boosts.isEmpty()
                         ? List.of()
                         : boosts.stream().flatMap(Refinements::boosts).toList(),
+                body.get(ALIASES),
                 Suggesters.parse(body.get("suggest")),
                 body.flag("include_named_queries_score", false),
                 Hybrid.parse(body, fusion),
@@ -50,13 +55,19 @@ public record Refinements(
     }
 
     Refinements withoutHybrid() {
-        return new Refinements(rescores, indexBoosts, suggesters, namedScores, null, null);
+        return new Refinements(rescores, indexBoosts, aliases, suggesters, namedScores, null, null);
     }
 
     private static Stream<IndexBoost> boosts(JsonNode entry) {
         JsonOptions options = Options.of("indices_boost", entry);
         return entry.propertyStream()
                 .map(each -> new IndexBoost(each.getKey(), Queries.factor(options, each.getKey(), 1)));
+    }
+
+    /** Its own and its aliases, or none if those are not known. */
+    public List<String> namesOf(String index) {
+        if (aliases == null) return List.of();
+        return Stream.concat(Stream.of(index), aliases.path(index).valueStream().map(JsonNode::asText)).toList();
     }
 
     /** The node that takes a search has replaced aliases by their indices. */

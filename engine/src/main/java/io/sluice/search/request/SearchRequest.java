@@ -137,7 +137,7 @@ public record SearchRequest(
         if (collapse == null || !collapse.hasNonNull("inner_hits")) return List.of();
         Map<String, InnerRequest> byName = new LinkedHashMap<>();
         for (JsonNode entry : JsonOptions.oneOrMany(collapse.get("inner_hits"))) {
-            InnerRequest inner = InnerRequest.parse(entry, null);
+            InnerRequest inner = InnerRequest.ofGroup(entry);
             if (inner.name() == null)
                 throw SluiceException.illegalArgument("the [inner_hits] of [collapse] need a [name]");
             if (byName.put(inner.name(), inner) != null) throw InnerRequest.namedTwice(inner.name());

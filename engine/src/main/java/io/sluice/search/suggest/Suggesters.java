@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ public final class Suggesters {
     private static Named named(String name, JsonOptions outer, @Nullable String sharedText) {
         String own = outer.text(outer.get("prefix") != null ? "prefix" : "text");
         String text = own != null ? own : sharedText;
-        String type = outer.get("term") != null ? "term" : outer.get("phrase") != null ? "phrase" : "completion";
+        String type = Stream.of("term", "phrase", TermVectors.NAME).filter(kind -> outer.get(kind) != null).findFirst().orElse("completion");
         JsonNode body = outer.get(type);
         outer.finish();
         if (body == null) throw outer.error("needs a [term], [phrase] or [completion] suggester");
@@ -56,6 +57,7 @@ public final class Suggesters {
                 switch (type) {
                     case "term" -> new TermSuggester(new Speller(options));
                     case "phrase" -> new PhraseSuggester(options);
+                    case TermVectors.NAME -> new TermVectors(options);
                     default -> new CompletionSuggester(options.flag("skip_duplicates", false));
                 });
         options.finish();

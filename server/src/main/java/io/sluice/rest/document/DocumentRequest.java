@@ -35,6 +35,9 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
     @Nullable
     SourceFilter sourceFilter;
 
+    /** The mapping's own filter, once the index is known. */
+    SourceFilter shownSource = SourceFilter.ALL;
+
     WriteRouter.@Nullable Item item;
 
     @Nullable
@@ -57,6 +60,7 @@ abstract sealed class DocumentRequest permits WriteRequest, GetRequest {
         String named = Objects.requireNonNull(index);
         index = target.index().name();
         Schema schema = schemas.of(target.index());
+        shownSource = schema.shownSource();
         onSchema(schema);
         String key = target.documentRouting(routing == null || routing.isEmpty() ? null : routing);
         checkRouting(key, schema);

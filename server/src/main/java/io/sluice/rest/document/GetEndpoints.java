@@ -70,7 +70,7 @@ final class GetEndpoints {
             if (found == null)
                 throw new SluiceException(
                         404, "resource_not_found_exception", "Document not found [" + get.index + "]/[" + get.id + "]");
-            return RestResponse.json(200, get.effectiveFilter().apply(Objects.requireNonNull(found.source())));
+            return RestResponse.json(200, get.shown(Objects.requireNonNull(found.source())));
         });
     }
 

@@ -111,7 +111,7 @@ final class GetRequest extends DocumentRequest {
         Document found = found();
         byte[] source = found == null ? null : found.source();
         if (source == null || source.length < 64 << 10) return held;
-        if (storedFields == null) return raise(memory, held, effectiveFilter().workingBytes(source));
+        if (storedFields == null) return raise(memory, held, Math.max(shownSource.workingBytes(source), effectiveFilter().workingBytes(source)));
         // The members are paid for first, since they are needed to tell the size of the tree.
         long members = JsonSize.of(source).treeBytes(0);
         long most = raise(memory, held, members);
@@ -140,6 +140,10 @@ final class GetRequest extends DocumentRequest {
         return storedFields == null || storedFields.contains("_source") ? SourceFilter.ALL : SourceFilter.NONE;
     }
 
+    byte[] shown(byte[] source) {
+        return effectiveFilter().apply(shownSource.apply(source));
+    }
+
     /** Writes the fields of an answer that is no error, and returns its status. */
     int writeFields(JsonGenerator out) throws IOException {
         out.writeStringField("_index", index);
@@ -155,7 +159,7 @@ final class GetRequest extends DocumentRequest {
         if (found.routing() != null) out.writeStringField("_routing", found.routing());
         out.writeBooleanField("found", true);
         if (effectiveFilter().enabled())
-            DocumentAnswers.writeSource(out, effectiveFilter().apply(source));
+            DocumentAnswers.writeSource(out, shown(source));
         if (storedFields != null) stored().write(source, out);
         return 200;
     }

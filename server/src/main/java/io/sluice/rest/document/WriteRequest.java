@@ -289,7 +289,7 @@ final class WriteRequest extends DocumentRequest {
             out.writeObjectFieldStart("get");
             DocumentAnswers.writeSeqNo(out, revision);
             out.writeBooleanField("found", true);
-            DocumentAnswers.writeSource(out, sourceFilter.apply(source));
+            DocumentAnswers.writeSource(out, sourceFilter.apply(shownSource.apply(source)));
             out.writeEndObject();
         }
         return switch (written.result()) {

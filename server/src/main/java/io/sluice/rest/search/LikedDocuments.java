@@ -12,6 +12,7 @@ import io.sluice.source.Wildcards;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -33,17 +34,7 @@ record LikedDocuments(Searches searches, RestRequest request) {
         ObjectNode body = Json.object().put("size", 1).put("track_total_hits", false);
         body.putObject("query").putObject("term").put("_id", liked.id());
         // Without a routing every shard is asked, since the document may have been given one.
-        Map<String, String> params = new HashMap<>(Map.of("index", index));
-        if (liked.routing() != null) params.put("routing", liked.routing());
-        if (request.has("max_staleness")) params.put("max_staleness", request.required("max_staleness"));
-        var asked = new RestRequest(
-                "POST",
-                params,
-                Json.toBytes(body),
-                request.memory(),
-                request.user(),
-                request.arrival(),
-                request.caller());
+        RestRequest asked = searchOf(index, liked.routing(), Json.toBytes(body), request);
         return Cancellable.map(
                 searches.of(new SearchParameters(asked), new SearchBody(asked.body()), false)
                         .answer(),
@@ -51,6 +42,21 @@ record LikedDocuments(Searches searches, RestRequest request) {
                         .findFirst()
                         .map(hit -> RawJson.of(hit.json()).members().get("_source"))
                         .map(RawJson::toBytes));
+    }
+
+    /** A search that is made on behalf of a request. */
+    static RestRequest searchOf(String index, @Nullable String routing, byte[] body, RestRequest request) {
+        Map<String, String> params = new HashMap<>(Map.of("index", index));
+        if (routing != null) params.put("routing", routing);
+        if (request.has("max_staleness")) params.put("max_staleness", request.required("max_staleness"));
+        return new RestRequest(
+                "POST",
+                params,
+                body,
+                request.memory(),
+                request.user(),
+                request.arrival(),
+                request.caller());
     }
 
     private String indexOf(TermsLookup lookup) {

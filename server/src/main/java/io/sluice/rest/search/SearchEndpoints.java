@@ -66,6 +66,7 @@ public final class SearchEndpoints {
                 .shedUnless(_ -> true)
                 .to(request -> MultiSearch.run(searches, request)));
         routes.addAll(new QueryEndpoints(searches).routes());
+        routes.addAll(new TermVectorEndpoints(searches).routes());
         routes.add(new FieldCapsEndpoint(searches.resolver(), searches.service().schemas()).route());
         return routes;
     }

@@ -212,7 +212,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
             boolean mixedSort,
             Moment started) {
         Task task = new Task(
-                pipelines().applied(parameters.request(), BoostedAliases.resolved(body, resolver), shards),
+                pipelines().applied(parameters.request(), BodyAliases.resolved(body, shards, resolver), shards),
                 System.currentTimeMillis(),
                 maxAgeMillis,
                 shards.size() > Search.MAX_NARROW_SHARDS,

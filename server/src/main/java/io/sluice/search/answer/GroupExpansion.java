@@ -15,6 +15,7 @@ import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import io.sluice.search.request.InnerRequest;
+import io.sluice.search.request.Refinements;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.Scalars;
 import java.util.ArrayList;
@@ -121,6 +122,7 @@ final class GroupExpansion {
     private Search searchFor(InnerRequest wanted, ObjectNode query, List<ShardRef> shards) {
         ObjectNode body = wanted.body().deepCopy().put("track_total_hits", true).set("query", query);
         if (request.postFilter() != null) body.set("post_filter", request.postFilter());
+        body.set(Refinements.ALIASES, request.refinements().aliases());
         Task task = search.task();
         return new Search(
                 new Task(
