@@ -86,6 +86,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Mappings and queries: one encoding, and OpenSearch as the judge](mappings-and-queries.md): what random requests to both engines found.
 - [Suggesters, likeness and ranking](finding-things.md): how they fit beside the fast paths, completions as graded terms, and their times.
 - [Analysis steps and index templates](setting-up.md): metered patterns, limits for ICU, and templates in the catalog.
+- [Running real shop programs](real-shop-programs.md): what they still needed, and the source, `fielddata` and expressions done our own way.
 - [Two rules for text queries](two-rules-for-text.md): all that OpenSearch finds, and nothing else that lacks a word.
 - [One memory budget for each node](memory-budget.md): counting every request until its answer is read.
 - [One ledger for the heap](memory-ledger.md): limits that added up to twice the heap, and caches that give way.

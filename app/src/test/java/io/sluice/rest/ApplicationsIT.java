@@ -27,9 +27,14 @@ class ApplicationsIT {
     }
 
     private static String run(String folder, String... command) throws Exception {
+        return run(CLUSTER, folder, command);
+    }
+
+    /** The output of a program that must succeed. */
+    static String run(TestCluster cluster, String folder, String... command) throws Exception {
         ProcessBuilder builder =
                 new ProcessBuilder(command).directory(Path.of(folder).toFile()).redirectErrorStream(true);
-        builder.environment().putAll(Map.of("SLUICE_URL", CLUSTER.url(), "JAVA_HOME", System.getProperty("java.home")));
+        builder.environment().putAll(Map.of("SLUICE_URL", cluster.url(), "JAVA_HOME", System.getProperty("java.home")));
         Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(process.waitFor()).as(output).isZero();

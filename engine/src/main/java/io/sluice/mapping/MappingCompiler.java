@@ -97,8 +97,18 @@ final class MappingCompiler {
         JsonOptions source = section(options, "_source");
         source.onlyDefault("enabled", "true");
         shownSource = new SourceFilter(true, source.texts("includes"), source.texts("excludes"));
-        shownSource.includes().forEach(pattern -> options.changed().withObjectProperty("_source").withArrayProperty("includes").add(pattern));
-        shownSource.excludes().forEach(pattern -> options.changed().withObjectProperty("_source").withArrayProperty("excludes").add(pattern));
+        shownSource
+                .includes()
+                .forEach(pattern -> options.changed()
+                        .withObjectProperty("_source")
+                        .withArrayProperty("includes")
+                        .add(pattern));
+        shownSource
+                .excludes()
+                .forEach(pattern -> options.changed()
+                        .withObjectProperty("_source")
+                        .withArrayProperty("excludes")
+                        .add(pattern));
         source.finish();
         for (String detection : List.of("date_detection", "numeric_detection")) {
             if (options.get(detection) != null) options.changed().put(detection, options.flag(detection, false));

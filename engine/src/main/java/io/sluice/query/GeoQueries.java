@@ -9,12 +9,12 @@ import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.query.limit.QueryScope;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.geo.Polygon;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.geo.Polygon;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 
@@ -81,9 +81,11 @@ record GeoQueries(QueryScope scope) {
     Query polygon(JsonNode body, JsonOptions options) {
         String name = fieldName(body, options);
         JsonOptions shape = QueryScope.options(options.require(name), "geo_polygon");
-        List<GeoPoint> corners = new ArrayList<>(shape.list("points").stream().map(GeoPoint::parse).toList());
+        List<GeoPoint> corners = new ArrayList<>(
+                shape.list("points").stream().map(GeoPoint::parse).toList());
         shape.finish();
-        if (corners.size() < 3 || corners.size() > MAX_CORNERS) throw shape.error("needs from 3 to " + MAX_CORNERS + " [points]");
+        if (corners.size() < 3 || corners.size() > MAX_CORNERS)
+            throw shape.error("needs from 3 to " + MAX_CORNERS + " [points]");
         if (!corners.getFirst().equals(corners.getLast())) corners.add(corners.getFirst());
         var polygon = new Polygon(
                 corners.stream().mapToDouble(GeoPoint::latitude).toArray(),

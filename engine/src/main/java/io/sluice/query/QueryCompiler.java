@@ -58,12 +58,13 @@ public final class QueryCompiler {
         return compile(schema, List.of(), query, nowMillis);
     }
 
-    /** @param indexNames the index's own and its aliases. Without them a query on {@code _index} is refused */
+    /** The same, given the index's name and aliases. Without them a query on {@code _index} is refused. */
     public static CompiledQuery compile(Schema schema, List<String> indexNames, JsonNode query, long nowMillis) {
         return compile(schema, indexNames, query, nowMillis, false);
     }
 
-    private static CompiledQuery compile(Schema schema, List<String> indexNames, JsonNode query, long nowMillis, boolean compact) {
+    private static CompiledQuery compile(
+            Schema schema, List<String> indexNames, JsonNode query, long nowMillis, boolean compact) {
         var scope = new QueryScope(schema, indexNames, nowMillis, compact);
         var compiler = new QueryCompiler(scope);
         try {
@@ -173,7 +174,8 @@ public final class QueryCompiler {
 
     private Query script(JsonOptions options) {
         return leaf(new ScriptQuery(
-                new SearchScript(Script.parseFilter(options.require("script")), Purpose.FILTER, scope.schema(), scope::now),
+                new SearchScript(
+                        Script.parseFilter(options.require("script")), Purpose.FILTER, scope.schema(), scope::now),
                 nested.level()));
     }
 

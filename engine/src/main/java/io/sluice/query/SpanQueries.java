@@ -36,16 +36,20 @@ record SpanQueries(QueryCompiler compiler, QueryScope scope) {
 
     Query first(JsonOptions options) {
         options.require("end");
-        return new SpanFirstQuery(span(options.require("match"), options), options.integer("end", 0, 0, Integer.MAX_VALUE));
+        return new SpanFirstQuery(
+                span(options.require("match"), options), options.integer("end", 0, 0, Integer.MAX_VALUE));
     }
 
     private SpanQuery[] clauses(JsonOptions options) {
         if (options.list("clauses").isEmpty()) throw options.error("needs [clauses]");
-        return options.list("clauses").stream().map(clause -> span(clause, options)).toArray(SpanQuery[]::new);
+        return options.list("clauses").stream()
+                .map(clause -> span(clause, options))
+                .toArray(SpanQuery[]::new);
     }
 
     private SpanQuery span(JsonNode clause, JsonOptions outer) {
-        String type = clause.isObject() && !clause.isEmpty() ? clause.fieldNames().next() : "";
+        String type =
+                clause.isObject() && !clause.isEmpty() ? clause.fieldNames().next() : "";
         if (type.startsWith("span_") && compiler.query(clause) instanceof SpanQuery span) return span;
         throw outer.error("may hold only span queries, without a [boost]");
     }

@@ -26,7 +26,18 @@ class SoundsAndTypesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"metaphone", "double_metaphone", "soundex", "refined_soundex", "caverphone1", "caverphone2", "cologne", "nysiis", "beider_morse"})
+    @ValueSource(
+            strings = {
+                "metaphone",
+                "double_metaphone",
+                "soundex",
+                "refined_soundex",
+                "caverphone1",
+                "caverphone2",
+                "cologne",
+                "nysiis",
+                "beider_morse"
+            })
     void everyEncoderHearsNoDoubleLetterAndKeepsAnyWord(String encoder) {
         String filter = "{'type': 'phonetic', 'encoder': '" + encoder + "'}";
         assertThat(tokens("keyword", filter, "ballon")).containsAnyElementsOf(tokens("keyword", filter, "balon"));
@@ -37,12 +48,16 @@ class SoundsAndTypesTest {
     @Test
     void anUnknownLanguageIsRefused() {
         String filter = "{'type': 'phonetic', 'encoder': 'beider_morse', 'languageset': '%s'}";
-        assertThat(tokens("keyword", filter.formatted("french"), "chapeau")).containsAnyElementsOf(tokens("keyword", filter.formatted("french"), "chapo"));
-        assertThatThrownBy(() -> tokens("keyword", filter.formatted("elvish"), "a")).hasMessageContaining("[languageset]");
+        assertThat(tokens("keyword", filter.formatted("french"), "chapeau"))
+                .containsAnyElementsOf(tokens("keyword", filter.formatted("french"), "chapo"));
+        assertThatThrownBy(() -> tokens("keyword", filter.formatted("elvish"), "a"))
+                .hasMessageContaining("[languageset]");
     }
 
     private static List<String> tokens(String tokenizer, String filter, String text) {
-        return AnalyzeRequest.answer(null, json("{'tokenizer': '%s', 'filter': [%s], 'text': '%s'}".formatted(tokenizer, filter, text)))
+        return AnalyzeRequest.answer(
+                        null,
+                        json("{'tokenizer': '%s', 'filter': [%s], 'text': '%s'}".formatted(tokenizer, filter, text)))
                 .path("tokens")
                 .valueStream()
                 .map(token -> token.path("token").asText() + "@" + token.path("position"))

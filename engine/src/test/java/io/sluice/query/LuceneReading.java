@@ -146,7 +146,8 @@ final class LuceneReading extends QueryBuilder {
                 var paths = graph.getFiniteStrings(start, i == joints.length ? -1 : joints[i]);
                 while (paths.hasNext()) any.add(spans(field, paths.next(), endsInPrefix));
             } else {
-                for (Term term : graph.getTerms(field, start)) any.add(endsInPrefix ? PhrasePrefixQuery.firstEndings(term, EXPANSIONS) : new SpanTermQuery(term));
+                for (Term term : graph.getTerms(field, start))
+                    any.add(endsInPrefix ? PhrasePrefixQuery.firstEndings(term, EXPANSIONS) : new SpanTermQuery(term));
             }
             stretches[i] = new SpanOrQuery(any.toArray(SpanQuery[]::new));
         }
@@ -164,7 +165,8 @@ final class LuceneReading extends QueryBuilder {
             gaps.add(increment.getPositionIncrement() - 1);
         }
         gaps.add(0);
-        if (endsInPrefix) words.add(PhrasePrefixQuery.firstEndings(((SpanTermQuery) words.removeLast()).getTerm(), EXPANSIONS));
+        if (endsInPrefix)
+            words.add(PhrasePrefixQuery.firstEndings(((SpanTermQuery) words.removeLast()).getTerm(), EXPANSIONS));
         if (words.size() == 1 && gaps.getFirst() == 0) return words.getFirst();
         var near = SpanNearQuery.newOrderedNearQuery(field);
         if (gaps.getFirst() > 0) near.addGap(gaps.getFirst());

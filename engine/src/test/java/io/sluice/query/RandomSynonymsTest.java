@@ -75,7 +75,9 @@ class RandomSynonymsTest {
                             index,
                             query.equals(ALL_WORDS)
                                     ? lucene.words(text(parts), Occur.MUST)
-                                    : query.equals(PREFIX) ? lucene.phrasePrefix(text(parts)) : lucene.phrase(text(parts), query.equals(SLOPPY) ? 2 : 0)));
+                                    : query.equals(PREFIX)
+                                            ? lucene.phrasePrefix(text(parts))
+                                            : lucene.phrase(text(parts), query.equals(SLOPPY) ? 2 : 0)));
                 } catch (IndexSearcher.TooManyClauses _) {
                     exact = false;
                 }

@@ -79,7 +79,9 @@ class RarerQueriesTest {
     }
 
     private static JsonNode filterBy(String formula) {
-        return object("script", object("script", object("lang", "expression", "source", formula, "params", object("least", 4))));
+        return object(
+                "script",
+                object("script", object("lang", "expression", "source", formula, "params", object("least", 4))));
     }
 
     private static String found(JsonNode query) throws IOException {
@@ -87,6 +89,8 @@ class RarerQueriesTest {
     }
 
     private static void assertRefused(JsonNode query, String complaint) {
-        assertThatThrownBy(() -> INDEX.search(query)).isInstanceOf(SluiceException.class).hasMessageContaining(complaint);
+        assertThatThrownBy(() -> INDEX.search(query))
+                .isInstanceOf(SluiceException.class)
+                .hasMessageContaining(complaint);
     }
 }

@@ -20,10 +20,16 @@ final class ExpressionTranslator {
 
     /** The loosest first. */
     private static final List<Set<String>> OPERATORS = List.of(
-            Set.of("||"), Set.of("&&"), Set.of("==", "!="), Set.of("<", "<=", ">", ">="), Set.of("+", "-"), Set.of("*", "/", "%"));
+            Set.of("||"),
+            Set.of("&&"),
+            Set.of("==", "!="),
+            Set.of("<", "<=", ">", ">="),
+            Set.of("+", "-"),
+            Set.of("*", "/", "%"));
 
     private static final Set<String> FUNCTIONS = Set.of(
-            "abs", "ceil", "floor", "exp", "ln", "log10", "sqrt", "pow", "min", "max", "sin", "cos", "tan", "asin", "acos", "atan", "atan2");
+            "abs", "ceil", "floor", "exp", "ln", "log10", "sqrt", "pow", "min", "max", "sin", "cos", "tan", "asin",
+            "acos", "atan", "atan2");
 
     private static final String NUMBER_OF_A_FIELD = """
             double number(def field) {
@@ -82,7 +88,8 @@ final class ExpressionTranslator {
             Code right = operation(level + 1);
             left = operator.equals("||") || operator.equals("&&")
                     ? new Code(String.join(" ", left.asTest(), operator, right.asTest()), true)
-                    : new Code(String.join(" ", left.asNumber(), operator, right.asNumber()), !"+-*/%".contains(operator));
+                    : new Code(
+                            String.join(" ", left.asNumber(), operator, right.asNumber()), !"+-*/%".contains(operator));
         }
         return left;
     }
@@ -100,14 +107,18 @@ final class ExpressionTranslator {
         String name = advance();
         if (name.equals("doc")) return field();
         if (FUNCTIONS.contains(name) && skip("(")) return call(name.equals("ln") ? "log" : name);
-        return new Code("((double) " + (name.equals("_score") || name.equals("_value") ? name : "params['" + name + "']") + ")", false);
+        return new Code(
+                "((double) " + (name.equals("_score") || name.equals("_value") ? name : "params['" + name + "']") + ")",
+                false);
     }
 
     private Code signed(String sign) {
         descend();
         Code operand = operand();
         depth--;
-        return sign.equals("!") ? new Code("!(" + operand.asTest() + ")", true) : new Code(sign + " " + operand.asNumber(), false);
+        return sign.equals("!")
+                ? new Code("!(" + operand.asTest() + ")", true)
+                : new Code(sign + " " + operand.asNumber(), false);
     }
 
     private Code field() {
@@ -132,7 +143,8 @@ final class ExpressionTranslator {
     }
 
     private void descend() {
-        if (++depth > MAX_DEPTH) throw SluiceException.illegalArgument("an [expression] may nest at most " + MAX_DEPTH + " deep");
+        if (++depth > MAX_DEPTH)
+            throw SluiceException.illegalArgument("an [expression] may nest at most " + MAX_DEPTH + " deep");
     }
 
     private String advance() {
@@ -153,6 +165,8 @@ final class ExpressionTranslator {
 
     private SluiceException unexpected() {
         return SluiceException.illegalArgument(
-                token.isEmpty() ? "the [expression] ends too early" : "an [expression] does not support [" + token + "] at position " + tokens.start(1));
+                token.isEmpty()
+                        ? "the [expression] ends too early"
+                        : "an [expression] does not support [" + token + "] at position " + tokens.start(1));
     }
 }

@@ -63,7 +63,9 @@ public record Script(String source, String params) {
             throw SluiceException.illegalArgument(
                     "must specify either [source] for an inline script or [id] for a stored script");
         var script = new Script(source != null ? source : stored.apply(id), params == null ? "{}" : params.toString());
-        return isExpression ? new Script(ExpressionTranslator.translate(script.source, isFilter), script.params) : script;
+        return isExpression
+                ? new Script(ExpressionTranslator.translate(script.source, isFilter), script.params)
+                : script;
     }
 
     public static Script readFrom(Decoder in) {

@@ -98,7 +98,8 @@ public final class Analyzers {
     public Analyzer requireAnalyzer(String name, Function<String, SluiceException> failure) {
         Analyzer analyzer = analyzer(name);
         if (analyzer == null)
-            throw failure.apply("analyzer [" + name + "] not found: it has not been configured in mappings or settings, and is not built in");
+            throw failure.apply("analyzer [" + name
+                    + "] not found: it has not been configured in mappings or settings, and is not built in");
         return analyzer;
     }
 

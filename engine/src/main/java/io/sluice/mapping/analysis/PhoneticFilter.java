@@ -89,10 +89,12 @@ final class PhoneticFilter extends TokenFilter {
         List<String> given = options.words("languageset");
         Set<String> known = Languages.getInstance(names).getLanguages();
         if (!known.containsAll(given))
-            throw options.invalid("languageset", "may name only " + known.stream().sorted().toList());
+            throw options.invalid(
+                    "languageset", "may name only " + known.stream().sorted().toList());
         var engine = new PhoneticEngine(names, rules, true);
         var languages = Languages.LanguageSet.from(Set.copyOf(given));
-        return word -> Stream.of((given.isEmpty() ? engine.encode(word) : engine.encode(word, languages)).split("[()|-]"));
+        return word ->
+                Stream.of((given.isEmpty() ? engine.encode(word) : engine.encode(word, languages)).split("[()|-]"));
     }
 
     @Override

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
-import org.apache.lucene.analysis.core.TypeTokenFilter;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -17,6 +16,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.cjk.CJKWidthFilter;
 import org.apache.lucene.analysis.core.DecimalDigitFilter;
 import org.apache.lucene.analysis.core.FlattenGraphFilter;
+import org.apache.lucene.analysis.core.TypeTokenFilter;
 import org.apache.lucene.analysis.core.UpperCaseFilter;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.en.KStemFilter;
@@ -98,7 +98,8 @@ final class TokenFilters {
                 boolean keeps = options.choice("mode", TypeMode.INCLUDE) == TypeMode.INCLUDE;
                 yield other(in -> new TypeTokenFilter(in, types, keeps)).with(Trait.SHIFTS_NODES);
             }
-            case "phonetic" -> other(PhoneticFilter.read(options)).with(Trait.MULTIPLIES).with(Trait.TRANSLITERATES);
+            case "phonetic" ->
+                other(PhoneticFilter.read(options)).with(Trait.MULTIPLIES).with(Trait.TRANSLITERATES);
             case "keyword_marker" -> keywordMarker(options);
             case "length" -> {
                 int min = options.integer("min", 0, 0, Integer.MAX_VALUE);

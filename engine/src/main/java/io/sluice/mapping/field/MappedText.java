@@ -12,15 +12,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.lucene.document.Field;
-import org.apache.lucene.document.SortedSetDocValuesField;
-import org.apache.lucene.document.StringField;
 import java.util.function.LongSupplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.StopwordAnalyzerBase;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
+import org.apache.lucene.document.SortedSetDocValuesField;
+import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexableField;
@@ -146,7 +146,10 @@ public final class MappedText extends MappedTerms {
         });
         for (BytesRef term : terms) out.add(new SortedSetDocValuesField(name(), term));
         // Lucene wants doc values wherever the field is, so a text without terms only shows that it exists.
-        out.add(terms.isEmpty() ? new StringField(FIELD_NAMES, name(), Field.Store.NO) : indexingAnalyzer.field(name(), text, luceneType));
+        out.add(
+                terms.isEmpty()
+                        ? new StringField(FIELD_NAMES, name(), Field.Store.NO)
+                        : indexingAnalyzer.field(name(), text, luceneType));
     }
 
     private void measure(String text, Meter meter, Consumer<BytesRef> onTerm) {

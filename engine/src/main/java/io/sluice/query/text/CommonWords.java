@@ -60,8 +60,12 @@ public final class CommonWords extends Query {
         if (rare.isEmpty()) {
             for (BooleanClause word : common) all.add(word.query(), Occur.MUST);
         } else {
-            all.add(MinimumShouldMatch.apply(new BooleanQuery.Builder().add(rare).build(), minimum), Occur.MUST);
-            if (!common.isEmpty()) all.add(new BooleanQuery.Builder().add(common).build(), Occur.SHOULD);
+            all.add(
+                    MinimumShouldMatch.apply(
+                            new BooleanQuery.Builder().add(rare).build(), minimum),
+                    Occur.MUST);
+            if (!common.isEmpty())
+                all.add(new BooleanQuery.Builder().add(common).build(), Occur.SHOULD);
         }
         return all.build();
     }

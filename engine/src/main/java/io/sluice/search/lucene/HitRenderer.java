@@ -59,7 +59,8 @@ final class HitRenderer {
         this.index = index;
         this.schema = schema;
         this.contents = request.contents();
-        this.sourceFilter = schema.shownSource().compiled().andThen(contents.source().compiled());
+        this.sourceFilter =
+                schema.shownSource().compiled().andThen(contents.source().compiled());
         this.indexName = new SerializedString(index.name());
         this.fields = new HitFields(contents, schema, collapse);
         this.scriptFields = new ScriptFields(contents, schema, nowMillis);
@@ -140,7 +141,9 @@ final class HitRenderer {
     private long memoryFor(byte[] source) {
         boolean parsed = highlighter != null || fields.needsSource();
         return 3L * source.length
-                + Math.max(schema.shownSource().workingBytes(source), contents.source().workingBytes(source))
+                + Math.max(
+                        schema.shownSource().workingBytes(source),
+                        contents.source().workingBytes(source))
                 + (parsed ? JsonSize.of(source).treeBytes() : 0)
                 + (highlighter != null ? 4L * source.length : 0);
     }

@@ -146,7 +146,8 @@ final class Plan {
     }
 
     private CompiledQuery uncounted(JsonNode json) {
-        CompiledQuery compiled = QueryCompiler.compile(schema, request.refinements().namesOf(index.name()), json, nowMillis);
+        CompiledQuery compiled =
+                QueryCompiler.compile(schema, request.refinements().namesOf(index.name()), json, nowMillis);
         if (compiled.usesNow()) usesClock = true;
         return compiled;
     }

@@ -76,7 +76,7 @@ public record Highlight(
                 encoder == null ? escapeHtml : encoder.equals("html"),
                 options.flag("require_field_match", requireFieldMatch),
                 matched.isEmpty() ? matchedFields : matched,
- type == null ? plain : type.equals("plain"));
+                type == null ? plain : type.equals("plain"));
         options.finish();
         return highlight;
     }

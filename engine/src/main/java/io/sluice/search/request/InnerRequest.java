@@ -51,7 +51,8 @@ public record InnerRequest(@Nullable String name, ObjectNode body, SearchRequest
             if (options.get(option) != null) body.set(option, options.get(option));
         }
         if (ofGroup && options.get("collapse") != null) body.set("collapse", options.get("collapse"));
-        if (body.path("collapse").has("inner_hits")) throw options.error("does not support [inner_hits] in its [collapse]");
+        if (body.path("collapse").has("inner_hits"))
+            throw options.error("does not support [inner_hits] in its [collapse]");
         options.finish();
         if (query != null) body.set("query", query);
         SearchRequest request = SearchRequest.parse(Options.of("inner_hits", body));

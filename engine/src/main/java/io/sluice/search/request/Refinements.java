@@ -67,7 +67,8 @@ public record Refinements(
     /** Its own and its aliases, or none if those are not known. */
     public List<String> namesOf(String index) {
         if (aliases == null) return List.of();
-        return Stream.concat(Stream.of(index), aliases.path(index).valueStream().map(JsonNode::asText)).toList();
+        return Stream.concat(Stream.of(index), aliases.path(index).valueStream().map(JsonNode::asText))
+                .toList();
     }
 
     /** The node that takes a search has replaced aliases by their indices. */

@@ -11,8 +11,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code suggest} of a search body. Immutable. */
@@ -44,7 +44,10 @@ public final class Suggesters {
     private static Named named(String name, JsonOptions outer, @Nullable String sharedText) {
         String own = outer.text(outer.get("prefix") != null ? "prefix" : "text");
         String text = own != null ? own : sharedText;
-        String type = Stream.of("term", "phrase", TermVectors.NAME).filter(kind -> outer.get(kind) != null).findFirst().orElse("completion");
+        String type = Stream.of("term", "phrase", TermVectors.NAME)
+                .filter(kind -> outer.get(kind) != null)
+                .findFirst()
+                .orElse("completion");
         JsonNode body = outer.get(type);
         outer.finish();
         if (body == null) throw outer.error("needs a [term], [phrase] or [completion] suggester");

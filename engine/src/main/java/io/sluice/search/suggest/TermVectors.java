@@ -79,10 +79,12 @@ public final class TermVectors implements Suggester {
         return AnalyzeRequest.reportingTo(shard.pulse(), shard.schema(), request)
                 .path("tokens")
                 .valueStream()
-                .collect(Collectors.groupingBy(token -> token.path("token").asText(), TreeMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(
+                        token -> token.path("token").asText(), TreeMap::new, Collectors.toList()));
     }
 
-    private void describe(String field, Map<String, List<JsonNode>> tokens, IndexReader shard, ObjectNode out) throws IOException {
+    private void describe(String field, Map<String, List<JsonNode>> tokens, IndexReader shard, ObjectNode out)
+            throws IOException {
         if (fieldStatistics)
             out.putObject("field_statistics")
                     .put("sum_doc_freq", shard.getSumDocFreq(field))
@@ -94,14 +96,17 @@ public final class TermVectors implements Suggester {
             int docs = termStatistics ? shard.docFreq(term) : 0;
             if (docs > 0) shown.put("doc_freq", docs).put("ttf", shard.totalTermFreq(term));
             shown.put("term_freq", uses.getValue().size());
-            if (positions || offsets) uses.getValue().forEach(token -> shown.withArrayProperty("tokens").add(placeOf(token)));
+            if (positions || offsets)
+                uses.getValue()
+                        .forEach(token -> shown.withArrayProperty("tokens").add(placeOf(token)));
         }
     }
 
     private ObjectNode placeOf(JsonNode token) {
         ObjectNode place = Json.object();
         if (positions) place.set("position", token.get("position"));
-        if (offsets) place.<ObjectNode>set("start_offset", token.get("start_offset")).set("end_offset", token.get("end_offset"));
+        if (offsets)
+            place.<ObjectNode>set("start_offset", token.get("start_offset")).set("end_offset", token.get("end_offset"));
         return place;
     }
 

@@ -111,7 +111,11 @@ final class GetRequest extends DocumentRequest {
         Document found = found();
         byte[] source = found == null ? null : found.source();
         if (source == null || source.length < 64 << 10) return held;
-        if (storedFields == null) return raise(memory, held, Math.max(shownSource.workingBytes(source), effectiveFilter().workingBytes(source)));
+        if (storedFields == null)
+            return raise(
+                    memory,
+                    held,
+                    Math.max(shownSource.workingBytes(source), effectiveFilter().workingBytes(source)));
         // The members are paid for first, since they are needed to tell the size of the tree.
         long members = JsonSize.of(source).treeBytes(0);
         long most = raise(memory, held, members);
@@ -158,8 +162,7 @@ final class GetRequest extends DocumentRequest {
         DocumentAnswers.writeSeqNo(out, found.revision());
         if (found.routing() != null) out.writeStringField("_routing", found.routing());
         out.writeBooleanField("found", true);
-        if (effectiveFilter().enabled())
-            DocumentAnswers.writeSource(out, shown(source));
+        if (effectiveFilter().enabled()) DocumentAnswers.writeSource(out, shown(source));
         if (storedFields != null) stored().write(source, out);
         return 200;
     }

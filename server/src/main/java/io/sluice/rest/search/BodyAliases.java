@@ -6,8 +6,8 @@ import io.sluice.json.Json;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.search.message.SearchBody;
-import io.sluice.search.request.Refinements;
 import io.sluice.search.message.ShardRef;
+import io.sluice.search.request.Refinements;
 import java.util.List;
 
 /** Shards know only their index's name, so the aliases that a body may name are looked up before they see it. */
@@ -24,7 +24,9 @@ final class BodyAliases {
         for (ShardRef shard : shards) {
             IndexMetadata index = resolver.cached().byUuid(shard.index().uuid());
             if (index != null && !byIndex.has(shard.index().name()))
-                index.aliases().fieldNames().forEachRemaining(byIndex.putArray(shard.index().name())::add);
+                index.aliases()
+                        .fieldNames()
+                        .forEachRemaining(byIndex.putArray(shard.index().name())::add);
         }
         return new SearchBody(Json.toBytes(json));
     }

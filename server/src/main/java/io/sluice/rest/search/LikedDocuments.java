@@ -12,9 +12,9 @@ import io.sluice.source.Wildcards;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the documents that {@code more_like_this} names. Every product page asks for one, so a replica is searched first. A get
@@ -50,13 +50,7 @@ record LikedDocuments(Searches searches, RestRequest request) {
         if (routing != null) params.put("routing", routing);
         if (request.has("max_staleness")) params.put("max_staleness", request.required("max_staleness"));
         return new RestRequest(
-                "POST",
-                params,
-                body,
-                request.memory(),
-                request.user(),
-                request.arrival(),
-                request.caller());
+                "POST", params, body, request.memory(), request.user(), request.arrival(), request.caller());
     }
 
     private String indexOf(TermsLookup lookup) {

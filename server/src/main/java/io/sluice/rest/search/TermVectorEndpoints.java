@@ -1,10 +1,9 @@
 package io.sluice.rest.search;
 
-import io.sluice.security.Role;
-import io.sluice.capacity.Cancellable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
@@ -15,6 +14,7 @@ import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.suggest.TermVectors;
+import io.sluice.security.Role;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,7 +40,8 @@ record TermVectorEndpoints(Searches searches) {
         var options = new JsonOptions(request.json(), "[_mtermvectors]", SluiceException::parsing);
         List<JsonNode> entries = options.list("docs");
         options.finish();
-        if (entries.isEmpty() || entries.size() > MAX_DOCS) throw options.error("needs from 1 to " + MAX_DOCS + " [docs]");
+        if (entries.isEmpty() || entries.size() > MAX_DOCS)
+            throw options.error("needs from 1 to " + MAX_DOCS + " [docs]");
         ObjectNode reply = Json.object();
         CompletableFuture<ArrayNode> docs = CompletableFuture.completedFuture(reply.putArray("docs"));
         for (JsonNode entry : entries)
@@ -52,8 +53,9 @@ record TermVectorEndpoints(Searches searches) {
         return Cancellable.recover(vectorsOf(entry, request), failure -> {
             SluiceException cause = Errors.explain(failure);
             if (cause.status() != 404) return CompletableFuture.failedFuture(failure);
-            return CompletableFuture.completedFuture(
-                    Json.object().put("_index", indexOf(entry, request)).set("error", Errors.body(cause).get("error")));
+            return CompletableFuture.completedFuture(Json.object()
+                    .put("_index", indexOf(entry, request))
+                    .set("error", Errors.body(cause).get("error")));
         });
     }
 
@@ -70,22 +72,31 @@ record TermVectorEndpoints(Searches searches) {
         body.putObject("suggest")
                 .putObject("only")
                 .put("text", "")
-                .set(TermVectors.NAME, entry.<ObjectNode>deepCopy().remove(List.of("_index", "routing")).put("field", ""));
+                .set(
+                        TermVectors.NAME,
+                        entry.<ObjectNode>deepCopy()
+                                .remove(List.of("_index", "routing"))
+                                .put("field", ""));
         var search = new SearchBody(Json.toBytes(body));
         String index = indexOf(entry, request);
-        RestRequest asked = LikedDocuments.searchOf(index, entry.path("routing").asText(request.param("routing")), search.bytes(), request);
+        RestRequest asked = LikedDocuments.searchOf(
+                index, entry.path("routing").asText(request.param("routing")), search.bytes(), request);
         return Cancellable.then(
                 searches.resolver().single(index),
-                target -> Cancellable.map(searches.of(new SearchParameters(asked), search, false).answer(), answer -> {
-                    byte[] rendered = answer.render().body();
-                    request.memory().add(JsonSize.of(rendered).treeBytes());
-                    JsonNode found = Json.parse(rendered);
-                    return Json.object()
-                            .put("_index", target.index().name())
-                            .put("_version", 0)
-                            .put("found", true)
-                            .put("took", found.path("took").asLong())
-                            .set(TermVectors.NAME, found.at("/suggest/only/0/options/0").get(TermVectors.NAME));
-                }));
+                target -> Cancellable.map(
+                        searches.of(new SearchParameters(asked), search, false).answer(), answer -> {
+                            byte[] rendered = answer.render().body();
+                            request.memory().add(JsonSize.of(rendered).treeBytes());
+                            JsonNode found = Json.parse(rendered);
+                            return Json.object()
+                                    .put("_index", target.index().name())
+                                    .put("_version", 0)
+                                    .put("found", true)
+                                    .put("took", found.path("took").asLong())
+                                    .set(
+                                            TermVectors.NAME,
+                                            found.at("/suggest/only/0/options/0")
+                                                    .get(TermVectors.NAME));
+                        }));
     }
 }
