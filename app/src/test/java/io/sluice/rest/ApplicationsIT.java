@@ -9,7 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Two frameworks that shops are built with, each in a program of its own and with its own tests. */
+/** Frameworks that shops are built with, each in a program of its own and with its own tests. */
 class ApplicationsIT {
     @RegisterExtension
     static final TestCluster CLUSTER = new TestCluster("--nodes=2");
@@ -21,9 +21,19 @@ class ApplicationsIT {
     }
 
     @Test
+    void springAiStoresAndSearchesVectors() throws Exception {
+        assertThat(run("app/src/test/spring-ai", "mvn", "--batch-mode", "--no-transfer-progress", "test")).contains("VectorStoreTest");
+    }
+
+    @Test
     void searchkitServesAStorefront() throws Exception {
         assertThat(run("app/src/test/js", "node", "--test", "searchkit.test.js"))
                 .contains("every facet");
+    }
+
+    @Test
+    void langChainStoresAndSearchesVectors() throws Exception {
+        assertThat(run("app/src/test/js", "node", "--test", "langchain.test.js")).contains("the nearest texts");
     }
 
     private static String run(String folder, String... command) throws Exception {

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.launch.TestCluster;
@@ -28,6 +29,11 @@ class HybridIT {
                 .ok()
                 .at("/hits/max_score")
                 .asDouble();
+    }
+
+    @Test
+    void theManualsExamplesGiveWhatItSays() throws IOException {
+        assertThat(ManualExamples.run("docs/hybrid.md", CLUSTER)).isGreaterThan(6);
     }
 
     @Test

@@ -1,5 +1,8 @@
 package io.sluice.query;
 
+import io.sluice.query.score.VectorScore;
+import io.sluice.vector.Space;
+import io.sluice.mapping.field.MappedVector;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.json.JsonOptions;
@@ -63,22 +66,35 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
     /** Unlike {@code function_score}, it applies a boost to its final score. */
     Query scriptScore(JsonOptions options) {
         Query query = compiler.query(options.require("query"));
-        ScoreFunction.Scripted function = scripted(options);
+        ScoreFunction function = scripted(options);
         var part = new Scoring.Part(null, function, Queries.factor(options, "boost", 1));
         float minScore = (float) options.number("min_score", Double.NEGATIVE_INFINITY);
         options.finish();
         scope.countClause();
         return FunctionScoreQuery.boostedLast(new FunctionScoreQuery(
-                function.script().usesScore() || FunctionScoreQuery.hasMinimum(query)
+                (function instanceof ScoreFunction.Scripted(SearchScript script) && script.usesScore()) || FunctionScoreQuery.hasMinimum(query)
                         ? query
                         : new ConstantScoreQuery(query),
                 new Scoring(List.of(part), Scoring.Fold.FIRST, Scoring.Blend.REPLACE, Float.POSITIVE_INFINITY),
                 minScore));
     }
 
-    private ScoreFunction.Scripted scripted(JsonOptions options) {
+    private ScoreFunction knnScore(JsonOptions script) {
+        if (!script.requireText("source").equals("knn_score")) throw script.invalid("source", "must be [knn_score] in the language [knn]");
+        script.get("lang");
+        JsonOptions params = QueryScope.options(script.require("params"), "knn_score");
+        script.finish();
+        String name = params.requireText("field");
+        if (!(scope.field(name) instanceof MappedVector field))
+            throw QueryScope.failure("[knn_score] needs a field of type [knn_vector], and [" + name + "] is none");
+        return new VectorScore(field.name(), Space.named(params.requireText("space_type")), field.queryVector(params.require("query_value")));
+    }
+
+    private ScoreFunction scripted(JsonOptions options) {
+        JsonNode script = options.require("script");
+        if (script.path("lang").asText().equals("knn")) return knnScore(QueryScope.options(script, "script"));
         return new ScoreFunction.Scripted(
-                new SearchScript(Script.parse(options.require("script")), Purpose.NUMBER, scope.schema(), scope::now));
+                new SearchScript(Script.parse(script), Purpose.NUMBER, scope.schema(), scope::now));
     }
 
     /** Null if it leaves nothing out. Its boost means nothing. Of a list, OpenSearch takes only the last. */

@@ -1,5 +1,6 @@
 package io.sluice.query.script;
 
+import io.sluice.mapping.field.MappedVector;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.script.runtime.Casts;
@@ -23,7 +24,7 @@ final class DocFields extends Doc {
         final @Nullable MappedField mapped;
 
         @Nullable
-        DocField values;
+        FieldValues values;
 
         Named(@Nullable MappedField mapped) {
             this.mapped = mapped;
@@ -77,11 +78,11 @@ final class DocFields extends Doc {
         return named;
     }
 
-    private DocField create(@Nullable Object name, @Nullable Named named) {
+    private FieldValues create(@Nullable Object name, @Nullable Named named) {
         if (named == null)
             throw new IllegalArgumentException("a field's name must be a string, and not [" + Casts.nameOf(name) + "]");
         if (named.mapped == null) throw new IllegalArgumentException("No field found for [" + name + "] in mapping");
-        named.values = new DocField(named.mapped, segment, run, listener);
+        named.values = named.mapped instanceof MappedVector vector ? new DocVector(vector, segment, run) : new DocField(named.mapped, segment, run, listener);
         return named.values;
     }
 }

@@ -172,6 +172,7 @@ public final class Library {
                 Orders.class,
                 Streams.class,
                 Scores.class,
+                Distances.class,
                 Chance.class)) own(own);
         // A subtype comes before its supertypes, since it has more of them.
         MEMBERS.replaceAll((_, members) -> members.stream()
