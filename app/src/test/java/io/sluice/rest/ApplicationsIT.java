@@ -22,7 +22,8 @@ class ApplicationsIT {
 
     @Test
     void springAiStoresAndSearchesVectors() throws Exception {
-        assertThat(run("app/src/test/spring-ai", "mvn", "--batch-mode", "--no-transfer-progress", "test")).contains("VectorStoreTest");
+        assertThat(run("app/src/test/spring-ai", "mvn", "--batch-mode", "--no-transfer-progress", "test"))
+                .contains("VectorStoreTest");
     }
 
     @Test
@@ -33,7 +34,8 @@ class ApplicationsIT {
 
     @Test
     void langChainStoresAndSearchesVectors() throws Exception {
-        assertThat(run("app/src/test/js", "node", "--test", "langchain.test.js")).contains("the nearest texts");
+        assertThat(run("app/src/test/js", "node", "--test", "langchain.test.js"))
+                .contains("the nearest texts");
     }
 
     private static String run(String folder, String... command) throws Exception {

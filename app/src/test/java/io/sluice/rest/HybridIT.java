@@ -1,10 +1,10 @@
 package io.sluice.rest;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.launch.TestCluster;
 import io.sluice.launch.TestCluster.Response;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 

@@ -1,14 +1,12 @@
 package io.sluice.query;
 
-import io.sluice.query.score.VectorScore;
-import io.sluice.vector.Space;
-import io.sluice.mapping.field.MappedVector;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
+import io.sluice.mapping.field.MappedVector;
 import io.sluice.mapping.field.ValueFormat;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.QueryScope;
@@ -19,9 +17,11 @@ import io.sluice.query.score.ScoreFunction;
 import io.sluice.query.score.ScoreFunction.Curve;
 import io.sluice.query.score.ScoreFunction.Modifier;
 import io.sluice.query.score.Scoring;
+import io.sluice.query.score.VectorScore;
 import io.sluice.query.script.SearchScript;
 import io.sluice.script.Purpose;
 import io.sluice.script.Script;
+import io.sluice.vector.Space;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -72,7 +72,8 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
         options.finish();
         scope.countClause();
         return FunctionScoreQuery.boostedLast(new FunctionScoreQuery(
-                (function instanceof ScoreFunction.Scripted(SearchScript script) && script.usesScore()) || FunctionScoreQuery.hasMinimum(query)
+                (function instanceof ScoreFunction.Scripted(SearchScript script) && script.usesScore())
+                                || FunctionScoreQuery.hasMinimum(query)
                         ? query
                         : new ConstantScoreQuery(query),
                 new Scoring(List.of(part), Scoring.Fold.FIRST, Scoring.Blend.REPLACE, Float.POSITIVE_INFINITY),
@@ -80,14 +81,18 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
     }
 
     private ScoreFunction knnScore(JsonOptions script) {
-        if (!script.requireText("source").equals("knn_score")) throw script.invalid("source", "must be [knn_score] in the language [knn]");
+        if (!script.requireText("source").equals("knn_score"))
+            throw script.invalid("source", "must be [knn_score] in the language [knn]");
         script.get("lang");
         JsonOptions params = QueryScope.options(script.require("params"), "knn_score");
         script.finish();
         String name = params.requireText("field");
         if (!(scope.field(name) instanceof MappedVector field))
             throw QueryScope.failure("[knn_score] needs a field of type [knn_vector], and [" + name + "] is none");
-        return new VectorScore(field.name(), Space.named(params.requireText("space_type")), field.queryVector(params.require("query_value")));
+        return new VectorScore(
+                field.name(),
+                Space.named(params.requireText("space_type")),
+                field.queryVector(params.require("query_value")));
     }
 
     private ScoreFunction scripted(JsonOptions options) {

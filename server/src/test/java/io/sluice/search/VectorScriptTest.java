@@ -34,7 +34,11 @@ class VectorScriptTest {
 
     private static JsonNode search(String script) {
         return rig.node("client")
-                .request("search", "", "{'sort':'n','track_scores':true,'query':{'script_score':{'query':{'match_all':{}},'script':" + script + "}}}");
+                .request(
+                        "search",
+                        "",
+                        "{'sort':'n','track_scores':true,'query':{'script_score':{'query':{'match_all':{}},'script':"
+                                + script + "}}}");
     }
 
     private static JsonNode knnScore(String params) {
@@ -46,9 +50,15 @@ class VectorScriptTest {
     }
 
     private static void assertScores(JsonNode answer, String expected) {
-        assertThat(answer.findValues("_score").stream().mapToDouble(JsonNode::asDouble).toArray())
+        assertThat(answer.findValues("_score").stream()
+                        .mapToDouble(JsonNode::asDouble)
+                        .toArray())
                 .as("%s", answer)
-                .containsExactly(Stream.of(expected.split(" ", -1)).mapToDouble(Double::parseDouble).toArray(), within(1e-5));
+                .containsExactly(
+                        Stream.of(expected.split(" ", -1))
+                                .mapToDouble(Double::parseDouble)
+                                .toArray(),
+                        within(1e-5));
     }
 
     @ParameterizedTest
@@ -95,9 +105,12 @@ class VectorScriptTest {
 
     @Test
     void aHybridsFilterNarrowsWhereNeighboursAreSought() {
-        String query = "{'hybrid':{'filter':{'range':{'n':{'gt':0}}},'queries':[{'knn':{'v':{'vector':[1,2],'k':1%s}}}]}}";
-        assertThat(SearchRig.ids(rig.node("client").search("", "{'query':" + query.formatted("") + "}"))).containsExactly("2");
-        assertThat(SearchRig.ids(rig.node("client").search("", "{'query':" + query.formatted(",'filter':{'range':{'n':{'lt':2}}}") + "}")))
+        String query =
+                "{'hybrid':{'filter':{'range':{'n':{'gt':0}}},'queries':[{'knn':{'v':{'vector':[1,2],'k':1%s}}}]}}";
+        assertThat(SearchRig.ids(rig.node("client").search("", "{'query':" + query.formatted("") + "}")))
+                .containsExactly("2");
+        assertThat(SearchRig.ids(rig.node("client")
+                        .search("", "{'query':" + query.formatted(",'filter':{'range':{'n':{'lt':2}}}") + "}")))
                 .containsExactly("1");
     }
 }

@@ -42,7 +42,10 @@ public final class VectorScore implements ScoreFunction {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof VectorScore that && field.equals(that.field) && space == that.space && Arrays.equals(vector, that.vector);
+        return other instanceof VectorScore that
+                && field.equals(that.field)
+                && space == that.space
+                && Arrays.equals(vector, that.vector);
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.sluice.query.script;
 
-import io.sluice.mapping.field.MappedVector;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedVector;
 import io.sluice.script.runtime.Casts;
 import io.sluice.script.runtime.Doc;
 import io.sluice.script.runtime.FieldValues;
@@ -82,7 +82,9 @@ final class DocFields extends Doc {
         if (named == null)
             throw new IllegalArgumentException("a field's name must be a string, and not [" + Casts.nameOf(name) + "]");
         if (named.mapped == null) throw new IllegalArgumentException("No field found for [" + name + "] in mapping");
-        named.values = named.mapped instanceof MappedVector vector ? new DocVector(vector, segment, run) : new DocField(named.mapped, segment, run, listener);
+        named.values = named.mapped instanceof MappedVector vector
+                ? new DocVector(vector, segment, run)
+                : new DocField(named.mapped, segment, run, listener);
         return named.values;
     }
 }

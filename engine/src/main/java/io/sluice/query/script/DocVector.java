@@ -90,7 +90,8 @@ final class DocVector extends FieldValues implements VectorField {
     private float[] numbersOf(List<?> list) {
         if (list == lastList) return lastNumbers;
         if (list.size() != field.dimension())
-            throw new IllegalArgumentException(field + " has " + field.dimension() + " dimensions, and the query's vector " + list.size());
+            throw new IllegalArgumentException(
+                    field + " has " + field.dimension() + " dimensions, and the query's vector " + list.size());
         run.step(list.size());
         float[] numbers = new float[list.size()];
         for (int i = 0; i < numbers.length; i++) numbers[i] = Casts.toFloat(list.get(i));

@@ -39,7 +39,8 @@ class VectorStoreTest {
         @Override
         public float[] embed(Document document) {
             float[] vector = new float[WORDS.size()];
-            for (int i = 0; i < vector.length; i++) vector[i] = document.getText().contains(WORDS.get(i)) ? 1 : 0;
+            for (int i = 0; i < vector.length; i++)
+                vector[i] = document.getText().contains(WORDS.get(i)) ? 1 : 0;
             return vector;
         }
     }
@@ -48,7 +49,8 @@ class VectorStoreTest {
     @ValueSource(booleans = {false, true})
     void addsSearchesFiltersAndDeletes(boolean approximate) throws IOException {
         String index = "spring-ai-" + approximate;
-        try (var transport = ApacheHttpClient5TransportBuilder.builder(HttpHost.create(URI.create(System.getenv("SLUICE_URL"))))
+        try (var transport = ApacheHttpClient5TransportBuilder.builder(
+                        HttpHost.create(URI.create(System.getenv("SLUICE_URL"))))
                 .setMapper(new JacksonJsonpMapper())
                 .build()) {
             OpenSearchClient client = new OpenSearchClient(transport);
@@ -60,13 +62,17 @@ class VectorStoreTest {
                     .build();
             store.afterPropertiesSet();
             store.add(IntStream.range(0, TEXTS.size())
-                    .mapToObj(n -> new Document("item-" + n, TEXTS.get(n), Map.of("seller", n % 2 == 0 ? "acme" : "birch", "price", 10 * n)))
+                    .mapToObj(n -> new Document(
+                            "item-" + n,
+                            TEXTS.get(n),
+                            Map.of("seller", n % 2 == 0 ? "acme" : "birch", "price", 10 * n)))
                     .toList());
             client.indices().refresh(refresh -> refresh.index(index));
 
             assertThat(search(store, SearchRequest.builder().topK(3))).isEqualTo(TEXTS.subList(0, 3));
             // The exact search halves its scores, on OpenSearch 3 too.
-            assertThat(search(store, SearchRequest.builder().similarityThreshold(approximate ? 0.9 : 0.45))).containsExactly("oak desk");
+            assertThat(search(store, SearchRequest.builder().similarityThreshold(approximate ? 0.9 : 0.45)))
+                    .containsExactly("oak desk");
             assertThat(search(store, SearchRequest.builder().filterExpression("seller == 'birch' && price < 20")))
                     .containsExactly("oak chair");
             assertThat(search(store, SearchRequest.builder().filterExpression("seller in ['acme', 'other']")))
@@ -81,6 +87,8 @@ class VectorStoreTest {
     }
 
     private static List<String> search(VectorStore store, SearchRequest.Builder request) {
-        return store.similaritySearch(request.query("oak desk").build()).stream().map(Document::getText).toList();
+        return store.similaritySearch(request.query("oak desk").build()).stream()
+                .map(Document::getText)
+                .toList();
     }
 }
