@@ -149,6 +149,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A kept count's correction lowered `sum_other_doc_count`](bugs/unwanted-term-corrected.md)
 - [A stopping node had clients repeat an update by query](bugs/stopping-node-repeats-job.md)
 - [A reindex that was only to create deleted documents](bugs/create-only-reindex-deleted.md)
+- [Reading a document with a vector failed its primary](bugs/get-of-a-vector-fails-primary.md)
 - [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
 - [Many bad items with new fields failed their whole bulk](bugs/bad-items-stall-bulk.md)
 - [A write that waited for a blocked network thread overwrote a newer one](bugs/blocked-network-thread.md)

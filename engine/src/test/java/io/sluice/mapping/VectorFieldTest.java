@@ -152,6 +152,22 @@ final class VectorFieldTest {
         }
     }
 
+    @Test
+    void aGetStillHasItsVectorAfterADeleteInItsSegment(@TempDir Path folder) throws IOException {
+        String source = "{\"a\":" + vector(new Random(1), USUAL_SPELLINGS.getFirst(), ",") + "}";
+        try (IndexResources resources = new IndexResources();
+                RigShard shard = new RigShard(folder, resources, schema("'a':{'type':'knn_vector','dimension':64}"))) {
+            for (int id = 0; id < 100; id++) shard.put("" + id, source);
+            // Searches keep a segment's first reader open, so the gets begin with its second.
+            shard.publish();
+            for (int deleted = 1; deleted <= 3; deleted++) {
+                shard.delete("" + deleted);
+                shard.publish();
+                assertThat(shard.source("0")).isEqualTo(source);
+            }
+        }
+    }
+
     private static Map<String, String> sourcesIn(RigShard shard) throws IOException {
         Map<String, String> sources = new HashMap<>();
         try (ShardView view = shard.acquire()) {

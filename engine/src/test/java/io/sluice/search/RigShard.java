@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -71,6 +72,12 @@ public final class RigShard implements Closeable {
         if (edits == null) return;
         writer.amend(id, null, new Amendment(old.version() + 1, ++seqNo, 1, edits));
         unpublished.add(id);
+    }
+
+    /** As a get reads it from the writer. */
+    public String source(String id) throws IOException {
+        return new String(
+                Objects.requireNonNull(Unmapped.lookup(writer, id, true)).source(), StandardCharsets.UTF_8);
     }
 
     public void delete(String id) throws IOException {

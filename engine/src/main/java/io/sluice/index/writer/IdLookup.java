@@ -21,7 +21,7 @@ final class IdLookup {
     private final IdSeeker seeker;
     private final Map<String, Leaf> leaves = new HashMap<>();
 
-    /** @param documents costly to make for each lookup, and valid for as long as any reader of the segment is open */
+    /** @param documents costly to make for each lookup, and valid only while this very reader is open, since a source's vectors come from it */
     private record Leaf(SegmentReader segment, StoredDocuments documents, Amendments amendments) {}
 
     IdLookup(IdLookups.Flush flush, @Nullable IdLookup previous) throws IOException {
@@ -29,7 +29,8 @@ final class IdLookup {
         for (SegmentReader segment : flush.segments()) {
             String name = segment.getSegmentName();
             Leaf known = previous == null ? null : previous.leaves.get(name);
-            StoredDocuments documents = known != null ? known.documents : new StoredDocuments(segment);
+            StoredDocuments documents =
+                    known != null && known.segment.equals(segment) ? known.documents : new StoredDocuments(segment);
             leaves.put(
                     name,
                     new Leaf(
