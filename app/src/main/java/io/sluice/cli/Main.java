@@ -13,7 +13,9 @@ import io.sluice.security.SecureCommand;
 import io.sluice.security.UserCommand;
 import io.sluice.teststore.StoreCommand;
 import io.sluice.tool.DrainCommand;
+import io.sluice.tool.HistoryCommand;
 import io.sluice.tool.RebuildCommand;
+import io.sluice.tool.RewindCommand;
 import io.sluice.tool.StatusCommand;
 import io.sluice.tool.copy.CopySnapshotCommand;
 import io.sluice.tool.export.ExportCommand;
@@ -44,6 +46,8 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             ExportCommand.class,
             RebuildCommand.class,
+            HistoryCommand.class,
+            RewindCommand.class,
             VerifyCommand.class,
             CopySnapshotCommand.class,
             NodeCommand.class,

@@ -244,17 +244,31 @@ final class SnapshotsIT {
             other.start("node-1");
             eventually(() -> assertThat(keys(other)).anyMatch(key -> key.endsWith("/owner")));
             assertThat(copy().failure()).contains("a cluster is running");
-            other.kill("node-1");
-            assertThat(copy().succeeded().output()).contains("0 objects");
-            other.start("node-1");
+
             restore(other, "one", "{\"index_settings\": {\"number_of_replicas\": 0}}");
             assertHas(other, "items", 25);
+
+            // That was a drill, and its index is still there.
+            put("items", 25);
+            CLUSTER.call("PUT", REPOSITORY + "two" + WAIT, "").ok();
+            other.kill("node-1");
+            copy("two").succeeded();
+            other.start("node-1");
+            restore(
+                    other,
+                    "two",
+                    "{\"rename_pattern\": \".+\", \"rename_replacement\": \"later\", \"index_settings\": {\"number_of_replicas\": 0}}");
+            assertHas(other, "later", 26);
         }
 
         private Script copy() {
+            return copy("one");
+        }
+
+        private Script copy(String snapshot) {
             return Script.run(
                     "copy-snapshot",
-                    "one",
+                    snapshot,
                     "--cluster",
                     CLUSTER.directory().toString(),
                     "--to-url",

@@ -35,7 +35,11 @@ public record Connection(Vertx vertx, Client client, Liveness liveness) implemen
 
     /** The answer, once any overload or failover has passed. Anything but a success is thrown. */
     public JsonNode call(String method, String path) throws IOException, InterruptedException {
-        Reply reply = client.callPatiently(Request.of(method, path, ""));
+        return call(method, path, "");
+    }
+
+    public JsonNode call(String method, String path, String body) throws IOException, InterruptedException {
+        Reply reply = client.callPatiently(Request.of(method, path, body));
         if (!reply.ok()) throw new IOException(explain(reply));
         return reply.json();
     }

@@ -1,11 +1,8 @@
 package io.sluice.history;
 
-import io.sluice.binary.CorruptDataException;
-import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
-import io.sluice.format.Stored;
 import io.sluice.runtime.Fibers;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -44,8 +41,6 @@ public record Chapters(Fibers fibers, Requests requests) {
     }
 
     private LogSlot read(String key) {
-        BlobStore.Blob blob = requests.get(key);
-        if (blob == null) throw new CorruptDataException(key + " is missing from the bucket");
-        return fibers.call(() -> Stored.of(key, blob, LogSlot::decode).value());
+        return Rereading.of(fibers, requests, key, LogSlot::decode).require();
     }
 }

@@ -75,7 +75,15 @@ final class HistorySimulation implements SimBucket.Observer {
                 world.pick(List.of(16_000L, 1L << 26)));
         for (int i = world.random().nextInt(2, 4); i > 0; i--) nodes.add(new LuceneNode(site, "node" + i));
         controller = new SimController(world, nodes, List.of());
-        nemesis = new Nemesis<>(world, nodes, network, controller, List.of());
+        nemesis = new Nemesis<>(
+                world,
+                nodes,
+                network,
+                controller,
+                List.of(
+                        _ -> moveWhileFailing(Keys.CHAPTERS, 20_000),
+                        _ -> moveWhileFailing("/history", 4_000),
+                        _ -> moveWhileFailing("/log/", 1_500)));
         model = new RewindModel(world, nodes);
         retentionMillis = world.pick(List.of(15_000L, 200_000L));
         switchesRetention = world.chance(0.25);
@@ -106,6 +114,14 @@ final class HistorySimulation implements SimBucket.Observer {
             threads.release();
             for (LuceneNode node : nodes) node.close();
         }
+    }
+
+    /** The primaries change while the store takes no key with that part. */
+    private void moveWhileFailing(String part, long millis) {
+        nodes.forEach(node -> node.storeFaults().unwritable = key -> key.contains(part));
+        world.after(millis, () -> nodes.forEach(node -> node.storeFaults().unwritable = _ -> false));
+        String from = world.pick(nodes).name();
+        world.after(millis / 4, () -> controller.movePrimaries(from, world.chance(0.7), 1));
     }
 
     private void control() {

@@ -6,10 +6,11 @@ import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Extent;
 import io.sluice.format.Keys;
-import io.sluice.format.Owner;
+import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import io.sluice.snapshot.PinnedShard;
 import io.sluice.snapshot.SnapshotContent;
@@ -26,6 +27,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Copies a snapshot's objects under the keys that they have, and then lists the snapshot in the other bucket's catalog. An
@@ -39,12 +41,13 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
     Result run(String name) {
         SnapshotEntry entry = firstLook("from", () -> find(name));
         SnapshotContent content = SnapshotContent.read(fibers, from, entry.uuid());
-        Set<String> present = firstLook("to", () -> presentObjects(entry));
+        Set<String> keys = content.keys().collect(Collectors.toSet());
+        Set<String> present = firstLook("to", () -> presentObjects(entry, keys));
         Vacancy vacancy = null;
         if (hasRoll(present)) {
             vacancy = Vacancy.establish(fibers, to);
             // A cluster that has just stopped may have deleted some since.
-            present.retainAll(presentObjects(entry));
+            present.retainAll(presentObjects(entry, keys));
         }
         SortedMap<String, NeededParts> wanted = NeededParts.of(content.shards().toList(), fibers, from);
         Set<String> unfit = unfit(wanted.values().stream()
@@ -97,32 +100,21 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         throw new IllegalStateException("the state of [" + name + "] is " + entry.state() + ", so it cannot be copied");
     }
 
-    /** A cluster's cleanup could delete an object that was skipped here, so a bucket where one has had an index is refused.
-     * One that had none leaves only the tombstones of the copied shards, and perhaps a key from a test of the store. */
-    private Set<String> presentObjects(SnapshotEntry entry) {
+    /** A cluster that has run there, as for a restore drill, leaves objects of every kind. Its catalog then says what the bucket is. */
+    private Set<String> presentObjects(SnapshotEntry entry, Set<String> wanted) {
         List<String> keys = to.list("");
-        boolean hasRoll = hasRoll(keys);
+        BlobStore.Blob catalog = to.get(Keys.CATALOG);
+        boolean hadCluster = catalog != null && hasRoll(keys);
         for (String key : keys) {
             boolean copied = Keys.parseSegmentKey(key) != null
                     || key.startsWith(Keys.SNAPSHOTS)
                     || key.startsWith(Keys.PROBES)
                     || key.equals(Keys.CATALOG)
-                    || Keys.ROLL.contains(key)
-                    || (isOwner(key) && hasRoll && neverHadAPrimary(key));
-            if (!copied) throw inUse("the object " + key);
+                    || Keys.ROLL.contains(key);
+            if (!copied && !hadCluster) throw inUse("the object " + key);
         }
-        BlobStore.Blob catalog = to.get(Keys.CATALOG);
-        if (catalog != null) withSnapshot(CatalogObject.decode(catalog.bytes()).catalog(), entry, Set.of());
+        if (catalog != null) withSnapshot(CatalogObject.decode(catalog.bytes()).catalog(), entry, wanted);
         return new HashSet<>(keys);
-    }
-
-    private static boolean isOwner(String key) {
-        return key.startsWith(Keys.SHARDS) && key.endsWith("/owner");
-    }
-
-    private boolean neverHadAPrimary(String ownerKey) {
-        BlobStore.Blob blob = to.get(ownerKey);
-        return blob != null && Owner.decode(blob.bytes()).equals(new Owner(1, Owner.TOMBSTONE, Owner.Base.EMPTY));
     }
 
     /** The keys of those that the other bucket does not have whole. */
@@ -144,8 +136,13 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
     private void requireReplaceable(Set<String> keys) {
         BlobStore.Blob catalog = keys.isEmpty() ? null : to.get(Keys.CATALOG);
         if (catalog == null) return;
-        for (SnapshotEntry earlier :
-                CatalogObject.decode(catalog.bytes()).catalog().holds().snapshots()) {
+        Catalog there = CatalogObject.decode(catalog.bytes()).catalog();
+        if (!there.indices().isEmpty())
+            throw new IllegalStateException("the bucket to copy to has other bytes under "
+                    + keys.iterator().next() + ", which its index ["
+                    + Text.printable(there.indices().firstKey())
+                    + "] may use. Delete its indices, or copy to an empty bucket.");
+        for (SnapshotEntry earlier : there.holds().snapshots()) {
             for (PinnedShard shard : shardsOf(earlier)) {
                 if (shard.keys().stream().noneMatch(keys::contains)) continue;
                 for (NeededParts parts : readableParts(shard)) {
@@ -210,24 +207,28 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
 
     /** The shards that the objects belong to count as deleted there, so that the objects go once nothing pins them. */
     private static Catalog withSnapshot(Catalog catalog, SnapshotEntry entry, Set<String> keys) {
-        if (!catalog.indices().isEmpty())
-            throw inUse("the index " + catalog.indices().firstKey());
+        List<ShardId> shards = keys.stream()
+                .map(key -> Objects.requireNonNull(Keys.parseSegmentKey(key)).shard())
+                .distinct()
+                .toList();
+        for (IndexMetadata index : catalog.indices().values()) {
+            boolean restored = catalog.holds().loans().stream()
+                    .anyMatch(loan -> loan.borrower().equals(index.uuid()));
+            if (!restored || shards.stream().anyMatch(shard -> shard.indexUuid().equals(index.uuid())))
+                throw inUse("the index " + index.name());
+        }
         if (catalog.holds().lists(entry.uuid())) return catalog;
         if (catalog.holds().snapshot(entry.name()).isPresent())
             throw new IllegalStateException("the bucket to copy to has another snapshot named [" + entry.name() + "]");
         if (catalog.holds().snapshots().size() >= Snapshots.MAX_SNAPSHOTS)
             throw new IllegalStateException("the bucket to copy to has " + Snapshots.MAX_SNAPSHOTS
                     + " snapshots, which is the limit. Start a cluster on it to delete some, or copy to another.");
-        return catalog.with(catalog.holds().with(entry))
-                .withUnwanted(keys.stream()
-                        .map(key -> Objects.requireNonNull(Keys.parseSegmentKey(key))
-                                .shard())
-                        .toList());
+        return catalog.with(catalog.holds().with(entry)).withUnwanted(shards);
     }
 
     private static IllegalStateException inUse(String sign) {
         return new IllegalStateException(
-                "the bucket to copy to must be empty, or hold only copied snapshots, but it has " + Text.printable(sign)
-                        + ". A bucket on which a cluster has had an index takes no more copies.");
+                "the bucket to copy to must be empty, or hold only copied snapshots and indices restored from them, but it has "
+                        + Text.printable(sign));
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.replication.publish;
 
-import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
@@ -8,6 +7,7 @@ import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.SlotShards;
 import io.sluice.history.HistoryEntry;
+import io.sluice.history.Rereading;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
 import java.util.ArrayList;
@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 final class ChapterWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ChapterWriter.class);
     private static final int MOST_SLOTS_AT_ONCE = 16;
-
-    /** One failure may be a misreading. */
-    private static final int READS_BEFORE_DAMAGE = 2;
 
     /** The entries for a log's slots below {@code nextSlot}. */
     record Copied(List<HistoryEntry> entries, long nextSlot) {}
@@ -87,20 +84,15 @@ final class ChapterWriter {
 
     /** Empty if the slot is lost. A record with no stamp is older than the history's first waypoint. */
     private Optional<List<LogSlot.Item>> read(String key, long ofTerm) {
-        for (int reads = 0; reads < READS_BEFORE_DAMAGE; reads++) {
-            BlobStore.Blob blob = requests.get(key);
-            if (blob == null) continue;
-            try {
-                LogSlot slot = node.fibers().call(() -> LogSlot.decode(blob.bytes()));
-                if (slot.seal()) break;
-                return Optional.of(slot.items().stream()
-                        .filter(item -> item.shard().equals(shard) && item.term() == ofTerm && item.isStamped())
-                        .toList());
-            } catch (CorruptDataException _) {
-                if (!SlotShards.mayInclude(blob.bytes(), shard)) return Optional.of(List.of());
-            }
-        }
-        return Optional.empty();
+        Rereading<LogSlot> read = Rereading.of(node.fibers(), requests, key, LogSlot::decode);
+        LogSlot slot = read.value();
+        if (slot != null && !slot.seal())
+            return Optional.of(slot.items().stream()
+                    .filter(item -> item.shard().equals(shard) && item.term() == ofTerm && item.isStamped())
+                    .toList());
+        boolean ofOthers =
+                read.blob() != null && !SlotShards.mayInclude(read.blob().bytes(), shard);
+        return ofOthers ? Optional.of(List.of()) : Optional.empty();
     }
 
     private static long bytesOf(List<LogSlot.Item> records) {

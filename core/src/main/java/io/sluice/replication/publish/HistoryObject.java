@@ -1,12 +1,13 @@
 package io.sluice.replication.publish;
 
-import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
 import io.sluice.history.Chronicle;
+import io.sluice.history.Rereading;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,19 +55,11 @@ final class HistoryObject {
 
     /** What this term has stored stands, whatever damage or an old copy has put in its place. */
     private void read(Requests requests) {
-        BlobStore.Blob blob = null;
-        // One failure may be a misreading.
-        for (int reads = 1; reads <= 2; reads++) {
-            BlobStore.Blob read = requests.get(key);
-            blob = read;
-            try {
-                Chronicle found = read == null ? Chronicle.NONE : fibers.call(() -> Chronicle.decode(read.bytes()));
-                if (known.term() < term || found.term() > term) known = found;
-                break;
-            } catch (CorruptDataException e) {
-                LOG.error("{} is damaged, and will be replaced: {}", key, e.getMessage());
-            }
-        }
+        Rereading<Chronicle> read = Rereading.of(fibers, requests, key, Chronicle::decode);
+        BlobStore.Blob blob = read.blob();
+        if (blob != null && read.value() == null) LOG.error("{} is damaged, and will be replaced", key);
+        Chronicle found = Objects.requireNonNullElse(read.value(), Chronicle.NONE);
+        if (known.term() < term || found.term() > term) known = found;
         unchanged = blob == null ? BlobStore.Condition.ABSENT : new BlobStore.Condition.Matches(blob.etag());
     }
 }

@@ -217,6 +217,18 @@ public sealed interface Event {
             Map<Integer, Integer> documentsByTimesWritten)
             implements Event {}
 
+    /** A write that gave a document that price, or deleted it if that is 0. Its sequence number is -1 unless it was acknowledged. */
+    record Pricing(Call call, String index, String id, long price, long seqNo) implements Event {}
+
+    /**
+     * A rewind of an index with one shard, and what the new index held.
+     *
+     * @param call from the creation of the source to the reading
+     * @param refusal empty unless the rewind was refused or failed
+     */
+    record Rewind(Call call, String index, long instant, String refusal, long maxSeqNo, Map<String, Long> prices)
+            implements Event {}
+
     /** The offers that a seller meant a listing to have, and the sequence number at which that was applied. */
     record OfferChange(Call call, String index, String id, long seqNo, List<Offers.Offer> offers) implements Event {}
 

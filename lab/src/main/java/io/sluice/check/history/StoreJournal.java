@@ -196,8 +196,12 @@ public final class StoreJournal {
 
     private static Logged logged(Decoder slot) {
         String shard = shard(slot);
-        long term = slot.number();
+        long first = slot.number();
+        boolean stamped = first == 0;
+        long term = stamped ? slot.number() : first;
         Decoder in = new Decoder(slot.bytes());
+        var _ = stamped ? slot.number() : 0; // stamp
+
         if (in.number() != FORMAT)
             throw new IllegalStateException("a log record of " + shard + " has an unknown format");
         var _ = in.number(); // record

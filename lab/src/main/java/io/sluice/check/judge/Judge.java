@@ -131,6 +131,10 @@ public final class Judge {
                 .forEach((index, searches) ->
                         searches.forEach(new OfferJudge(offerChanges.getOrDefault(index, List.of()), verdict)::judge));
         all(Event.EndedJob.class).forEach(new JobJudge(verdict)::judge);
+        var pricings = grouped(Event.Pricing.class, Event.Pricing::index);
+        RewindJudge rewinds = new RewindJudge(all(Event.Fault.class), verdict, limits);
+        all(Event.Rewind.class)
+                .forEach(rewind -> rewinds.judge(rewind, pricings.getOrDefault(rewind.index(), List.of())));
         all(Event.Purge.class).forEach(new PurgeJudge(verdict)::judge);
         for (Event.Forbidden write : all(Event.Forbidden.class)) {
             Rule rule = switch (write.ban()) {

@@ -116,6 +116,7 @@ public final class Load {
                 new BarrierStory(errands, random.split())::run,
                 new PurgeStory(errands, random.split())::run,
                 new CounterStory(errands, random.split())::run,
+                new RewindStory(errands, new SplittableRandom(Long.rotateLeft(seed, 17)))::run,
                 offers::sell,
                 offers::shop,
                 new JobStory(errands, random.split())::run)) {

@@ -26,6 +26,7 @@ import io.sluice.rest.admin.indices.AliasEndpoints;
 import io.sluice.rest.admin.indices.AnalyzeEndpoint;
 import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.rest.admin.indices.ForceMergeEndpoint;
+import io.sluice.rest.admin.indices.HistoryEndpoints;
 import io.sluice.rest.admin.indices.IndexEndpoints;
 import io.sluice.rest.admin.indices.IndexLifecycle;
 import io.sluice.rest.admin.indices.OpenCloseEndpoints;
@@ -92,6 +93,7 @@ public final class AdminEndpoints {
                                         lifecycle,
                                         health)
                                 .routes(),
+                        new HistoryEndpoints(snapshots.branches(), resolver, editor, lifecycle, health, jobs).routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),
                         new ForceMergeEndpoint(resolver, writes, health).routes(),
                         new OpenCloseEndpoints(editor, health).routes(),

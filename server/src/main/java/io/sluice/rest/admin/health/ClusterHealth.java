@@ -98,6 +98,12 @@ public record ClusterHealth(
         return copies().filter(copy -> copy.state() == state).count();
     }
 
+    /** Whether every primary serves, and every replica that has a node and can load. */
+    public boolean isLoaded() {
+        return activePrimaries() == shards().count()
+                && copies().noneMatch(copy -> copy.state() == WantedCopy.State.INITIALIZING && copy.failure() == null);
+    }
+
     public long activePrimaries() {
         return shards().filter(shard -> shard.primary().active()).count();
     }

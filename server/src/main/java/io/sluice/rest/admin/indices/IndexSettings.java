@@ -12,6 +12,8 @@ import io.sluice.json.TimeValues;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Edition;
 import io.sluice.mapping.analysis.Meter;
+import io.sluice.snapshot.SnapshotSchedule;
+import io.sluice.snapshot.Snapshots;
 import io.sluice.source.Wildcards;
 import io.sluice.write.FirstSeqNo;
 import java.util.List;
@@ -114,6 +116,11 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         return after.equals(before) ? index : new IndexSettings(after).applyTo(index, Schema::of);
     }
 
+    /** The index with all that follows from its settings worked out again, as after it was given an older definition. */
+    static IndexMetadata reapplied(IndexMetadata index) {
+        return of(index).applyTo(index, Schema::of);
+    }
+
     private IndexMetadata applyTo(IndexMetadata index, BiFunction<ObjectNode, ObjectNode, Schema> compiler) {
         int shards = Integer.parseInt(valueOrDefault(Setting.SHARDS));
         if (values.containsKey(Setting.ROUTING_SHARDS)
@@ -125,9 +132,16 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         long refreshMillis = TimeValues.parse(Setting.REFRESH, valueOrDefault(Setting.REFRESH))
                 .toMillis();
         ObjectNode rest = tree().remove(List.of(Setting.SHARDS, Setting.REPLICAS));
+
         for (String name : HIDDEN) {
             if (index.settings().has(name)) rest.set(name, index.settings().get(name));
         }
+
+        if (SnapshotSchedule.Timetable.of(rest).kept() >= Snapshots.MAX_SNAPSHOTS)
+            throw SluiceException.illegalArgument(
+                    "[index.snapshot.interval] and [index.snapshot.retention] would keep more than the "
+                            + Snapshots.MAX_SNAPSHOTS + " snapshots that a bucket holds");
+
         boolean newAnalysis = !rest.path("analysis").equals(index.settings().path("analysis"));
         Schema schema = newAnalysis
                 ? Meter.forDefinition(Runtime.getRuntime().maxMemory())

@@ -5,7 +5,9 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.json.TimeValues;
 import io.sluice.search.insight.SlowLog;
+import io.sluice.snapshot.SnapshotSchedule;
 import io.sluice.source.Wildcards;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -34,6 +36,9 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
             new Setting(REPLICAS, "1", true, between(0, 1000)),
             new Setting(REFRESH, "1s", true, Setting::checkRefresh),
             new Setting(IndexMetadata.GC_DELETES, IndexMetadata.DEFAULT_GC_DELETES, true, Setting::checkNotNegative),
+            new Setting(IndexMetadata.HISTORY_RETENTION, "-1", true, offOr(lasting("1s", "31d"))),
+            new Setting(SnapshotSchedule.INTERVAL, "-1", true, offOr(lasting("5s", "366d"))),
+            new Setting(SnapshotSchedule.RETENTION, SnapshotSchedule.DEFAULT_RETENTION, true, lasting("1s", "3660d")),
             new Setting("max_result_window", "10000", true, between(1, ANY)),
             new Setting("search.default_pipeline", "_none", true, (name, value) -> Bodies.scalar(value, name)),
             new Setting("max_terms_count", "65536", true, between(1, ANY)),
@@ -90,6 +95,21 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
             if (!text.matches("\\d{1,10}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
                 throw badValue(name, text, "must be >= " + min + " and <= " + max);
             }
+        };
+    }
+
+    private static BiConsumer<String, JsonNode> lasting(String least, String most) {
+        return (name, value) -> {
+            String text = Bodies.scalar(value, name);
+            Duration time = TimeValues.parse(name, text);
+            if (time.compareTo(TimeValues.parse(name, least)) < 0 || time.compareTo(TimeValues.parse(name, most)) > 0)
+                throw badValue(name, text, "must be >= " + least + " and <= " + most);
+        };
+    }
+
+    private static BiConsumer<String, JsonNode> offOr(BiConsumer<String, JsonNode> check) {
+        return (name, value) -> {
+            if (!List.of("-1", "0").contains(Bodies.scalar(value, name))) check.accept(name, value);
         };
     }
 

@@ -17,7 +17,6 @@ import io.sluice.rest.Route;
 import io.sluice.rest.admin.health.ClusterHealth;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.LongWait;
-import io.sluice.rest.admin.health.WantedCopy;
 import io.sluice.security.Role;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.source.Wildcards;
@@ -209,9 +208,7 @@ public record SnapshotEndpoints(
                 == uuids.size();
         Predicate<ClusterHealth> serving =
                 now -> now.activePrimaries() == now.shards().count();
-        Predicate<ClusterHealth> done = allExist.negate()
-                .or(serving.and(now -> now.copies()
-                        .noneMatch(copy -> copy.state() == WantedCopy.State.INITIALIZING && copy.failure() == null)));
+        Predicate<ClusterHealth> done = allExist.negate().or(ClusterHealth::isLoaded);
         IndexExpression restored = IndexExpression.lenient(indices);
         CompletableFuture<ClusterHealth> loaded = health.await(restored, done, LongWait.LONGEST);
         return LongWait.unlessHeldUp(health, restored, "the restore", loaded)

@@ -1,0 +1,208 @@
+package io.sluice.snapshot;
+
+import static io.sluice.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.json.Json;
+import io.sluice.launch.Script;
+import io.sluice.launch.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Rewinds, clones and scheduled snapshots, as an operator uses them. */
+final class HistoryIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("--nodes=2");
+
+    @Test
+    void theManualsRecipeUndoesABadFeedThatEndedInAFailover() throws IOException {
+        Iterator<String> recipe = Pattern.compile("(?s)```sh\n(.*?)```")
+                .matcher(Files.readString(Path.of("docs/history.md")))
+                .results()
+                .map(block -> block.group(1))
+                .iterator();
+        CLUSTER.createIndex("items-1", json("{'settings': {'number_of_shards': 2}, 'aliases': {'items': {}}}"));
+        bulk("items", 0, 20, "{'index': {'_id': '%d'}}\n{'seller': 'acme', 'price': 10}\n");
+        shell(recipe.next());
+        bulk("items", 20, 30, "{'index': {'_id': '%d'}}\n{'seller': 'other', 'price': 100, 'colour': 'red'}\n");
+        bulk("items", 0, 5, "{'update': {'_id': '%d'}}\n{'doc': {'price': 11}}\n");
+        JsonNode good = contents("items");
+        String instant = passingInstant();
+
+        bulk("items", 0, 15, "{'update': {'_id': '%d'}}\n{'doc': {'price': 0}}\n");
+        bulk("items", 15, 20, "{'delete': {'_id': '%d'}}\n");
+        bulk("items", 30, 33, "{'index': {'_id': '%d'}}\n{'seller': 'acme', 'price': 1, 'junk': true}\n");
+        call("POST", "/items/_forcemerge?max_num_segments=1", "").ok();
+        String primary = CLUSTER.primaryOf("items-1", 0);
+        CLUSTER.kill(primary);
+        CLUSTER.start(primary);
+        CLUSTER.awaitGreen();
+        bulk("items", 20, 30, "{'update': {'_id': '%d'}}\n{'doc': {'price': 200}}\n");
+
+        assertThat(shell(recipe.next())).contains("in place", "###", "items-1 can be rewound to");
+        for (String interval : List.of("1m", "1s")) {
+            JsonNode writes = CLUSTER.get("/items/_history?from=now-20m&interval=" + interval)
+                    .ok()
+                    .path("writes");
+            assertThat(sum(writes, "indexed") + sum(writes, "changed_in_place")).isEqualTo(43);
+            assertThat(sum(writes, "deleted")).isEqualTo(5);
+        }
+        assertThat(shell(recipe.next().replace("2027-01-08T14:02:00Z", instant)))
+                .contains("items-2 is items as it was");
+        assertThat(contents("items-2")).isEqualTo(good);
+        assertThat(CLUSTER.get("/items-2").body()).contains("colour", "24h").doesNotContain("junk");
+
+        call("POST", "/items/_refresh", "").ok();
+        shell(recipe.next());
+        assertThat(sum(contents("items"), "price")).isEqualTo(5 * 11 + 15 * 10 + 10 * 200);
+        shell(recipe.next());
+        assertThat(contents("items")).isEqualTo(good);
+        assertThat(recipe).isExhausted();
+        assertThat(Script.run("verify", "--cluster", CLUSTER.directory().toString())
+                        .succeeded()
+                        .output())
+                .contains("No damage");
+    }
+
+    @Test
+    void mistakesAreRefusedAndChangeNothing() {
+        CLUSTER.createIndex("plain", "{}");
+        CLUSTER.createIndex("kept", json("{'settings': {'history.retention': '1h'}}"));
+        assertRefused("POST", "/plain/_rewind/wrong", "{'to': 'now'}", 400, "index.history.retention");
+        assertRefused("GET", "/plain/_history", "", 400, "keeps no history");
+        assertRefused("POST", "/absent/_rewind/wrong", "{'to': 'now'}", 404, "absent");
+        assertRefused("POST", "/kept/_rewind/plain", "{'to': 'now'}", 400, "already exists");
+        assertRefused("POST", "/kept/_rewind/Wrong", "{'to': 'now'}", 400, "lowercase");
+        Map.of(
+                        "", "[to] is missing",
+                        "{'to': '2027-01-08T14:02:00'}", "with its offset",
+                        "{'to': '2999-01-08T14:02:00Z'}", "in the future",
+                        "{'to': 'now-59m'}", "its history begins at",
+                        "{'to': 'now', 'mappings': {}}", "mappings",
+                        "{'to': 'now', 'settings': {'number_of_shards': 2}}", "must be the same")
+                .forEach((body, words) -> assertRefused("POST", "/kept/_rewind/wrong", body, 400, words));
+        assertRefused("PUT", "/plain/_clone/wrong", "{'settings': {'sort.field': 'n'}}", 400, "non dynamic");
+        assertRefused("GET", "/kept/_history?from=now-7d", "", 400, "longer [interval]");
+        assertRefused("PUT", "/kept/_settings", "{'history.retention': '32d'}", 400, "<= 31d");
+        assertRefused("PUT", "/kept/_settings", "{'snapshot.interval': '1m'}", 400, "500 snapshots");
+        assertThat(CLUSTER.get("/wrong").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aCloneSharesItsSourcesFilesAndGoesItsOwnWay() throws IOException {
+        CLUSTER.createIndex("original", "{}");
+        bulk("original", 0, 10, "{'index': {'_id': '%d'}}\n{'price': 1}\n");
+        JsonNode before = contents("original");
+        JsonNode answer = call("PUT", "/original/_clone/twin?timeout=2m", "{'aliases': {'other': {}}}")
+                .ok();
+        assertThat(answer).hasToString(json("{'acknowledged':true,'shards_acknowledged':true,'index':'twin'}"));
+        assertThat(contents("other")).isEqualTo(before);
+        String uuid = CLUSTER.get("/twin").ok().findValue("uuid").asText();
+        for (String node : CLUSTER.nodeNames()) {
+            List<Object> links = new ArrayList<>();
+            try (Stream<Path> files =
+                    Files.list(Path.of(CLUSTER.launcher().member(node).dataDir(), "shards", uuid + ".0"))) {
+                for (Path file : files.toList()) links.add(Files.getAttribute(file, "unix:nlink"));
+            }
+            assertThat(links).contains(2);
+        }
+
+        bulk("twin", 0, 4, "{'update': {'_id': '%d'}}\n{'doc': {'price': 2}}\n");
+        assertThat(contents("original")).isEqualTo(before);
+        call("DELETE", "/original", "").ok();
+        assertThat(sum(contents("twin"), "price")).isEqualTo(14);
+    }
+
+    @Test
+    void scheduledSnapshotsReplaceEachOther() {
+        CLUSTER.createIndex("saved", json("{'settings': {'snapshot.interval': '5s', 'snapshot.retention': '1s'}}"));
+        SortedSet<String> seen = new TreeSet<>();
+        eventually(() -> {
+            List<String> good = CLUSTER.get("/_snapshot/bucket/saved-*")
+                    .ok()
+                    .path("snapshots")
+                    .valueStream()
+                    .filter(each -> each.path("state").asText().equals("SUCCESS"))
+                    .map(each -> each.path("snapshot").asText())
+                    .toList();
+            seen.addAll(good);
+            assertThat(good).isNotEmpty();
+            assertThat(good).doesNotContain(seen.first());
+        });
+        call("PUT", "/saved/_settings", "{'snapshot.interval': null}").ok();
+        eventually(() -> assertThat(CLUSTER.get("/_snapshot/bucket/_all").ok().path("snapshots"))
+                .isEmpty());
+    }
+
+    /** An instant after every write so far, and before the next. */
+    private static String passingInstant() {
+        long now = System.currentTimeMillis();
+        eventually(() -> assertThat(System.currentTimeMillis()).isGreaterThan(now));
+        return Instant.ofEpochMilli(now).toString();
+    }
+
+    private static String shell(String commands) throws IOException {
+        String script =
+                "set -e; sluice() { bin/sluice \"$@\" --url %s; }; curl() { command curl -sS --retry 5 --fail-with-body \"$@\"; }\n"
+                        .formatted(CLUSTER.url());
+        ProcessBuilder builder =
+                new ProcessBuilder("bash", "-c", script + commands.replace("localhost:9200", CLUSTER.url()));
+        builder.environment().put("SLUICE_CLASSPATH", System.getProperty("java.class.path"));
+        Process process = builder.redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        return new Script(process.onExit().join().exitValue(), output)
+                .succeeded()
+                .output();
+    }
+
+    private static void bulk(String index, int from, int to, String lines) {
+        String body = IntStream.range(from, to).mapToObj(lines::formatted).collect(Collectors.joining());
+        JsonNode answer = call("POST", "/" + index + "/_bulk", body).ok();
+        assertThat(answer.path("errors").asBoolean()).as(answer::toString).isFalse();
+    }
+
+    /** Each document's source, version and sequence number, by its id. */
+    private static JsonNode contents(String index) {
+        call("POST", "/" + index + "/_refresh", "").ok();
+        ObjectNode all = Json.object();
+        for (JsonNode hit : CLUSTER.get("/" + index + "/_search?size=100&version=true&seq_no_primary_term=true")
+                .ok()
+                .at("/hits/hits")) all.set(hit.path("_id").asText(), ((ObjectNode) hit).without("_index"));
+        return all;
+    }
+
+    private static long sum(JsonNode tree, String field) {
+        return tree.findValues(field).stream().mapToLong(JsonNode::asLong).sum();
+    }
+
+    private static void assertRefused(String method, String path, String body, int status, String words) {
+        TestCluster.Response response = call(method, path, body);
+        assertThat(response.body()).as("%s %s %s", method, path, body).contains(words);
+        assertThat(response.status()).isEqualTo(status);
+    }
+
+    private static TestCluster.Response call(String method, String path, String body) {
+        return CLUSTER.call(method, path, json(body));
+    }
+
+    private static String json(String singleQuoted) {
+        return singleQuoted.replace('\'', '"');
+    }
+}

@@ -1,0 +1,161 @@
+package io.sluice.rest.admin.indices;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.id.Uuids;
+import io.sluice.job.JobKind;
+import io.sluice.job.JobRecord;
+import io.sluice.job.JobRun;
+import io.sluice.json.Json;
+import io.sluice.rest.Errors;
+import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.admin.health.ClusterHealth;
+import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.rest.admin.health.LongWait;
+import io.sluice.rest.admin.health.WantedCopy;
+import io.sluice.snapshot.Branches;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rewind or a clone as a job. It creates the index, and then waits until its copies serve. A try that is given up has its shards
+ * retired, so each has a new uuid, and the job's state lists them all.
+ */
+record BranchJob(
+        Branches branches, IndexResolver resolver, CatalogEditor editor, IndexLifecycle lifecycle, HealthWatch health)
+        implements JobKind {
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final Duration LOOK = Duration.ofSeconds(1);
+
+    /** An object that fails its checksum may only have been misread. */
+    private static final int TRIES_BEFORE_DAMAGE = 10;
+
+    /** Throws what creating the index now would. */
+    void check(BranchOrder order, IndexMetadata source, Catalog catalog) {
+        if (catalog.rebuildInto(source.uuid()) != null)
+            throw SluiceException.illegalArgument("index [" + source.name() + "] is still being filled by a rebuild");
+        var _ = lifecycle.add(
+                catalog, order.shape(source.copy(order.target(), Uuids.next(RANDOM), 0)), order.aliases());
+    }
+
+    static ObjectNode status(String phase, long done, long total) {
+        return Json.object().put("phase", phase).put("done", done).put("total", total);
+    }
+
+    @Override
+    public ObjectNode run(byte[] bytes, JobRun run) {
+        BranchOrder order = BranchOrder.fromBytes(bytes);
+        ObjectNode response = Json.object()
+                .put("acknowledged", false)
+                .put("shards_acknowledged", false)
+                .put("index", order.target());
+        for (int damaged = 0; ; ) {
+            try {
+                IndexMetadata target = created(run);
+                boolean over = target != null || run.wishes().cancelled();
+                if (target != null) awaitCopies(target, run, response);
+                if (over) break;
+                create(order, run, response);
+            } catch (SluiceException e) {
+                // An earlier runner that was only paused may have got there first.
+                if (e.type().equals(Names.ALREADY_EXISTS) && created(run) != null) continue;
+                boolean passing = e.status() == 503
+                        || e.status() == 429
+                        || (e.status() == 500 && ++damaged < TRIES_BEFORE_DAMAGE);
+                if (!passing) return Errors.body(e);
+                run.report(new JobRecord.Progress(
+                        run.state(), status("preparing", 0, order.shards()).put("waiting", e.reason()), 0));
+                JobRun.sleep(LOOK.toMillis());
+            }
+        }
+        if (run.wishes().cancelled()) response.put("canceled", "by user request");
+        return Json.object().set("response", response);
+    }
+
+    private @Nullable IndexMetadata created(JobRun run) {
+        run.requireLease();
+        List<String> tries = tries(run);
+        if (tries.isEmpty()) return null;
+        Catalog latest = await(resolver.latest());
+        return tries.stream()
+                .map(latest::byUuid)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static List<String> tries(JobRun run) {
+        return run.state().length == 0 ? List.of() : new Decoder(run.state()).strings();
+    }
+
+    private void create(BranchOrder order, JobRun run, ObjectNode response) {
+        Catalog latest = await(resolver.latest());
+        IndexMetadata source = latest.byUuid(order.sourceUuid());
+        if (source == null) throw SluiceException.indexNotFound(order.sourceName());
+        Names.checkNewIndex(latest, order.target());
+        String uuid = Uuids.next(RANDOM);
+        byte[] state = new Encoder()
+                .strings(Stream.concat(tries(run).stream(), Stream.of(uuid)).toList())
+                .toBytes();
+        run.save(new JobRecord.Progress(state, status("preparing", 0, order.shards()), 0));
+        var offshoot = new Branches.Offshoot(order.target(), uuid, copy -> {
+            IndexMetadata index = order.shape(copy);
+            return catalog -> lifecycle.add(catalog, index, order.aliases());
+        });
+        if (order.instantMillis() == null) {
+            var _ = await(branches.cloneOf(source, offshoot));
+            return;
+        }
+        HistoryEndpoints.requireHistory(source);
+        List<Integer> unsure =
+                await(branches.rewind(source, order.instantMillis(), offshoot)).clockWentBack();
+        if (!unsure.isEmpty()) unsure.forEach(response.putArray("clock_went_back")::add);
+    }
+
+    private void awaitCopies(IndexMetadata target, JobRun run, ObjectNode response) {
+        // Its aliases may have taken writes away from other indices.
+        List<IndexMetadata> rivals = target.aliases()
+                .propertyStream()
+                .flatMap(alias -> resolver.cached().byAlias(alias.getKey()).stream())
+                .filter(other -> !other.uuid().equals(target.uuid()))
+                .distinct()
+                .toList();
+        CompletableFuture<Boolean> acknowledged = editor.store(
+                        new Narrowing(UnaryOperator.identity(), _ -> rivals), CatalogEditor.DEFAULT_TIMEOUT)
+                .thenCompose(stored -> editor.acknowledgment(stored, CatalogEditor.DEFAULT_TIMEOUT));
+        IndexExpression own = IndexExpression.lenient(List.of(target.name())).andClosed();
+        while (!run.wishes().cancelled()) {
+            run.requireLease();
+            ClusterHealth now = await(health.await(own, ClusterHealth::isLoaded, LOOK));
+            if (resolver.cached().byUuid(target.uuid()) == null) throw SluiceException.indexNotFound(target.name());
+            long total = Math.max(target.shards(), now.active() + now.count(WantedCopy.State.INITIALIZING));
+            ObjectNode status = status(now.isLoaded() ? "done" : "loading", now.active(), total);
+            String cause = LongWait.causeOfDelay(now);
+            run.report(new JobRecord.Progress(run.state(), cause == null ? status : status.put("waiting", cause), 0));
+            if (now.isLoaded()) break;
+        }
+        response.put("acknowledged", await(acknowledged))
+                .put("shards_acknowledged", !run.wishes().cancelled());
+    }
+
+    static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw Failures.unwrap(e) instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

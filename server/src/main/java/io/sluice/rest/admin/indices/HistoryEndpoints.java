@@ -1,0 +1,217 @@
+package io.sluice.rest.admin.indices;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.history.Retrospect;
+import io.sluice.history.WriteSeries;
+import io.sluice.job.JobRecord;
+import io.sluice.job.JobService;
+import io.sluice.json.Json;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.RestResponse;
+import io.sluice.rest.Route;
+import io.sluice.rest.admin.health.HealthWatch;
+import io.sluice.security.Role;
+import io.sluice.shard.WriteCounts;
+import io.sluice.snapshot.Branches;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** {@code _history} shows an index's writes over time. {@code _rewind} and {@code _clone} make a new index on its files. */
+public final class HistoryEndpoints {
+    private static final String REWIND = "indices:admin/rewind";
+    private static final String CLONE = "indices:admin/clone";
+    private static final int MAX_BUCKETS = 1_500;
+
+    /** Intervals that are not whole minutes need every chapter of the span read. */
+    private static final Duration LONGEST_EXACT_SPAN = Duration.ofHours(1);
+
+    private static final int DEFAULT_BUCKETS = 60;
+
+    private final Branches branches;
+    private final IndexResolver resolver;
+    private final JobService jobs;
+    private final BranchJob kind;
+
+    public HistoryEndpoints(
+            Branches branches,
+            IndexResolver resolver,
+            CatalogEditor editor,
+            IndexLifecycle lifecycle,
+            HealthWatch health,
+            JobService jobs) {
+        this.branches = branches;
+        this.resolver = resolver;
+        this.jobs = jobs;
+        this.kind = new BranchJob(branches, resolver, editor, lifecycle, health);
+        jobs.register(REWIND, kind);
+        jobs.register(CLONE, kind);
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.named("indices.history", Role.READ)
+                        .on("GET", "/{index}/_history")
+                        .params("from", "to", "interval")
+                        .to(this::history),
+                Route.named("indices.rewind", Role.ADMIN)
+                        .on("POST", "/{index}/_rewind/{target}")
+                        .params("wait_for_completion")
+                        .body()
+                        .to(request -> JobService.aside(() -> rewind(request))),
+                Route.named("indices.clone", Role.ADMIN)
+                        .on("PUT POST", "/{index}/_clone/{target}")
+                        .params("wait_for_completion", "wait_for_active_shards", "task_execution_timeout")
+                        .params(CatalogEditor.TIMEOUTS)
+                        .body()
+                        .to(request -> JobService.aside(() -> cloneIndex(request))));
+    }
+
+    static IndexMetadata requireHistory(IndexMetadata index) {
+        if (index.retentionMillis() > 0) return index;
+        throw SluiceException.illegalArgument("index [" + index.name() + "] keeps no history. Set [index."
+                + IndexMetadata.HISTORY_RETENTION + "], and it will from then on.");
+    }
+
+    private static IndexMetadata source(RestRequest request, Catalog catalog) {
+        return IndexResolver.single(catalog, request.required("index")).index();
+    }
+
+    private CompletableFuture<RestResponse> history(RestRequest request) {
+        Retrospect.Span span = span(request);
+        return resolver.latest().thenCompose(catalog -> {
+            IndexMetadata index = requireHistory(source(request, catalog));
+            return branches.retrospects(index, span)
+                    .thenApply(shards -> RestResponse.ok(describe(index, span, shards)));
+        });
+    }
+
+    private static Retrospect.Span span(RestRequest request) {
+        long now = System.currentTimeMillis();
+        long interval = request.duration("interval", Duration.ofMinutes(1)).toMillis();
+        if (interval < 1) throw SluiceException.illegalArgument("[interval] must be at least 1ms");
+        long to = Instants.parse("to", request.param("to", "now"), now);
+        long from = request.has("from")
+                ? Instants.parse("from", request.required("from"), now)
+                : Math.max(0, to - (DEFAULT_BUCKETS - 1) * interval);
+        if (from > to) throw SluiceException.illegalArgument("[from] is after [to]");
+        var span = new Retrospect.Span(
+                Math.floorDiv(from, interval) * interval, (Math.floorDiv(to, interval) + 1) * interval, interval);
+        if ((span.toMillis() - span.fromMillis()) / interval > MAX_BUCKETS)
+            throw SluiceException.illegalArgument(
+                    "that would be over " + MAX_BUCKETS + " intervals. Give a longer [interval] or a later [from].");
+        if (!span.isInMinutes() && to - from > LONGEST_EXACT_SPAN.toMillis())
+            throw SluiceException.illegalArgument(
+                    "for more than " + LONGEST_EXACT_SPAN.toMinutes() + " minutes, [interval] must be whole minutes");
+        if (!span.isInMinutes() && interval > WriteSeries.MINUTE_MILLIS)
+            throw SluiceException.illegalArgument("an [interval] of over a minute must be whole minutes");
+        return span;
+    }
+
+    private static ObjectNode describe(IndexMetadata index, Retrospect.Span span, List<Retrospect> shards) {
+        WriteSeries all = WriteSeries.by(span.intervalMillis());
+        shards.forEach(shard -> shard.writes().counts().forEach(all::add));
+        ObjectNode answer = Json.object()
+                .put("index", index.name())
+                .put("earliest", Instants.print(earliest(index, shards)))
+                .put(
+                        "log_size_in_bytes",
+                        shards.stream().mapToLong(Retrospect::logBytes).sum());
+        ArrayNode writes = answer.putArray("writes");
+        for (long from = span.fromMillis(); from < span.toMillis(); from += span.intervalMillis()) {
+            WriteCounts counts = all.counts().getOrDefault(from, WriteCounts.NONE);
+            writes.addObject()
+                    .put("from", Instants.print(from))
+                    .put("indexed", counts.indexed())
+                    .put("changed_in_place", counts.amended())
+                    .put("deleted", counts.deleted());
+        }
+        return answer;
+    }
+
+    private static long earliest(IndexMetadata index, List<Retrospect> shards) {
+        return shards.stream()
+                .mapToLong(Retrospect::earliestMillis)
+                .reduce(System.currentTimeMillis() - index.retentionMillis(), Math::max);
+    }
+
+    private RestResponse rewind(RestRequest request) {
+        long now = System.currentTimeMillis();
+        boolean waits = request.flag("wait_for_completion", false);
+        ObjectNode body = Bodies.object(request.json(), "rewind", "to", "settings", "aliases");
+        if (!body.hasNonNull("to")) throw SluiceException.invalid("[to] is missing: give the instant to rewind to");
+        long instant = Instants.parse("to", Bodies.scalar(body.get("to"), "to"), now);
+        if (instant > now)
+            throw SluiceException.illegalArgument("[to] is " + Instants.print(instant)
+                    + ", which is in the future: this node's clock says " + Instants.print(now));
+        Catalog catalog = BranchJob.await(resolver.latest());
+        IndexMetadata source = requireHistory(source(request, catalog));
+        BranchOrder order = order(request, source, catalog, instant, body);
+        long earliest = earliest(
+                source,
+                BranchJob.await(branches.retrospects(source, new Retrospect.Span(0, 0, WriteSeries.MINUTE_MILLIS))));
+        if (instant < earliest)
+            throw SluiceException.illegalArgument("cannot rewind [" + source.name() + "] to " + Instants.print(instant)
+                    + ": its history begins at " + Instants.print(earliest));
+        JobService.Started job = start(REWIND, order, request);
+        return waits ? answer(job.ending().get().result()) : task(job);
+    }
+
+    private RestResponse cloneIndex(RestRequest request) {
+        boolean waits = request.flag("wait_for_completion", true);
+        Duration timeout = CatalogEditor.timeout(request);
+        ObjectNode body = Bodies.object(request.json(), "clone", "settings", "aliases");
+        Catalog catalog = BranchJob.await(resolver.latest());
+        IndexMetadata source = source(request, catalog);
+        BranchOrder order = order(request, source, catalog, null, body);
+        var _ = IndexLifecycle.neededCopies(request.param("wait_for_active_shards", "1"), order.shape(source));
+        JobService.Started job = start(CLONE, order, request);
+        if (!waits) return task(job);
+        ObjectNode late = Json.object();
+        late.putObject("response")
+                .put("acknowledged", false)
+                .put("shards_acknowledged", false)
+                .put("index", order.target());
+        return answer(BranchJob.await(JobService.aside(() -> job.ending().get().result())
+                .completeOnTimeout(late, timeout.toMillis(), TimeUnit.MILLISECONDS)));
+    }
+
+    private BranchOrder order(
+            RestRequest request, IndexMetadata source, Catalog catalog, @Nullable Long instant, ObjectNode body) {
+        var order = new BranchOrder(
+                source.name(), source.uuid(), source.shards(), request.required("target"), instant, body);
+        kind.check(order, source, catalog);
+        return order;
+    }
+
+    private JobService.Started start(String action, BranchOrder order, RestRequest request) {
+        return jobs.start(
+                action,
+                order.description(),
+                request.caller(),
+                JobRecord.Wishes.UNLIMITED,
+                order.toBytes(ThreadLocalRandom.current().nextLong()),
+                BranchJob.status("preparing", 0, order.shards()),
+                kind);
+    }
+
+    private static RestResponse task(JobService.Started job) {
+        return RestResponse.ok(Json.object().put("task", job.label().taskId()));
+    }
+
+    private static RestResponse answer(ObjectNode result) {
+        if (!result.has("error")) return RestResponse.ok(result.get("response"));
+        throw new SluiceException(
+                result.path("status").asInt(),
+                result.at("/error/type").asText(),
+                result.at("/error/reason").asText());
+    }
+}
