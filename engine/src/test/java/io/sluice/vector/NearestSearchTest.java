@@ -136,6 +136,40 @@ final class NearestSearchTest {
         }
     }
 
+    /** A small segment can fill the page with its few eligible documents before a large one has come to any of its own. */
+    @Test
+    void aSegmentGoesOnUntilItHasSeenEligibleDocuments() throws IOException {
+        FixedBitSet far = new FixedBitSet(DOCS);
+        FixedBitSet few = new FixedBitSet(DOCS);
+        for (int doc = 0; doc < DOCS; doc++) {
+            if (doc % TOPICS < 4) (doc < 200 ? few : far).set(doc);
+        }
+        Random random = new Random(3);
+        try (DirectoryReader reader = DirectoryReader.open(DIRECTORY)) {
+            SegmentVectors vectors =
+                    SegmentVectors.of(reader.leaves().getFirst().reader(), Space.L2.name());
+            // The second is how deletes come.
+            for (Bits docs : List.of(far, far.asReadOnlyBits())) {
+                List<Eligible> segments =
+                        List.of(new Eligible(0, vectors, docs, null), new Eligible(0, vectors, few, null));
+                long right = 0;
+                for (int i = 0; i < 20; i++) {
+                    float[] query = around(CENTRES.get(random.nextInt(4, TOPICS)), random);
+                    double tenth = VECTORS.keySet().stream()
+                            .filter(doc -> doc % TOPICS < 4)
+                            .mapToDouble(doc -> Space.L2.distance(query, VECTORS.get(doc)))
+                            .sorted()
+                            .toArray()[9];
+                    right += new NearestSearch(Space.L2, query, 10, Float.POSITIVE_INFINITY, 1)
+                            .among(segments, _ -> {}).stream()
+                                    .filter(near -> near.distance() <= tenth)
+                                    .count();
+                }
+                assertThat(right).isGreaterThanOrEqualTo(190);
+            }
+        }
+    }
+
     @Test
     void damageFailsASearchOrChangesNothing() throws IOException {
         var search = new NearestSearch(Space.L2, VECTORS.get(1), 2_000, Float.POSITIVE_INFINITY, 100);

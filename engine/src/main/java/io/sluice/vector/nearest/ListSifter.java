@@ -12,6 +12,7 @@ import org.apache.lucene.util.NumericUtils;
 /** Reads signs for one search, and hands the documents that may be near enough to its {@link Refinery}. */
 final class ListSifter {
     private static final int SKETCHES_AT_ONCE = 8;
+    private static final int ELIGIBLE_IN_A_SAMPLE = 4;
 
     final Geometry geometry;
     final float[] point;
@@ -55,10 +56,20 @@ final class ListSifter {
         return gaps;
     }
 
-    /** Goes through the open list, whose {@link #centroid} has been read. Returns whether any member may be near enough, eligible or not. */
-    boolean sift(Eligible segment, SignLists lists, float depth) throws IOException {
+    /** @param promising whether any member may be near enough, eligible or not */
+    record Sifted(boolean promising, float eligibleShare) {}
+
+    /**
+     * Goes through the open list, whose {@link #centroid} has been read.
+     *
+     * @param share about how large an eligible share must be told from none
+     */
+    Sifted sift(Eligible segment, SignLists lists, float depth, float share) throws IOException {
         scanner.aimAt(centroid);
         boolean promising = false;
+        int stride = 1 + (int) (share * SignBlock.MOST_MEMBERS / ELIGIBLE_IN_A_SAMPLE);
+        int sampled = 0;
+        int eligible = 0;
         while (lists.next(block)) {
             pulse.run();
             float[] gaps = scanner.gaps(block, deviations);
@@ -72,8 +83,9 @@ final class ListSifter {
                 if (segment.has(block.id(i))) passed[count++] = keyOf(gaps[i], block.id(i));
             }
             refine(segment, count, depth);
+            for (int i = 0; i < size; i += stride, sampled++) eligible += segment.has(block.id(i)) ? 1 : 0;
         }
-        return promising;
+        return new Sifted(promising, (float) eligible / Math.max(1, sampled));
     }
 
     /** The likeliest go first, since each may lower the bar for the rest. */

@@ -6,8 +6,9 @@ import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One segment's part in a search. At depth 1 it has read as many lists as the root of their number. Under a filter it weighs each further
- * step against two others: first finding the lists that have any eligible document, and reading the sketches of all those documents.
+ * One segment's part in a search. At depth 1 it has read as many lists as the root of their number. A list with far fewer eligible
+ * documents than the segment has elsewhere counts only in part, so a filter that lies far from the query is followed all the way.
+ * Each step is weighed against two others: first finding the lists that have any such document, and reading the sketches of them all.
  */
 final class SegmentProbe {
     /** Fewer tell too little of how deep the neighbours lie. */
@@ -16,30 +17,41 @@ final class SegmentProbe {
     // What each takes, in the time of one member's signs.
     private static final int COST_OF_A_LIST = 32;
     private static final int COST_OF_A_SKETCH = 16;
-    private static final int COST_OF_A_HOME = 2;
+    private static final int COST_OF_A_HOME = 1;
+
+    /** While lists count for nothing, a step is planned so many times as long. */
+    private static final int MOST_STRETCH = 8;
 
     private final Eligible segment;
     private final ListSifter sifter;
     private final SignLists lists;
-    private final float usualListCost;
-    private final float costOfADepth;
+    private final double usualListCost;
+    private final double costOfADepth;
 
     /** How many documents are eligible, if they can be listed. */
     private final long listed;
 
+    /** A list counts in full if that share of its members is eligible. */
+    private final float fullShare;
+
     private @Nullable ListOrder order;
     private boolean narrowed;
     private boolean done;
-    private long spent;
+    private double spent;
+
+    /** The part of that which counts. */
+    private double progress;
+
     private float promising;
 
     SegmentProbe(Eligible segment, ListSifter sifter) throws IOException {
         this.segment = segment;
         this.sifter = sifter;
         this.lists = segment.vectors().lists();
-        this.usualListCost = COST_OF_A_LIST + (float) size() / lists.count();
-        this.costOfADepth = usualListCost * (float) Math.sqrt(lists.count());
+        this.usualListCost = COST_OF_A_LIST + (double) size() / lists.count();
+        this.costOfADepth = usualListCost * Math.sqrt(lists.count());
         this.listed = segment.docs() instanceof FixedBitSet docs ? docs.cardinality() : Integer.MAX_VALUE;
+        this.fullShare = segment.docs() instanceof FixedBitSet docs ? (float) listed / docs.length() / 2 : 0.25f;
     }
 
     int size() {
@@ -51,18 +63,22 @@ final class SegmentProbe {
     }
 
     void readFirstList() throws IOException {
-        spend(1);
+        step(1, 1);
     }
 
     /** Returns the depth at the end of the last list in which any document, eligible or not, seemed near enough. */
     float deepenTo(float depth) throws IOException {
-        spend(Math.min(Math.max(depth * costOfADepth, LEAST_LISTS * usualListCost), 2 * usualListCost * lists.count()));
+        double goal = Math.max(depth * costOfADepth, LEAST_LISTS * usualListCost);
+        while (!done && progress < goal) {
+            double stretch = Math.min(MOST_STRETCH, (spent + usualListCost) / (progress + usualListCost));
+            step(goal, spent + Math.min((goal - progress) * stretch, usualListCost * lists.count()));
+        }
         return done ? 0 : promising;
     }
 
-    private void spend(float allowed) throws IOException {
-        if (done || spent >= allowed) return;
-        if (listed * COST_OF_A_SKETCH <= Math.min(size(), Math.max(allowed, 2 * costOfADepth))) {
+    /** Reads lists until its progress is at the goal, or it has spent what was planned. */
+    private void step(double goal, double planned) throws IOException {
+        if (listed * COST_OF_A_SKETCH <= Math.min(size(), Math.max(planned, 2 * costOfADepth))) {
             sifter.takeAll(segment);
             done = true;
             return;
@@ -70,21 +86,25 @@ final class SegmentProbe {
         if (order == null) order = new ListOrder(lists, sifter);
         if (!narrowed
                 && lists.count() > 1
-                && listed * COST_OF_A_HOME <= allowed
+                && listed * COST_OF_A_HOME <= planned - goal
                 && segment.docs() instanceof FixedBitSet docs) {
             order.keepOnly(homesOf(docs));
             narrowed = true;
         }
-        order.expect((int) Math.ceil((allowed - (float) spent) / usualListCost));
-        while (spent < allowed) {
+        order.expect((int) Math.ceil(Math.min(planned - spent, narrowed ? goal - progress : planned) / usualListCost));
+        do {
             int list = order.next();
-            done = list < 0;
-            if (done) break;
-            float reached = (float) spent / costOfADepth;
-            spent += COST_OF_A_LIST + lists.open(list, sifter.centroid);
-            if (sifter.sift(segment, lists, reached)) promising = (float) spent / costOfADepth;
-        }
-        done |= lists.count() == 1;
+            if (list >= 0) read(list);
+            done = list < 0 || lists.count() == 1;
+        } while (!done && spent < planned && progress < goal);
+    }
+
+    private void read(int list) throws IOException {
+        int cost = COST_OF_A_LIST + lists.open(list, sifter.centroid);
+        ListSifter.Sifted sifted = sifter.sift(segment, lists, (float) (progress / costOfADepth), fullShare);
+        spent += cost;
+        progress += cost * Math.min(1, sifted.eligibleShare() / fullShare);
+        if (sifted.promising()) promising = (float) (progress / costOfADepth);
     }
 
     private FixedBitSet homesOf(FixedBitSet docs) throws IOException {
