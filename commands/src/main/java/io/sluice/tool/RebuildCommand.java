@@ -11,6 +11,7 @@ import io.sluice.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,6 +53,9 @@ public final class RebuildCommand implements Callable<Integer> {
     @Option(names = "--accept-data-loss", description = "Switch even though the new index has refused documents.")
     private boolean acceptsLoss;
 
+    @Option(names = "--max-wait", defaultValue = "1s", description = "For how long the switch may hold a write.")
+    private Duration maxWait;
+
     @Mixin
     private NodeOptions servers;
 
@@ -70,7 +74,10 @@ public final class RebuildCommand implements Callable<Integer> {
                     + Text.count(status.path("done").asLong()) + " documents and changes.");
             if (switches) {
                 JsonNode leftOut = connection
-                        .call("POST", path + "/_switch?accept_data_loss=" + acceptsLoss)
+                        .call(
+                                "POST",
+                                path + "/_switch?accept_data_loss=" + acceptsLoss + "&max_wait=" + maxWait.toMillis()
+                                        + "ms")
                         .path("left_out");
                 System.out.println("The aliases now lead to " + target + ".");
                 showRefused(leftOut.size(), leftOut);

@@ -10,8 +10,14 @@ import io.sluice.binary.Encoder;
  * @param job the number of its task
  * @param aliases as JSON: those that the target gets at the switch, beside the source's
  * @param attempt counts the times that it has begun {@link Stage#HOLDING}
+ * @param maxWaitMillis for how long the last of those may keep a write waiting
  */
-public record Rebuild(long job, String source, String target, String aliases, Stage stage, long attempt) {
+public record Rebuild(
+        long job, String source, String target, String aliases, Stage stage, long attempt, long maxWaitMillis) {
+    public static Rebuild begun(long job, String source, String target, String aliases) {
+        return new Rebuild(job, source, target, aliases, Stage.BUILDING, 0, 0);
+    }
+
     /** How far its switch has got. */
     public enum Stage {
         BUILDING,
@@ -30,7 +36,11 @@ public record Rebuild(long job, String source, String target, String aliases, St
     }
 
     public Rebuild at(Stage next) {
-        return new Rebuild(job, source, target, aliases, next, next == Stage.HOLDING ? attempt + 1 : attempt);
+        return new Rebuild(job, source, target, aliases, next, attempt, maxWaitMillis);
+    }
+
+    public Rebuild holding(long millis) {
+        return new Rebuild(job, source, target, aliases, Stage.HOLDING, attempt + 1, millis);
     }
 
     /** The catalog in which that job holds no writes. */
@@ -40,11 +50,18 @@ public record Rebuild(long job, String source, String target, String aliases, St
     }
 
     static Rebuild readFrom(Decoder in) {
-        return new Rebuild(in.number(), in.string(), in.string(), in.string(), in.choice(Stage.values()), in.number());
+        return new Rebuild(
+                in.number(),
+                in.string(),
+                in.string(),
+                in.string(),
+                in.choice(Stage.values()),
+                in.number(),
+                in.number());
     }
 
     void writeTo(Encoder out) {
         out.number(job).string(source).string(target);
-        out.json(aliases).number(stage.ordinal()).number(attempt);
+        out.json(aliases).number(stage.ordinal()).number(attempt).number(maxWaitMillis);
     }
 }

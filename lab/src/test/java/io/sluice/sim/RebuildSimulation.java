@@ -193,7 +193,7 @@ final class RebuildSimulation {
 
     private void drive(Feeds.Means node) {
         if (node.catalog().current().rebuilds().isEmpty()) {
-            var rebuild = new Rebuild(JOB, source.uuid(), target.uuid(), "{}", Rebuild.Stage.BUILDING, 0);
+            var rebuild = Rebuild.begun(JOB, source.uuid(), target.uuid(), "{}");
             Failures.await(
                     node.catalog().update(catalog -> catalog.rebuilds().isEmpty() ? catalog.with(rebuild) : catalog));
         }
@@ -206,7 +206,8 @@ final class RebuildSimulation {
                         node,
                         JOB,
                         (catalog, parties) -> catalog.with(parties.source().withAliases(Json.object())),
-                        true)
+                        true,
+                        Switch.DEFAULT_MAX_WAIT)
                 .attempt();
         if (attempt.result() == Switch.Result.SWITCHED) leftOut = attempt.refused();
     }

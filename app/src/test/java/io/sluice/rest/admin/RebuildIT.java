@@ -120,14 +120,13 @@ class RebuildIT {
         assertThat(CLUSTER.get("/items-1").status()).isEqualTo(404);
     }
 
-    /** The writer stops by itself, since on a starved machine every hold might end before the switch does. */
     @Test
     void everyWriteIsAppliedOnceThroughTheSwitch() {
         load("busy", 500);
         awaitFollowing(start("busy", "", THREE_SHARDS));
-        CompletableFuture<Response> switched = CompletableFuture.supplyAsync(() -> switchOver("busy", ""));
+        CompletableFuture<Response> switched = CompletableFuture.supplyAsync(() -> switchOver("busy", "&max_wait=10s"));
         int rounds = 0;
-        for (; rounds < 20 && (rounds < 2 || !switched.isDone()); rounds++)
+        for (; rounds < 2 || !switched.isDone(); rounds++)
             bulk(
                     "busy",
                     IntStream.range(0, 30)

@@ -16,9 +16,15 @@ import org.jspecify.annotations.Nullable;
 public record FeedState(long cursor, long done, long left, boolean following, List<Refusal> refused) {
     public static final FeedState START = new FeedState(-1, 0, 0, false, List.of());
 
-    /** A document that the target lacks. Only the first few have their reason. */
+    /** A document that the target lacks. Only the first few have their reason.
+     *
+     * @param collides whether another shard's document had its id
+     */
     public record Refusal(
-            String id, @Nullable String routing, @Nullable String reason) {}
+            String id, @Nullable String routing, @Nullable String reason, boolean collides) {
+        /** The type of the failure in that case. */
+        public static final String COLLISION = "id_collision_exception";
+    }
 
     /** A shard waits once it has this many, since they are all in the job's record. */
     public static int mostRefusals(int sourceShards) {
@@ -31,13 +37,16 @@ public record FeedState(long cursor, long done, long left, boolean following, Li
                 in.number(),
                 in.number(),
                 in.flag(),
-                in.list(_ -> new Refusal(in.string(), in.optionalString(), in.optionalString())));
+                in.list(_ -> new Refusal(in.string(), in.optionalString(), in.optionalString(), in.flag())));
     }
 
     public void writeTo(Encoder out) {
         out.number(cursor + 1).number(done).number(left).flag(following);
         out.list(
                 refused,
-                (one, _) -> out.string(one.id()).optionalString(one.routing()).optionalString(one.reason()));
+                (one, _) -> out.string(one.id())
+                        .optionalString(one.routing())
+                        .optionalString(one.reason())
+                        .flag(one.collides()));
     }
 }

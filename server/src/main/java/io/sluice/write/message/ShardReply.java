@@ -7,9 +7,11 @@ import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.write.JobTally;
 import io.sluice.write.MatchPage;
+import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.SeqNos;
 import io.sluice.write.ShardStats;
+import java.util.Collections;
 import java.util.List;
 
 /** A primary's answer to one attempt at a {@link ShardRequest}. */
@@ -18,7 +20,12 @@ public sealed interface ShardReply {
      * One outcome for each operation, if there were any. All that they depend on is at or before {@code maxSeqNo}. A batch of writes
      * may be cut short, after at least one. The rest were not applied, and are to be sent as a new batch.
      */
-    record Done(List<Outcome> outcomes, long maxSeqNo) implements ShardReply {}
+    record Done(List<Outcome> outcomes, long maxSeqNo) implements ShardReply {
+        /** For a cause that does not depend on the shard's documents. */
+        public static Done refusing(List<Operation> operations, SluiceException cause) {
+            return new Done(Collections.nCopies(operations.size(), new Outcome.Failed(cause)), -1);
+        }
+    }
 
     record Counted(ShardStats stats) implements ShardReply {}
 

@@ -55,8 +55,10 @@ public sealed interface ShardRequest {
         public enum Aim {
             GO_ON,
             CATCH_UP,
-            /** It also sends the refused documents again. */
-            RETRY_AND_CATCH_UP
+            /** It then sends the refused documents again. */
+            RETRY_REFUSED,
+            /** The same for just those that met a namesake. */
+            RETRY_COLLISIONS
         }
     }
 

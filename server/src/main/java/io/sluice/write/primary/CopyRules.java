@@ -11,6 +11,7 @@ import io.sluice.write.Revision;
 import io.sluice.write.Routing;
 import io.sluice.write.WriteCondition;
 import io.sluice.write.message.CopyStep;
+import io.sluice.write.message.FeedState;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,11 @@ record CopyRules(IndexMetadata source, int sourceShard) {
     }
 
     private static Outcome collision(String otherKey) {
-        return new Outcome.Failed(SluiceException.illegalArgument("the document with routing [" + otherKey
-                + "] has the same id, and the new index puts both in one shard. Delete one, or give it another id"));
+        return new Outcome.Failed(
+                new SluiceException(
+                        400,
+                        FeedState.Refusal.COLLISION,
+                        "the document with routing [" + otherKey
+                                + "] has the same id, and the new index puts both in one shard. Delete one, or give it another id"));
     }
 }

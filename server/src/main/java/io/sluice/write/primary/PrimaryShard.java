@@ -21,6 +21,7 @@ import io.sluice.write.FirstSeqNo;
 import io.sluice.write.JobTally;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.message.Addressing;
 import io.sluice.write.message.CopyStep;
 import io.sluice.write.message.JobStep;
 import io.sluice.write.message.ShardReply;
@@ -222,6 +223,12 @@ final class PrimaryShard implements Primary {
         if (forbidden != null && !knowsAsMuch) return new Turn.NeedsMapping(Map.of());
         if (forbidden != null && request.step() != null && !request.operations().isEmpty())
             return new Turn.Answered(after(link.confirm(), List.of(new Outcome.Failed(forbidden))));
+        // With no earlier attempt to account for, it can go to its new index at once.
+        if (forbidden != null
+                && !inDoubt
+                && request.step() == null
+                && forbidden.type().equals(Addressing.ALIAS_CHANGED))
+            return Turn.answered(ShardReply.Done.refusing(request.operations(), forbidden));
         Mappings.Versioned mapping =
                 host.mappings().atLeast(Math.max(request.mappingVersion(), ledger.mappingVersion()));
         if (mapping == null) return new Turn.NeedsMapping(Map.of());

@@ -7,13 +7,11 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
 import io.sluice.write.Operation;
-import io.sluice.write.Outcome;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.WriteEnvelope;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -129,8 +127,7 @@ final class ShardQueue {
             SluiceException moved =
                     catalog == null ? null : reads.addressing().readRefusalBy(catalog, mappings.indexUuid());
             if (moved == null) return primary.requests().read(reads.operations(), memory);
-            return CompletableFuture.completedFuture(
-                    new ShardReply.Done(Collections.nCopies(reads.operations().size(), new Outcome.Failed(moved)), -1));
+            return CompletableFuture.completedFuture(ShardReply.Done.refusing(reads.operations(), moved));
         });
     }
 

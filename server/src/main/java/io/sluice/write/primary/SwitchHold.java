@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
  * primary ends it in the catalog once a request has waited long enough. Thread-safe.
  */
 final class SwitchHold {
-    /** Ending the hold and logging the write take the rest of a second. */
-    private static final long PATIENCE_MILLIS = 750;
+    /** Of a write's wait, for ending the hold and logging it. */
+    private static final long RESERVE_MILLIS = 250;
 
     private static final long POLL_MILLIS = 5;
+    private static final long RETRY_MILLIS = 1_000;
 
     private final CatalogService catalog;
     private final String indexUuid;
@@ -32,7 +33,7 @@ final class SwitchHold {
     @Nullable
     CompletableFuture<Void> endUnder(Catalog known) {
         Rebuild rebuild = holderIn(known);
-        return rebuild == null ? null : end(rebuild.job());
+        return rebuild == null ? null : end(rebuild);
     }
 
     private @Nullable Rebuild holderIn(Catalog known) {
@@ -40,10 +41,10 @@ final class SwitchHold {
         return rebuild != null && rebuild.stage() == Rebuild.Stage.HOLDING ? rebuild : null;
     }
 
-    private synchronized CompletableFuture<Void> end(long job) {
+    private synchronized CompletableFuture<Void> end(Rebuild holder) {
         if (over.isDone()) {
             over = new CompletableFuture<>();
-            watch(job, scheduler.millis() + PATIENCE_MILLIS, over);
+            watch(holder.job(), scheduler.millis() + holder.maxWaitMillis() - RESERVE_MILLIS, over);
         }
         return over;
     }
@@ -56,7 +57,7 @@ final class SwitchHold {
                 watch(job, deadlineMillis, ended);
             } else {
                 var _ = catalog.update(latest -> Rebuild.released(latest, job));
-                watch(job, scheduler.millis() + PATIENCE_MILLIS, ended);
+                watch(job, scheduler.millis() + RETRY_MILLIS, ended);
             }
         });
     }

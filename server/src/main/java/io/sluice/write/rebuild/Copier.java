@@ -69,8 +69,8 @@ final class Copier {
     }
 
     /** Completes with the reason for each id that was refused. The target then has no older state of those either. */
-    CompletableFuture<Map<String, String>> send(ChangeRun run) {
-        Map<String, String> reasons = new ConcurrentHashMap<>();
+    CompletableFuture<Map<String, SluiceException>> send(ChangeRun run) {
+        Map<String, SluiceException> reasons = new ConcurrentHashMap<>();
         Map<Integer, Map<String, Operation>> copies = new TreeMap<>();
         run.changes().forEach(change -> place(change, copies));
         return deliver(copies, run.asOfSeqNo(), reasons, FIRST_PAUSE_MILLIS)
@@ -123,7 +123,10 @@ final class Copier {
 
     /** Each shard's operations are by id. Those that are done with are taken out. */
     private CompletableFuture<Void> deliver(
-            Map<Integer, Map<String, Operation>> left, long asOfSeqNo, Map<String, String> reasons, long pauseMillis) {
+            Map<Integer, Map<String, Operation>> left,
+            long asOfSeqNo,
+            Map<String, SluiceException> reasons,
+            long pauseMillis) {
         if (left.isEmpty()) return CompletableFuture.completedFuture(null);
         if (!wanted.getAsBoolean()) return CompletableFuture.failedFuture(new CancellationException());
         Addressing addressing = Addressing.of(catalogVersion, new CopyStep(job, sourceShard, asOfSeqNo));
@@ -159,13 +162,16 @@ final class Copier {
     }
 
     private static void note(
-            List<Operation> sent, List<Outcome> outcomes, Map<String, Operation> left, Map<String, String> reasons) {
+            List<Operation> sent,
+            List<Outcome> outcomes,
+            Map<String, Operation> left,
+            Map<String, SluiceException> reasons) {
         for (int i = 0; i < outcomes.size(); i++) {
             Operation operation = sent.get(i);
             if (outcomes.get(i) instanceof Outcome.Failed(SluiceException cause)) {
                 if (cause.status() == 429 || cause.status() >= 500 || operation.action() instanceof Operation.Delete)
                     continue;
-                reasons.put(operation.id(), cause.reason());
+                reasons.put(operation.id(), cause);
             }
             left.remove(operation.id());
         }

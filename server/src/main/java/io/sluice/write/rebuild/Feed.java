@@ -1,12 +1,16 @@
 package io.sluice.write.rebuild;
 
 import io.sluice.catalog.Rebuild;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
+import io.sluice.shard.DeposedException;
 import io.sluice.write.message.FeedState;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
+import io.sluice.write.message.ShardRequest.Feed.Aim;
 import io.sluice.write.primary.ChangeRun;
 import io.sluice.write.primary.ShardChanges;
 import java.io.IOException;
@@ -18,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,16 +53,19 @@ final class Feed {
     private volatile double rate;
     private volatile boolean ended;
     private volatile long askedMillis;
-    private volatile long retryMillis;
+
     private volatile CompletableFuture<Boolean> woken = new CompletableFuture<>();
 
     private long sentThrough;
+    private long retriedMillis;
+    private long retryTookMillis;
     private double allowance;
     private long allowedMillis;
 
-    private record Flight(ChangeRun run, MemoryClaim memory, CompletableFuture<Map<String, String>> refusals) {}
+    private record Flight(
+            ChangeRun run, MemoryClaim memory, CompletableFuture<Map<String, SluiceException>> refusals) {}
 
-    private record Waiter(long seqNo, CompletableFuture<Boolean> reached) {}
+    private record Waiter(long seqNo, Aim aim, CompletableFuture<Boolean> reached) {}
 
     Feed(Feeds.Means means, ShardId shard, ShardChanges changes, ShardRequest.Feed first, LongSupplier windowBytes) {
         this.means = means;
@@ -69,7 +77,7 @@ final class Feed {
         state = first.from();
         sentThrough = first.from().cursor();
         allowedMillis = scheduler.millis();
-        retryMillis = allowedMillis;
+        retriedMillis = allowedMillis;
         askedMillis = allowedMillis;
     }
 
@@ -84,13 +92,13 @@ final class Feed {
 
     CompletableFuture<ShardReply> answer(ShardRequest.Feed request) {
         askedMillis = scheduler.millis();
-        if (request.aim() == ShardRequest.Feed.Aim.GO_ON) {
+        if (request.aim() == Aim.GO_ON) {
             rate = request.rate();
             return CompletableFuture.completedFuture(new ShardReply.Fed(state, false));
         }
-        if (request.aim() == ShardRequest.Feed.Aim.RETRY_AND_CATCH_UP) retryMillis = askedMillis;
+
         return changes.barrier().thenCompose(barrier -> {
-            Waiter waiter = new Waiter(barrier.seqNo(), new CompletableFuture<>());
+            Waiter waiter = new Waiter(barrier.seqNo(), request.aim(), new CompletableFuture<>());
             waiters.add(waiter);
             woken.complete(true);
             return scheduler
@@ -108,26 +116,27 @@ final class Feed {
             while (isWanted()) {
                 woken = new CompletableFuture<>();
                 boolean advanced = advance(copier);
-                if (!isRetryDue()) waiters.removeIf(this::isServed);
+                for (Waiter waiter : waiters) serve(waiter, copier);
+                waiters.removeIf(waiter -> waiter.reached().isDone());
                 if (!advanced)
                     scheduler.completeOnTimeout(woken, false, IDLE_MILLIS).join();
             }
         } catch (IOException | RuntimeException e) {
-            if (isWanted()) LOG.warn("{} stopped feeding its rebuild, and will go on: {}", shard, e.toString());
+            if (isWanted() && !(Failures.unwrap(e) instanceof DeposedException))
+                LOG.warn("{} stopped feeding its rebuild, and will go on: {}", shard, e.toString());
         } finally {
             ended = true;
             flights.forEach(flight -> flight.memory().close());
         }
     }
 
-    private boolean isServed(Waiter waiter) {
-        if (state.cursor() >= waiter.seqNo()) waiter.reached().complete(true);
-        return waiter.reached().isDone();
-    }
-
-    /** A refused document may fit once the target's mapping has changed, or its namesake has gone. */
-    private boolean isRetryDue() {
-        return !state.refused().isEmpty() && scheduler.millis() >= retryMillis;
+    private void serve(Waiter waiter, Copier copier) {
+        if (waiter.reached().isDone() || state.cursor() < waiter.seqNo()) return;
+        // Many refusals take longer to retry than a request waits, so the next request makes do with that try.
+        if (waiter.aim() == Aim.RETRY_REFUSED && scheduler.millis() - retriedMillis >= retryTookMillis)
+            retryAll(copier);
+        if (waiter.aim() == Aim.RETRY_COLLISIONS) retry(FeedState.Refusal::collides, copier);
+        waiter.reached().complete(true);
     }
 
     /** Says whether there was anything to do. */
@@ -141,9 +150,10 @@ final class Feed {
             land(copier);
             return true;
         }
-        var size = new ChangeRun.Size(Integer.MAX_VALUE, window / RUNS_IN_A_WINDOW);
+        ChangeRun.Size size = runSize();
         boolean stalled = state.refused().size() >= copier.mostRefusals();
-        if (isRetryDue() && (stalled || state.following())) return retryRefused(copier, size);
+        if ((stalled || state.following()) && scheduler.millis() - retriedMillis > RETRY_REFUSED_MILLIS)
+            retryAll(copier);
         if (stalled || rate == 0 || scheduler.millis() - askedMillis > UNWATCHED_MILLIS) return false;
         ChangeRun run = changes.recentAfter(sentThrough, size);
         if (run == null) {
@@ -158,22 +168,36 @@ final class Feed {
         return true;
     }
 
-    private boolean retryRefused(Copier copier, ChangeRun.Size size) {
+    private ChangeRun.Size runSize() {
+        return new ChangeRun.Size(Integer.MAX_VALUE, windowBytes.getAsLong() / RUNS_IN_A_WINDOW);
+    }
+
+    /** A refused document may fit once the target's mapping has changed, or its namesake has gone. */
+    private void retryAll(Copier copier) {
+        long begunMillis = scheduler.millis();
+        retry(_ -> true, copier);
+        retriedMillis = scheduler.millis();
+        retryTookMillis = retriedMillis - begunMillis;
+    }
+
+    private void retry(Predicate<FeedState.Refusal> which, Copier copier) {
+        if (state.refused().stream().noneMatch(which)) return;
         while (!flights.isEmpty()) land(copier);
-        List<String> ids = state.refused().stream().map(FeedState.Refusal::id).toList();
+        List<String> ids = state.refused().stream()
+                .filter(which)
+                .map(FeedState.Refusal::id)
+                .toList();
         while (!ids.isEmpty()) {
-            ChangeRun run = changes.latestOf(ids, sentThrough, size);
+            ChangeRun run = changes.latestOf(ids, sentThrough, runSize());
             ids = ids.subList(run.changes().size(), ids.size());
             state = Landing.ofRetry(state, run, copier.send(run).join(), copier.sourceShards());
         }
-        retryMillis = scheduler.millis() + RETRY_REFUSED_MILLIS;
-        return true;
     }
 
     /** How many documents the throttle lets it copy now. It saves up for a second at most. */
     private int allowed() {
         long now = scheduler.millis();
-        double perSecond = rate;
+        double perSecond = state.following() ? -1 : rate;
         allowance = perSecond < 0
                 ? 0
                 : Math.min(Math.max(1, perSecond), allowance + perSecond * (now - allowedMillis) / 1_000);

@@ -1,5 +1,6 @@
 package io.sluice.write.rebuild;
 
+import io.sluice.error.SluiceException;
 import io.sluice.write.Document;
 import io.sluice.write.message.FeedState;
 import io.sluice.write.primary.ChangeRun;
@@ -18,19 +19,26 @@ final class Landing {
     private Landing() {}
 
     /** The cursor stops before the first refusal that there is no room for. */
-    static FeedState of(FeedState before, ChangeRun run, Map<String, String> reasons, int sourceShards) {
+    static FeedState of(FeedState before, ChangeRun run, Map<String, SluiceException> reasons, int sourceShards) {
         Map<String, FeedState.Refusal> refused = new LinkedHashMap<>();
         before.refused().forEach(refusal -> refused.put(refusal.id(), refusal));
         long cursor = run.throughSeqNo();
         int taken = 0;
         for (ChangeRun.Change change : run.changes()) {
-            String reason = reasons.get(change.id());
+            SluiceException cause = reasons.get(change.id());
             Document document = change.document();
-            if (reason == null || document == null) {
+            if (cause == null || document == null) {
                 refused.remove(change.id());
             } else if (refused.size() < FeedState.mostRefusals(sourceShards) || refused.containsKey(change.id())) {
+                String reason = cause.reason();
                 String brief = reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS));
-                refused.put(change.id(), new FeedState.Refusal(change.id(), document.routing(), brief));
+                refused.put(
+                        change.id(),
+                        new FeedState.Refusal(
+                                change.id(),
+                                document.routing(),
+                                brief,
+                                cause.type().equals(FeedState.Refusal.COLLISION)));
             } else {
                 cursor = change.seqNo() - 1;
                 break;
@@ -40,7 +48,10 @@ final class Landing {
         List<FeedState.Refusal> kept = new ArrayList<>();
         for (FeedState.Refusal refusal : refused.values()) {
             boolean explained = kept.size() < Math.max(1, MOST_REASONS / sourceShards);
-            kept.add(explained ? refusal : new FeedState.Refusal(refusal.id(), refusal.routing(), null));
+            kept.add(
+                    explained
+                            ? refusal
+                            : new FeedState.Refusal(refusal.id(), refusal.routing(), null, refusal.collides()));
         }
         long left = run.left() + run.changes().size() - taken;
         return new FeedState(
@@ -48,7 +59,7 @@ final class Landing {
     }
 
     /** For a run of documents that were refused before, which is no progress. */
-    static FeedState ofRetry(FeedState before, ChangeRun run, Map<String, String> reasons, int sourceShards) {
+    static FeedState ofRetry(FeedState before, ChangeRun run, Map<String, SluiceException> reasons, int sourceShards) {
         return new FeedState(
                 before.cursor(),
                 before.done(),

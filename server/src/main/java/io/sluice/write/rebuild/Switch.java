@@ -6,6 +6,7 @@ import io.sluice.error.Failures;
 import io.sluice.write.message.FeedState;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +22,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param change what else the catalog gets at that instant, such as moved aliases
  * @param acceptsLoss whether the target may lack the documents that it has refused
+ * @param maxWait for how long a write may be held
  */
-public record Switch(Feeds.Means means, long job, BiFunction<Catalog, Parties, Catalog> change, boolean acceptsLoss) {
+public record Switch(
+        Feeds.Means means,
+        long job,
+        BiFunction<Catalog, Parties, Catalog> change,
+        boolean acceptsLoss,
+        Duration maxWait) {
+    public static final Duration DEFAULT_MAX_WAIT = Duration.ofSeconds(1);
+
     private static final long POLL_MILLIS = 2;
     private static final long REFRESH_MILLIS = 5_000;
 
@@ -46,7 +55,7 @@ public record Switch(Feeds.Means means, long job, BiFunction<Catalog, Parties, C
         Parties parties = Parties.of(means.catalog().current(), job);
         if (parties == null) return new Attempt(Result.ENDED, List.of());
         // The same steps without the hold show that all can answer, and leave little for the hold.
-        Attempt rehearsal = level(parties, ShardRequest.Feed.Aim.RETRY_AND_CATCH_UP);
+        Attempt rehearsal = level(parties, ShardRequest.Feed.Aim.RETRY_REFUSED);
         if (rehearsal.result() != Result.SWITCHED) return rehearsal;
         try {
             Parties held = hold();
@@ -69,12 +78,15 @@ public record Switch(Feeds.Means means, long job, BiFunction<Catalog, Parties, C
                 answers.stream().flatMap(fed -> fed.state().refused().stream()).toList();
         if (answers.stream().filter(ShardReply.Fed::caughtUp).count()
                 < parties.source().shards()) return new Attempt(Result.BEHIND, refused);
+        // Only now that every feed has caught up is it certain which namesakes stay.
+        if (aim == ShardRequest.Feed.Aim.CATCH_UP && refused.stream().anyMatch(FeedState.Refusal::collides))
+            return level(parties, ShardRequest.Feed.Aim.RETRY_COLLISIONS);
         if (!refused.isEmpty() && !acceptsLoss) return new Attempt(Result.REFUSED_DOCUMENTS, refused);
         CompletableFuture<Boolean> shown =
                 means.router().refresh(List.of(parties.target())).handle((_, failure) -> failure == null);
         return new Attempt(
                 means.scheduler()
-                                .completeOnTimeout(shown, false, REFRESH_MILLIS)
+                                .completeOnTimeout(shown, false, Math.max(REFRESH_MILLIS, maxWait.toMillis()))
                                 .join()
                         ? Result.SWITCHED
                         : Result.TOO_SLOW,
@@ -87,7 +99,7 @@ public record Switch(Feeds.Means means, long job, BiFunction<Catalog, Parties, C
                 catalog -> {
                     Rebuild rebuild = catalog.rebuild(job);
                     return rebuild != null && rebuild.stage() == Rebuild.Stage.BUILDING
-                            ? catalog.with(rebuild.at(Rebuild.Stage.HOLDING))
+                            ? catalog.with(rebuild.holding(maxWait.toMillis()))
                             : catalog;
                 },
                 () -> holding() != null);

@@ -79,7 +79,7 @@ class DeleteMarkersTest {
 
     @Test
     void aRebuildHoldsThoseThatHaveExpiredThroughAFailover() throws IOException {
-        Rebuild rebuild = new Rebuild(1, "u1", "other", "{}", Rebuild.Stage.BUILDING, 0);
+        Rebuild rebuild = Rebuild.begun(1, "u1", "other", "{}");
         rig.catalog.update(catalog -> catalog.with(rebuild)).join();
         each(10_000, i -> delete("old-" + i, external(9)));
         rig.pass(3 * HOUR);

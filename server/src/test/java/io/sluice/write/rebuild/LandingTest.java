@@ -2,6 +2,7 @@ package io.sluice.write.rebuild;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.error.SluiceException;
 import io.sluice.write.Document;
 import io.sluice.write.Revision;
 import io.sluice.write.message.FeedState;
@@ -19,7 +20,8 @@ class LandingTest {
                 .mapToObj(n -> new ChangeRun.Change(
                         "" + n, 2L * n, new Document("" + n, new Revision(1, 2L * n, 1), null, new byte[0]), false))
                 .toList();
-        Map<String, String> reasons = changes.stream().collect(Collectors.toMap(ChangeRun.Change::id, _ -> "unfit"));
+        Map<String, SluiceException> reasons =
+                changes.stream().collect(Collectors.toMap(ChangeRun.Change::id, _ -> SluiceException.mapping("unfit")));
         FeedState full = Landing.of(FeedState.START, new ChangeRun(changes, 298, 298, 0), reasons, 1_000);
         assertThat(full).isEqualTo(new FeedState(199, 100, 50, false, full.refused()));
         assertThat(full.refused()).hasSize(100);

@@ -68,7 +68,7 @@ public record RebuildOrder(
         if (kind != Kind.REBUILD) index = index.withClosed(true);
         Catalog next = lifecycle
                 .add(catalog, index, AliasChanges.forNewIndex(target, Json.object()))
-                .with(new Rebuild(job, sourceUuid, targetUuid, whole.aliases().toString(), Rebuild.Stage.BUILDING, 0));
+                .with(Rebuild.begun(job, sourceUuid, targetUuid, whole.aliases().toString()));
         var _ = finish(next, Objects.requireNonNull(Parties.of(next, job)), kind == Kind.REBUILD);
         return next;
     }

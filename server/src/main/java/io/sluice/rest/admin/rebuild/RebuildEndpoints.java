@@ -43,6 +43,9 @@ public final class RebuildEndpoints {
     private static final String ACTION = "indices:admin/rebuild";
     private static final long POLL_MILLIS = 100;
 
+    /** Well below the time after which a write fails. */
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+
     /** For a task to record that it has ended. Its runner may be dead. */
     private static final Duration END_PATIENCE = Duration.ofSeconds(5);
 
@@ -86,7 +89,7 @@ public final class RebuildEndpoints {
                                                 .taskId()))),
                 route("rebuild_switch")
                         .on("POST", "/{index}/_rebuild/{target}/_switch")
-                        .params("accept_data_loss")
+                        .params("accept_data_loss", "max_wait")
                         .to(request -> aside(awaited -> switchOver(request, awaited))),
                 resizing(RebuildOrder.Kind.SPLIT),
                 resizing(RebuildOrder.Kind.SHRINK));
@@ -198,6 +201,9 @@ public final class RebuildEndpoints {
     private ObjectNode switchOver(RestRequest request, BooleanSupplier awaited) {
         boolean acceptsLoss = request.flag("accept_data_loss", false);
         Duration timeout = CatalogEditor.timeout(request);
+        Duration maxWait = request.duration("max_wait", Switch.DEFAULT_MAX_WAIT);
+        if (maxWait.compareTo(Switch.DEFAULT_MAX_WAIT) < 0 || maxWait.compareTo(LONGEST_WAIT) > 0)
+            throw SluiceException.illegalArgument("[max_wait] must be from 1s to " + LONGEST_WAIT.toSeconds() + "s");
         String source = request.required("index");
         String target = request.required("target");
         Catalog catalog = Failures.await(resolver.latest());
@@ -210,8 +216,8 @@ public final class RebuildEndpoints {
                 .findFirst()
                 .orElseThrow(() -> SwitchRequest.notUnderWay(target))
                 .job();
-        var change =
-                new Switch(means, job, (latest, parties) -> RebuildOrder.finish(latest, parties, true), acceptsLoss);
+        var change = new Switch(
+                means, job, (latest, parties) -> RebuildOrder.finish(latest, parties, true), acceptsLoss, maxWait);
         List<FeedState.Refusal> leftOut = new SwitchRequest(change, health, target).carryOut(timeout, awaited);
         boolean acknowledged = Failures.await(editor.acknowledgment(timeout));
         var _ = awaitEnding(job, END_PATIENCE, awaited);

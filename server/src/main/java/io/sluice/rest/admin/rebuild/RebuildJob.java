@@ -57,16 +57,16 @@ final class RebuildJob {
         progress = RebuildProgress.decode(run.state());
     }
 
-    /** It completes {@code begun} once the target exists, or cannot. */
+    /** It completes {@code begun} once the target exists, or cannot, or the job is left to another runner. */
     ObjectNode run(CompletableFuture<Void> begun) {
         try {
             while (!passes(this::begin)) JobRun.sleep(POLL_MILLIS);
-        } catch (RuntimeException e) {
-            begun.completeExceptionally(e);
-            if (e instanceof SluiceException refusal) return failure(refusal);
-            throw e;
+        } catch (SluiceException refusal) {
+            begun.completeExceptionally(refusal);
+            return failure(refusal);
+        } finally {
+            begun.complete(null);
         }
-        begun.complete(null);
         while (!progress.switched() && parties() != null) {
             run.requireLease();
             Moment began = Moment.now(Clock.SYSTEM);
@@ -148,7 +148,12 @@ final class RebuildJob {
         if (order.kind() != RebuildOrder.Kind.REBUILD
                 && next.feeds().stream()
                         .allMatch(feed -> feed.following() && feed.refused().isEmpty())) {
-            var _ = new Switch(means, run.id(), (catalog, now) -> RebuildOrder.finish(catalog, now, false), false)
+            var _ = new Switch(
+                            means,
+                            run.id(),
+                            (catalog, now) -> RebuildOrder.finish(catalog, now, false),
+                            false,
+                            Switch.DEFAULT_MAX_WAIT)
                     .attempt();
         }
     }

@@ -63,7 +63,7 @@ record SwitchRequest(Switch change, HealthWatch health, String target) {
                     }
                     case TOO_SLOW -> {
                         obstacle =
-                                "it could not show the last writes within the second that the next may wait. Try again under less load";
+                                "it could not show the last writes for as long as the next may wait. Try again under less load, or raise max_wait";
                         pause = REST_MILLIS;
                     }
                 }
