@@ -22,6 +22,9 @@ final class SegmentProbe {
     /** While lists count for nothing, a step is planned so many times as long. */
     private static final int MOST_STRETCH = 8;
 
+    /** The farther a filter lies, the more its neighbours are scattered. So this much of the way there adds to their depth. */
+    private static final double SHARE_OF_THE_WAY = 0.25;
+
     private final Eligible segment;
     private final ListSifter sifter;
     private final SignLists lists;
@@ -101,7 +104,8 @@ final class SegmentProbe {
 
     private void read(int list) throws IOException {
         int cost = COST_OF_A_LIST + lists.open(list, sifter.centroid);
-        ListSifter.Sifted sifted = sifter.sift(segment, lists, (float) (progress / costOfADepth), fullShare);
+        float depth = (float) ((progress + SHARE_OF_THE_WAY * (spent - progress)) / costOfADepth);
+        ListSifter.Sifted sifted = sifter.sift(segment, lists, depth, fullShare);
         spent += cost;
         progress += cost * Math.min(1, sifted.eligibleShare() / fullShare);
         if (sifted.promising()) promising = (float) (progress / costOfADepth);
