@@ -39,7 +39,7 @@ One Python client sent each of 1,200 random requests (300 for the two marked) to
 | `_field_caps` | 0.8 | 1.2 |
 
 In an earlier run of 300, with Sluice just started, OpenSearch warm and a build on the same cores, Sluice was slower on 8 of 17 kinds, by up to 60%.
-`composite` and `percentiles` read one document at a time and keep no counts. Reading batches from the packed columns is the next step.
+`composite` and `percentiles` read one document at a time and keep no counts. Reading batches from the packed columns is the next step, which `composite` has [since taken](real-shop-programs.md#speed).
 
 ## What the comparison showed
 

@@ -26,7 +26,7 @@ public final class Dice {
     }
 
     /** One name, with its options as for {@link #object}. */
-    static ObjectNode clause(String name, Object... options) {
+    public static ObjectNode clause(String name, Object... options) {
         return object(name, object(options));
     }
 

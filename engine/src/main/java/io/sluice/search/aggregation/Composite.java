@@ -12,6 +12,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
+import io.sluice.search.column.MatchBatch;
+import org.apache.lucene.internal.hppc.LongObjectHashMap;
 import java.util.TreeMap;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Composite implements Aggregation {
     private static final int MAX_SOURCES = 64;
+    private static final int MAX_KNOWN_CODES = 16_384;
     private static final int STEPS_A_BEAT = 1 << 16;
 
     private final List<CompositePart> parts;
@@ -60,7 +64,7 @@ final class Composite implements Aggregation {
         for (int i = 0; i < start.length; i++)
             start[i] = parts.get(i).keyIn(Objects.requireNonNull(after), columns.get(i));
         Aggregations.Bound bound = children.bind(scope);
-        return segment -> new Combiner(columns, segment, start, bound.open(segment), scope.pulse());
+        return segment -> new Combiner(columns, segment, start, bound.open(segment), scope);
     }
 
     /** By so many of their first parts. */
@@ -85,6 +89,11 @@ final class Composite implements Aggregation {
         /** The ordinals of a first keyword that are known to be off the page of the first tally. Most documents have one. */
         private final BitSet offThePage = new BitSet();
 
+        private final CompositeCodes codes;
+        /** Where the first document with a code went. A key that is off the page stays off it, so its bucket does no harm. */
+        private final LongObjectHashMap<Optional<TallyBucket>> byCode = new LongObjectHashMap<>();
+
+        private @Nullable TallyBucket lastFilled;
         private @Nullable Tally first;
         private int steps;
 
@@ -93,12 +102,13 @@ final class Composite implements Aggregation {
                 LeafReaderContext segment,
                 @Nullable Object[] start,
                 Aggregations.Filler filler,
-                Runnable pulse)
+                Scope scope)
                 throws IOException {
             this.columns = columns;
             this.start = start;
             this.filler = filler;
-            this.pulse = pulse;
+            this.pulse = scope.pulse();
+            this.codes = new CompositeCodes(parts, columns, scope, segment);
             for (Column column : columns) {
                 cursors.add(column.open(segment));
                 values.add(new ArrayList<>());
@@ -112,6 +122,26 @@ final class Composite implements Aggregation {
                 if (!read(i, doc, (FirstKeys) tally)) return;
             }
             combine(0, doc, (FirstKeys) tally);
+        }
+
+        @Override
+        public boolean tookAll(MatchBatch batch, Tally tally) throws IOException {
+            if (first == null) first = tally;
+            long[] found = tally.equals(first) && byCode.size() < MAX_KNOWN_CODES ? codes.of(batch) : null;
+            if (found == null) return false;
+            int[] docs = batch.docs();
+            for (int i = 0; i < batch.size(); i++) {
+                Optional<TallyBucket> known = byCode.get(found[i]);
+                if (known == null) collectAndRemember(docs[i], found[i], tally);
+                else if (known.isPresent()) filler.collect(docs[i], known.get());
+            }
+            return true;
+        }
+
+        private void collectAndRemember(int doc, long code, Tally tally) throws IOException {
+            lastFilled = null;
+            collect(doc, tally);
+            if (code != CompositeCodes.UNKNOWN) byCode.put(code, Optional.ofNullable(lastFilled));
         }
 
         /** Returns whether the document has any key of that part that may matter. */
@@ -148,8 +178,12 @@ final class Composite implements Aggregation {
                 if (++steps % STEPS_A_BEAT == 0) pulse.run();
                 key[part] = keys.get(i);
                 if (isOff(page, part + 1)) continue;
-                if (part + 1 < key.length) combine(part + 1, doc, page);
-                else filler.collect(doc, page.bucket(key));
+                if (part + 1 < key.length) {
+                    combine(part + 1, doc, page);
+                } else {
+                    lastFilled = page.bucket(key);
+                    filler.collect(doc, lastFilled);
+                }
             }
         }
     }

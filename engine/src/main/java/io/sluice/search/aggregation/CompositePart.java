@@ -57,6 +57,11 @@ final class CompositePart {
         return grid == null ? source.column(scope) : source.numbers(scope);
     }
 
+    /** Equal for the numbers that have one key. */
+    double stepOf(double value, NumberColumn numbers) {
+        return grid == null ? value : grid.stepOf(value, numbers::round);
+    }
+
     /** That of a document's next value. */
     Object nextKey(Column column, Column.Cursor values) throws IOException {
         if (grid == null) return values.nextKey();
@@ -64,7 +69,7 @@ final class CompositePart {
         if (!Double.isFinite(value))
             throw SluiceException.illegalArgument("[composite] has no bucket for a script's " + value);
         NumberColumn numbers = (NumberColumn) column;
-        double key = grid.keyOf(grid.stepOf(value, numbers::round));
+        double key = grid.keyOf(stepOf(value, numbers));
         numbers.requireClearSide(value, key);
         return Scalars.key(key);
     }

@@ -147,6 +147,11 @@ final class NumberColumn implements Column {
             return batch.size();
         }
 
+        /** As {@link #readAll}. True if each document has one value of its own, so that they are in the batch's order. */
+        boolean readOneForEach(MatchBatch batch) throws IOException {
+            return missing == null && readAll(batch) == batch.size();
+        }
+
         private int readFromFile(MatchBatch batch) throws IOException {
             values();
             if (single == null) return -1;
