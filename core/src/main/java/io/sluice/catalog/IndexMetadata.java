@@ -133,6 +133,10 @@ public record IndexMetadata(
         return with(new Definition(mappingVersion() + 1, settings(), next));
     }
 
+    public IndexMetadata withReplicas(int next) {
+        return new IndexMetadata(name, uuid, createdMillis, shards, next, refreshMillis, definition, aliases);
+    }
+
     public IndexMetadata withAliases(ObjectNode next) {
         return new IndexMetadata(name, uuid, createdMillis, shards, replicas, refreshMillis, definition, next);
     }

@@ -4,6 +4,7 @@ import io.sluice.blob.Chores;
 import io.sluice.blob.Priority;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.DefinitionCleanup;
+import io.sluice.catalog.ReplicaRange;
 import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
 import io.sluice.membership.Participant;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 record Housekeeping(NodeContext node, Participant cluster, CatalogService catalog, Replication replication) {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
     private static final long DISK_EVERY_MILLIS = 2_000;
+    private static final long REPLICAS_EVERY_MILLIS = 2_000;
     private static final long METRICS_EVERY_MILLIS = 1_000;
 
     void tendDisk(ShardDisk disk, LuceneHost host, StatusBoard status) {
@@ -61,6 +63,17 @@ record Housekeeping(NodeContext node, Participant cluster, CatalogService catalo
                     .flatMap(index -> index.shardIds().stream())
                     .toList());
             chores.run("definitions", definitions::sweep);
+        }
+    }
+
+    /** A node that is draining or briefly absent still counts, so that a restart changes no index. */
+    void tendReplicas() {
+        while (true) {
+            node.fibers().sleep(REPLICAS_EVERY_MILLIS);
+            int nodes = (int) cluster.layout().nodes().values().stream().filter(member -> !member.searchOnly()).count();
+            if (!cluster.isController() || nodes == 0 || ReplicaRange.refitted(catalog.current(), nodes).isEmpty()) continue;
+            // If it fails, the next round tries again.
+            node.fibers().waitFor(catalog.update(latest -> latest.withAll(ReplicaRange.refitted(latest, nodes))), Fibers.FOREVER);
         }
     }
 

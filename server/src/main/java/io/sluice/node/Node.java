@@ -266,6 +266,7 @@ final class Node {
         fibers.start(() -> status.keepCurrent(replication, load, cluster::statusChanged));
         fibers.start(() -> chores.tendDisk(disk, host, status));
         fibers.start(chores::tendBucket);
+        fibers.start(chores::tendReplicas);
         Thread.startVirtualThread(() -> jobs.tend(cluster::isController));
         fibers.start(() -> snapshots.tend(cluster::isController, context.cleanupGraceMillis()));
         ConditionWatch conditions = new ConditionWatch(fibers, bucket, transport, cluster);

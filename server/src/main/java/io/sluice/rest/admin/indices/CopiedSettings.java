@@ -2,6 +2,7 @@ package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.source.Wildcards;
+import io.sluice.catalog.ReplicaRange;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -107,7 +108,7 @@ final class CopiedSettings {
         return Stream.of(
                 new Setting("replication.type", "SEGMENT", false, Setting.only("SEGMENT", "DOCUMENT")),
                 new Setting("translog.durability", "request", true, Setting.only("request", "async")),
-                new Setting("auto_expand_replicas", "false", true, CopiedSettings::checkReplicaRange),
+                new Setting(ReplicaRange.SETTING, "false", true, CopiedSettings::checkReplicaRange),
                 new Setting(
                         "codec",
                         "default",
@@ -140,7 +141,7 @@ final class CopiedSettings {
 
     private static void checkReplicaRange(String name, JsonNode value) {
         String text = Bodies.scalar(value, name);
-        if (!text.matches("false|\\d{1,9}-(\\d{1,9}|all)"))
+        if (!text.equals("false") && ReplicaRange.parse(text) == null)
             throw Setting.badValue(name, text, "must be false, or a range such as 0-1");
     }
 }

@@ -8,6 +8,7 @@ import io.sluice.search.insight.SlowLog;
 import io.sluice.snapshot.SnapshotSchedule;
 import io.sluice.source.Wildcards;
 import java.time.Duration;
+import io.sluice.catalog.ReplicaRange;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -33,7 +34,7 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
     private static final List<Setting> HONOURED = List.of(
             new Setting(SHARDS, "1", false, between(1, IndexMetadata.MAX_SHARDS)),
             new Setting(ROUTING_SHARDS, null, false, between(1, ANY)),
-            new Setting(REPLICAS, "1", true, between(0, 1000)),
+            new Setting(REPLICAS, "1", true, between(0, ReplicaRange.MAX_REPLICAS)),
             new Setting(REFRESH, "1s", true, Setting::checkRefresh),
             new Setting(IndexMetadata.GC_DELETES, IndexMetadata.DEFAULT_GC_DELETES, true, Setting::checkNotNegative),
             new Setting(IndexMetadata.HISTORY_RETENTION, "-1", true, offOr(lasting("1s", "31d"))),
