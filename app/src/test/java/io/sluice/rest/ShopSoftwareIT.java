@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -82,6 +83,32 @@ class ShopSoftwareIT {
         assertThat(search("goods,other", "{'query': {'bool': {'must_not': {'prefix': {'_index': 'go'}}}}}")
                         .findValuesAsText("_id"))
                 .containsExactly("x");
+    }
+
+    @Test
+    void anIndexThatDoesNotFitTheQueryIsLeftOutOnlyOnRequest() {
+        call("PUT", "/coded/_doc/x", "{'brand': 5}").ok();
+        String body = "{'query': {'match': {'brand': 'b'}}}";
+        assertRefused(call("POST", "/coded,goods/_search", body), "not a number");
+        assertRefused(call("POST", "/coded/_search?allow_partial_search_results=true", body), "not a number");
+
+        JsonNode found = call("POST", "/coded,goods/_search?allow_partial_search_results=true", body).ok();
+        assertThat(found.findValuesAsText("_id")).containsExactly("3");
+        assertThat(found.at("/_shards/failures").findValuesAsText("index")).containsExactly("coded");
+    }
+
+    @Test
+    void replicasFollowTheNumberOfNodesWithinTheirRange() {
+        call("PUT", "/spread", "{'settings': {'number_of_replicas': 0, 'auto_expand_replicas': '0-all'}}").ok();
+        awaitReplicas("spread", 1);
+        call("PUT", "/spread/_settings", "{'auto_expand_replicas': '0-0'}").ok();
+        awaitReplicas("spread", 0);
+        assertRefused(call("PUT", "/spread/_settings", "{'auto_expand_replicas': '2-1'}"), "a range such as");
+    }
+
+    private static void awaitReplicas(String index, int count) {
+        eventually(() -> assertThat(CLUSTER.get("/" + index + "/_settings").ok().findValuesAsText("number_of_replicas"))
+                .containsExactly(Integer.toString(count)));
     }
 
     @Test

@@ -55,6 +55,10 @@ public record Gathered(
         return new Gathered(total, maxScore, page, aggregations, renewed, missing, timedOut);
     }
 
+    public Gathered withMissing(List<Missing> all) {
+        return new Gathered(total, maxScore, page, aggregations, sources, all, timedOut);
+    }
+
     public Gathered withPage(List<Hit> fetched) {
         return new Gathered(total, maxScore, fetched, aggregations, sources, missing, timedOut);
     }
