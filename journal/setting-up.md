@@ -44,7 +44,7 @@ A first write used to be tried on an empty mapping, so that a refused one create
 | `and` and phrase queries over 25 chains with the new filters | 600 | No further hit. Three failed, from a fault with phrases that start with a stop word, which had nothing to do with the filters |
 | Random templates of all kinds, and the indices made of them | 498 | One: a request's alias literally named `{index}-al` hides the template's there |
 
-ICU was not compared, since that OpenSearch has no such plugin. There is no `phonetic`: Lucene's module for it was not to be had in our version.
+ICU was not compared, since that OpenSearch has no such plugin. `phonetic` came [later](real-shop-programs.md#choices).
 
 ## Wrong guesses
 

@@ -92,14 +92,16 @@ class ShopSoftwareIT {
         assertRefused(call("POST", "/coded,goods/_search", body), "not a number");
         assertRefused(call("POST", "/coded/_search?allow_partial_search_results=true", body), "not a number");
 
-        JsonNode found = call("POST", "/coded,goods/_search?allow_partial_search_results=true", body).ok();
+        JsonNode found = call("POST", "/coded,goods/_search?allow_partial_search_results=true", body)
+                .ok();
         assertThat(found.findValuesAsText("_id")).containsExactly("3");
         assertThat(found.at("/_shards/failures").findValuesAsText("index")).containsExactly("coded");
     }
 
     @Test
     void replicasFollowTheNumberOfNodesWithinTheirRange() {
-        call("PUT", "/spread", "{'settings': {'number_of_replicas': 0, 'auto_expand_replicas': '0-all'}}").ok();
+        call("PUT", "/spread", "{'settings': {'number_of_replicas': 0, 'auto_expand_replicas': '0-all'}}")
+                .ok();
         awaitReplicas("spread", 1);
         call("PUT", "/spread/_settings", "{'auto_expand_replicas': '0-0'}").ok();
         awaitReplicas("spread", 0);

@@ -17,7 +17,9 @@ public record ReplicaRange(int least, int most) {
         Matcher bounds = FORM.matcher(text);
         if (!bounds.matches()) return null;
         int least = Integer.parseInt(bounds.group(1));
-        int most = bounds.group(2).equals("all") ? MAX_REPLICAS : Math.min(MAX_REPLICAS, Integer.parseInt(bounds.group(2)));
+        int most = bounds.group(2).equals("all")
+                ? MAX_REPLICAS
+                : Math.min(MAX_REPLICAS, Integer.parseInt(bounds.group(2)));
         return least <= most ? new ReplicaRange(least, most) : null;
     }
 
@@ -30,7 +32,9 @@ public record ReplicaRange(int least, int most) {
     }
 
     private static int replicasFor(IndexMetadata index, int nodes) {
-        ReplicaRange range = index.definition().damage() != null ? null : parse(index.settings().path(SETTING).asText());
+        ReplicaRange range = index.definition().damage() != null
+                ? null
+                : parse(index.settings().path(SETTING).asText());
         return range == null ? index.replicas() : Math.clamp(nodes - 1, range.least, range.most);
     }
 }

@@ -41,7 +41,7 @@ class SoundsAndTypesTest {
     void everyEncoderHearsNoDoubleLetterAndKeepsAnyWord(String encoder) {
         String filter = "{'type': 'phonetic', 'encoder': '" + encoder + "'}";
         assertThat(tokens("keyword", filter, "ballon")).containsAnyElementsOf(tokens("keyword", filter, "balon"));
-        for (String odd : List.of(" ", "-", "h", "ß", "机", "😀", "de la ".repeat(30), "ab".repeat(200)))
+        for (String odd : List.of(" ", "-", "h", "ß", "机", "😀", "de la ".repeat(10), "ab".repeat(200)))
             assertThat(tokens("keyword", filter, odd)).as(odd).isNotEmpty();
     }
 

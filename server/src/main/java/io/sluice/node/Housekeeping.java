@@ -70,10 +70,17 @@ record Housekeeping(NodeContext node, Participant cluster, CatalogService catalo
     void tendReplicas() {
         while (true) {
             node.fibers().sleep(REPLICAS_EVERY_MILLIS);
-            int nodes = (int) cluster.layout().nodes().values().stream().filter(member -> !member.searchOnly()).count();
-            if (!cluster.isController() || nodes == 0 || ReplicaRange.refitted(catalog.current(), nodes).isEmpty()) continue;
+            int nodes = (int) cluster.layout().nodes().values().stream()
+                    .filter(member -> !member.searchOnly())
+                    .count();
+            if (!cluster.isController()
+                    || nodes == 0
+                    || ReplicaRange.refitted(catalog.current(), nodes).isEmpty()) continue;
             // If it fails, the next round tries again.
-            node.fibers().waitFor(catalog.update(latest -> latest.withAll(ReplicaRange.refitted(latest, nodes))), Fibers.FOREVER);
+            node.fibers()
+                    .waitFor(
+                            catalog.update(latest -> latest.withAll(ReplicaRange.refitted(latest, nodes))),
+                            Fibers.FOREVER);
         }
     }
 

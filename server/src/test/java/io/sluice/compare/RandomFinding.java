@@ -8,11 +8,11 @@ import java.util.List;
 /** Small listings, and searches of them with suggesters, likeness, names, rescoring, features, decay by distance and other similarities. */
 final class RandomFinding {
     static final String MAPPINGS = """
-            {"properties": {
+            {"_source": {"excludes": ["cost"]}, "properties": {"cost": {"type": "integer"},
               "n": {"type": "integer"}, "price": {"type": "integer"}, "at": {"type": "date"}, "place": {"type": "geo_point"},
               "title": {"type": "text", "similarity": "flat", "fields": {
                 "grams": {"type": "text", "analyzer": "grams"}, "back": {"type": "text", "analyzer": "back"}}},
-              "about": {"type": "text"}, "note": {"type": "text", "similarity": "boolean"}, "tags": {"type": "keyword"},
+              "about": {"type": "text"}, "note": {"type": "text", "similarity": "boolean", "fielddata": true}, "tags": {"type": "keyword"},
               "sales": {"type": "rank_feature"}, "delay": {"type": "rank_feature", "positive_score_impact": false},
               "clicks": {"type": "rank_features"}, "hint": {"type": "completion"},
               "offers": {"type": "nested", "properties": {"size": {"type": "integer"}, "label": {"type": "text", "similarity": "BM25"}}}}}""";
@@ -45,6 +45,8 @@ final class RandomFinding {
     ObjectNode listing(int n) {
         return object(
                 "n",
+                n,
+                "cost",
                 n,
                 "price",
                 dice.between(1, 200),
@@ -81,7 +83,7 @@ final class RandomFinding {
     }
 
     ObjectNode search() {
-        return switch (dice.between(0, 8)) {
+        return switch (dice.between(0, 10)) {
             case 0 ->
                 object(
                         "suggest",
@@ -100,6 +102,15 @@ final class RandomFinding {
                         dice.maybe(object("p", object("max", object("field", "price")))),
                         "suggest",
                         object("text", typed(), "b", object("phrase", phrase())));
+            case 9 ->
+                object(
+                        "query",
+                        dice.pick(
+                                span(2), withCutoff(), polygon(), formula(), Dice.clause("prefix", "_index", "comp")));
+            case 10 ->
+                object(
+                        "sort", List.of(object("note", dice.pick("asc", "desc")), "n"),
+                        "aggs", object("words", Dice.clause("terms", "field", "note", "size", WORDS.size())));
             case 6 -> completion();
             case 7 -> aggregated();
             case 3 -> object("query", alike());
@@ -320,6 +331,57 @@ final class RandomFinding {
                 dice.maybe(List.of(word())),
                 "min_word_length",
                 dice.maybe(5));
+    }
+
+    private ObjectNode span(int depth) {
+        if (depth == 0) return Dice.clause("span_term", "about", word());
+        List<ObjectNode> clauses = List.of(span(depth - 1), span(0));
+        return dice.pick(
+                Dice.clause("span_or", "clauses", clauses),
+                Dice.clause("span_near", "clauses", clauses, "slop", dice.between(0, 3), "in_order", dice.oneIn(2)),
+                Dice.clause("span_first", "match", clauses.getFirst(), "end", dice.between(1, 6)));
+    }
+
+    private ObjectNode withCutoff() {
+        return Dice.on(
+                "match",
+                "title",
+                "query",
+                words(1, 4),
+                "cutoff_frequency",
+                dice.pick(0.15, 0.2, 6),
+                "operator",
+                dice.maybe("and"),
+                "minimum_should_match",
+                dice.maybe("100%", "-1"));
+    }
+
+    /** Its corners lie off the grid of the listings' places. */
+    private ObjectNode polygon() {
+        return Dice.on("geo_polygon", "place", "points", dice.some(3, 3, () -> place().replace(",", "137,") + "71"));
+    }
+
+    private ObjectNode formula() {
+        return Dice.clause(
+                "script", "script", object("lang", "expression", "source", expression(3), "params", object("p", 7)));
+    }
+
+    private String expression(int depth) {
+        if (depth == 0) return dice.pick("doc['price'].value", "doc['n']", "doc['at'].empty", "p", "50", "0.5", "0");
+        return dice.pick(
+                        "%s + %s",
+                        "%s - %s",
+                        "%s < %s",
+                        "%s == %s",
+                        "%s && %s",
+                        "%s || %s",
+                        "(%s)",
+                        "!%s",
+                        "%s / 2",
+                        "%s %% 3",
+                        "%s ? %s : 0",
+                        "min(%s, %s)")
+                .formatted(expression(depth - 1), expression(depth - 1));
     }
 
     private ObjectNode rescore() {

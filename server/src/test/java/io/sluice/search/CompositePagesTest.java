@@ -23,10 +23,16 @@ class CompositePagesTest {
         Map<String, Integer> expected = new HashMap<>();
         try (var rig = new SearchRig(root, 1)) {
             for (int n = 0; n < 6_000; n++) {
-                List<String> tags = random.ints(random.nextInt(3), 0, 30).distinct().mapToObj(tag -> "t" + tag).toList();
+                List<String> tags = random.ints(random.nextInt(3), 0, 30)
+                        .distinct()
+                        .mapToObj(tag -> "t" + tag)
+                        .toList();
                 int price = random.nextInt(100);
-                rig.shards.getFirst().put("" + n, object("tags", tags, "price", price).toString());
-                for (String tag : tags.isEmpty() ? List.of("null") : tags) expected.merge(tag + " " + price / 10 * 10, 1, Integer::sum);
+                rig.shards
+                        .getFirst()
+                        .put("" + n, object("tags", tags, "price", price).toString());
+                for (String tag : tags.isEmpty() ? List.of("null") : tags)
+                    expected.merge(tag + " " + price / 10 * 10, 1, Integer::sum);
             }
             rig.publish();
             ObjectNode tag = object("tag", clause("terms", "field", "tags", "missing_bucket", true));
@@ -44,12 +50,19 @@ class CompositePagesTest {
             ObjectNode composite = clause("composite", "size", 17, "sources", sources, "after", after)
                     .set("aggs", object("prices", clause("value_count", "field", "price")));
             JsonNode page = rig.node("client")
-                    .request("search", "", object("size", 0, "aggs", object("page", composite)).toString())
+                    .request(
+                            "search",
+                            "",
+                            object("size", 0, "aggs", object("page", composite)).toString())
                     .at("/aggregations/page");
             for (JsonNode bucket : page.path("buckets")) {
                 int documents = bucket.path("doc_count").asInt();
                 assertThat(bucket.at("/prices/value").asInt()).isEqualTo(documents);
-                counts.merge(bucket.at("/key/tag").asText() + " " + bucket.at("/key/price").asInt(), documents, Integer::sum);
+                counts.merge(
+                        bucket.at("/key/tag").asText() + " "
+                                + bucket.at("/key/price").asInt(),
+                        documents,
+                        Integer::sum);
             }
             after = page.get("after_key");
         } while (after != null);

@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
 /** {@code phonetic}: the codes for how a word sounds, all at its position. A word that has no code stays as it is. */
 final class PhoneticFilter extends TokenFilter {
     /** Nobody says a longer word, and some encoders take the square of its length. */
-    private static final int MAX_WORD_LENGTH = 255;
+    private static final int MAX_WORD_LENGTH = 64;
+
+    /** It was measured at about 20 microseconds. */
+    private static final int BEIDER_MORSE_STEPS_FOR_A_CHARACTER = 800;
 
     private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
     private final PositionIncrementAttribute increment = addAttribute(PositionIncrementAttribute.class);
@@ -93,8 +96,10 @@ final class PhoneticFilter extends TokenFilter {
                     "languageset", "may name only " + known.stream().sorted().toList());
         var engine = new PhoneticEngine(names, rules, true);
         var languages = Languages.LanguageSet.from(Set.copyOf(given));
-        return word ->
-                Stream.of((given.isEmpty() ? engine.encode(word) : engine.encode(word, languages)).split("[()|-]"));
+        return word -> {
+            Meter.current().addSteps((long) BEIDER_MORSE_STEPS_FOR_A_CHARACTER * word.length());
+            return Stream.of((given.isEmpty() ? engine.encode(word) : engine.encode(word, languages)).split("[()|-]"));
+        };
     }
 
     @Override

@@ -54,7 +54,8 @@ final class FoundDocsQuery extends Query implements Accountable {
                 int place = Arrays.binarySearch(docs, segment.docBase + doc);
                 return place < 0
                         ? Explanation.noMatch("not among the nearest in [" + field + "]")
-                        : Explanation.match(boost * scores[place], "among the nearest in [" + field + "]");
+                        : Explanation.match(
+                                boost * scores[place], "within top k: among the nearest in [" + field + "]");
             }
 
             @Override

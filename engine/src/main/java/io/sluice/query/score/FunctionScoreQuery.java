@@ -135,8 +135,8 @@ public final class FunctionScoreQuery extends Query {
                 Explanation detail = inner.explain(segment, doc);
                 Scorer scorer = scorer(segment);
                 if (scorer == null || scorer.iterator().advance(doc) != doc)
-                    return Explanation.noMatch("function score", detail);
-                return Explanation.match(scorer.score(), "function score", detail);
+                    return Explanation.noMatch("function score by " + scoring.functionNames(), detail);
+                return Explanation.match(scorer.score(), "function score by " + scoring.functionNames(), detail);
             }
 
             // With a minimum, what matches depends on scores, and so on the other segments.

@@ -10,6 +10,20 @@ public record Scoring(List<Part> parts, Fold fold, Blend blend, float maxFactor)
     /** A function, for the documents that match the filter. */
     public record Part(@Nullable Query filter, ScoreFunction function, float weight) {}
 
+    /** For an explanation. */
+    List<String> functionNames() {
+        return parts.stream()
+                .map(part -> switch (part.function()) {
+                    case ScoreFunction.Scripted _ -> "script_score";
+                    case ScoreFunction.FieldValue _ -> "field_value_factor";
+                    case ScoreFunction.Decay _, DistanceDecay _ -> "decay";
+                    case RandomScore _ -> "random_score";
+                    case VectorScore _ -> "knn_score";
+                    default -> "weight";
+                })
+                .toList();
+    }
+
     public enum Fold {
         MULTIPLY,
         SUM,

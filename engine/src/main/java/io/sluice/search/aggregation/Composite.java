@@ -5,6 +5,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.search.column.MatchBatch;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,10 +14,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import io.sluice.search.column.MatchBatch;
-import org.apache.lucene.internal.hppc.LongObjectHashMap;
 import java.util.TreeMap;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.internal.hppc.LongObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -35,11 +35,12 @@ final class CompositeCodes {
     CompositeCodes(List<CompositePart> sources, List<Column> columns, Scope scope, LeafReaderContext segment) {
         bitsEach = Math.min(Integer.SIZE, (Long.SIZE - 1) / sources.size());
         for (int i = 0; i < sources.size() && sources.size() <= MAX_PARTS; i++) {
-            parts.add(switch (columns.get(i)) {
-                case KeywordColumn keywords -> new Keywords(keywords.packed(scope), segment, i * bitsEach);
-                case NumberColumn numbers -> numbers(sources.get(i), numbers, segment, i * bitsEach);
-                default -> _ -> false;
-            });
+            parts.add(
+                    switch (columns.get(i)) {
+                        case KeywordColumn keywords -> new Keywords(keywords.packed(scope), segment, i * bitsEach);
+                        case NumberColumn numbers -> numbers(sources.get(i), numbers, segment, i * bitsEach);
+                        default -> _ -> false;
+                    });
         }
     }
 

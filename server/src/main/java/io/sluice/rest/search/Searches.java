@@ -80,9 +80,10 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
         AnswerStyle style = parameters.style(body.request(), countOnly);
         SearchRequest.PointInTime pointInTime = body.request().pointInTime();
         return new RetriedSearch(this, parameters, body, search -> {
-            if (pointInTime == null) return UnfitIndices.leftOutOf(search, part -> service.answers().to(part, style));
+            if (pointInTime == null)
+                return UnfitIndices.leftOutOf(search, part -> service.answers().to(part, style));
             CompletableFuture<Answer> answer = service.answers().to(search, style);
-                answer.whenComplete((_, _) -> service.fixedViews().endSearch(pointInTime.id()));
+            answer.whenComplete((_, _) -> service.fixedViews().endSearch(pointInTime.id()));
             return answer;
         });
     }

@@ -35,7 +35,9 @@ final class UnfitIndices {
         if (!search.allowPartial()) return whole;
         return Cancellable.recover(
                 whole,
-                failure -> isMisfit(failure) ? new UnfitIndices(search, runner).answer(failure) : CompletableFuture.failedFuture(failure));
+                failure -> isMisfit(failure)
+                        ? new UnfitIndices(search, runner).answer(failure)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private static boolean isMisfit(Throwable failure) {
@@ -43,7 +45,8 @@ final class UnfitIndices {
     }
 
     private CompletableFuture<Answer> answer(Throwable failure) {
-        List<IndexRef> indices = search.shards().stream().map(ShardRef::index).distinct().toList();
+        List<IndexRef> indices =
+                search.shards().stream().map(ShardRef::index).distinct().toList();
         if (indices.size() < 2) return CompletableFuture.failedFuture(failure);
         CompletableFuture<Boolean> tried = CompletableFuture.completedFuture(true);
         for (IndexRef index : indices) tried = Cancellable.then(tried, _ -> fits(index));
@@ -51,11 +54,15 @@ final class UnfitIndices {
                 tried,
                 _ -> causes.isEmpty() || causes.size() == indices.size()
                         ? CompletableFuture.failedFuture(failure)
-                        : Cancellable.map(runner.apply(among(shard -> !causes.containsKey(shard.index()))), this::withFailures));
+                        : Cancellable.map(
+                                runner.apply(among(shard -> !causes.containsKey(shard.index()))), this::withFailures));
     }
 
     private CompletableFuture<Boolean> fits(IndexRef index) {
-        ShardRef first = search.shards().stream().filter(shard -> shard.index().equals(index)).findFirst().orElseThrow();
+        ShardRef first = search.shards().stream()
+                .filter(shard -> shard.index().equals(index))
+                .findFirst()
+                .orElseThrow();
         return Cancellable.recover(Cancellable.map(runner.apply(among(first::equals)), _ -> true), failure -> {
             if (!isMisfit(failure)) return CompletableFuture.failedFuture(failure);
             causes.put(index, Errors.explain(failure));
@@ -66,9 +73,11 @@ final class UnfitIndices {
     private Search among(Predicate<ShardRef> wanted) {
         List<ShardRef> shards = new ArrayList<>();
         for (ShardRef shard : search.shards()) {
-            if (wanted.test(shard)) shards.add(new ShardRef(shard.index(), shard.number(), shards.size(), shard.minSeqNo(), shard.pin()));
+            if (wanted.test(shard))
+                shards.add(new ShardRef(shard.index(), shard.number(), shards.size(), shard.minSeqNo(), shard.pin()));
         }
-        return new Search(search.task(), shards, search.preference(), true, search.timeout(), search.started(), search.memory());
+        return new Search(
+                search.task(), shards, search.preference(), true, search.timeout(), search.started(), search.memory());
     }
 
     private Answer withFailures(Answer rest) {
@@ -77,6 +86,12 @@ final class UnfitIndices {
             SluiceException cause = causes.get(shard.index());
             if (cause != null) missing.add(new Gathered.Missing(shard, cause));
         }
-        return new Answer(rest.search(), rest.gathered().withMissing(missing), rest.style(), rest.schemas(), rest.catalog(), null);
+        return new Answer(
+                rest.search(),
+                rest.gathered().withMissing(missing),
+                rest.style(),
+                rest.schemas(),
+                rest.catalog(),
+                null);
     }
 }

@@ -1,8 +1,8 @@
 package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.source.Wildcards;
 import io.sluice.catalog.ReplicaRange;
+import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;

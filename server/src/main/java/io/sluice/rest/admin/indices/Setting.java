@@ -2,13 +2,13 @@ package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.ReplicaRange;
 import io.sluice.error.SluiceException;
 import io.sluice.json.TimeValues;
 import io.sluice.search.insight.SlowLog;
 import io.sluice.snapshot.SnapshotSchedule;
 import io.sluice.source.Wildcards;
 import java.time.Duration;
-import io.sluice.catalog.ReplicaRange;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
