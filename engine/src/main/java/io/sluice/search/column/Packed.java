@@ -17,6 +17,7 @@ final class Packed {
     private static final int LINE_BYTES = 64;
     private static final int MAX_LINES_PER_READ = 4;
     private static final int MAX_READS_PER_LINE = 8;
+    private static final int CODES_AT_ONCE = 128;
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final byte[][] pages;
@@ -194,6 +195,7 @@ final class Packed {
 
     /** Keeps the positions whose code is from {@code least} to {@code least + span}, and returns how many they are. */
     int keep(int[] positions, int size, long least, long span) {
+        if (areScattered(positions, size)) return keepScattered(positions, size, least, span);
         int kept = 0;
         for (int from = 0, to; from < size; from = to) {
             to = endOfPage(positions, from, size);
@@ -202,7 +204,27 @@ final class Packed {
         return kept;
     }
 
-    /** The same for a window that begins at a whole word. If it returns false, it has done nothing. */
+    /** Work that waits for a read takes the processor's room for further reads, so the codes are read in a loop of their own. */
+    private int keepScattered(int[] positions, int size, long least, long span) {
+        long[] codes = new long[Math.min(size, CODES_AT_ONCE)];
+        int kept = 0;
+        for (int from = 0; from < size; from += codes.length) {
+            int count = Math.min(codes.length, size - from);
+            for (int i = 0; i < count; i++) codes[i] = get(positions[from + i]);
+            for (int i = 0; i < count; i++) {
+                positions[kept] = positions[from + i];
+                kept += oneIfAtMost(codes[i] - least, span);
+            }
+        }
+        return kept;
+    }
+
+    /** Both are unsigned. Codes come in no order, so a branch could not be predicted. */
+    private static int oneIfAtMost(long value, long most) {
+        return (int) (((most | ~value) & ((most ^ value) | ~(most - value))) >>> 63);
+    }
+
+    /** As {@link #keep(int[], int, long, long)}, for a window that begins at a whole word. If it returns false, it has done nothing. */
     boolean keep(FixedBitSet window, int first, long least, long span) {
         if (!takesWhole(window, first)) return false;
         CodeLanes.keep(
@@ -223,8 +245,7 @@ final class Packed {
             int position = positions[i];
             long above = (read(page, position, width) & low) - least;
             positions[kept] = position;
-            // One unless the unsigned span - above borrows. Codes come in no order, so a branch could not be predicted.
-            kept += (int) (((span | ~above) & ((span ^ above) | ~(span - above))) >>> 63);
+            kept += oneIfAtMost(above, span);
         }
         return kept;
     }

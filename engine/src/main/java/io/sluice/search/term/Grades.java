@@ -1,7 +1,9 @@
 package io.sluice.search.term;
 
 import io.sluice.search.column.PackedNumbers;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRefBuilder;
 
@@ -34,6 +36,7 @@ public final class Grades {
     public Grades(PostingList docs, PackedNumbers column) {
         this.floors = floors(sample(docs, column));
         this.grades = new byte[FixedBitSet.bits2words(docs.size()) * Long.SIZE];
+        List<long[]> tree = treeOf(floors);
         IntsRefBuilder some = new IntsRefBuilder();
         long[] codes = new long[Math.min(Desk.SIZE, docs.size())];
         for (int first = 0; first < docs.size(); first += codes.length) {
@@ -42,28 +45,30 @@ public final class Grades {
             int[] each = some.ints();
             // Apart from the rest, so that the cache misses overlap.
             for (int i = 0; i < some.length(); i++) codes[i] = column.codeOf(each[i]);
-            grade(column, codes, some.length(), first);
+            grade(column, tree, codes, some.length(), first);
         }
     }
 
-    /** All take each step of the bisection together, so that none waits for its last. */
-    private void grade(PackedNumbers column, long[] codes, int count, int first) {
+    /** The floors in levels, of which each has every so many of the next. The last node of each is filled up with the greatest number. */
+    private static List<long[]> treeOf(long[] floors) {
+        List<long[]> levels = new ArrayList<>();
+        for (int stride = 1; stride < floors.length; stride *= PostingLanes.BRANCHES) {
+            long[] level = new long[Math.ceilDiv(floors.length, stride * PostingLanes.BRANCHES) * PostingLanes.BRANCHES];
+            for (int i = 0; i < level.length; i++) level[i] = i * stride < floors.length ? floors[i * stride] : Long.MAX_VALUE;
+            levels.addFirst(level);
+        }
+        return levels;
+    }
+
+    /** All take each step down the tree together, so that none waits for its last. */
+    private void grade(PackedNumbers column, List<long[]> tree, long[] codes, int count, int first) {
         long[] values = Desk.ofThisThread().norms;
         int[] below = Desk.ofThisThread().places;
         for (int i = 0; i < count; i++) values[i] = column.docValue(codes[i]);
         Arrays.fill(below, 0, count, 0);
-        for (int left = floors.length; left > 1; left -= left >>> 1) {
-            int half = left >>> 1;
-            for (int i = 0; i < count; i++) below[i] += half & ~signIfLess(values[i], floors[below[i] + half]);
-        }
+        for (long[] level : tree) PostingLanes.descend(level, values, count, below);
         for (int i = 0; i < count; i++)
-            grades[first + i] = (byte) (codes[i] == PackedNumbers.NO_CODE ? 0 : below[i] + 1);
-    }
-
-    /** All ones or all zeros, with no branch to mispredict, and right where the difference overflows. */
-    private static int signIfLess(long one, long other) {
-        long difference = one - other;
-        return (int) ((difference ^ ((one ^ other) & (difference ^ one))) >> 63);
+            grades[first + i] = (byte) (codes[i] == PackedNumbers.NO_CODE ? 0 : Math.min(floors.length, below[i] + 1));
     }
 
     private static long[] sample(PostingList docs, PackedNumbers column) {

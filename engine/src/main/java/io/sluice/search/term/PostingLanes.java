@@ -2,6 +2,7 @@ package io.sluice.search.term;
 
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
@@ -15,6 +16,7 @@ final class PostingLanes {
             VectorShape.forBitSize(Math.clamp(IntVector.SPECIES_PREFERRED.vectorBitSize(), 128, 512));
 
     private static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
+    private static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
     private static final VectorSpecies<Short> SHORTS = SHAPE.withLanes(short.class);
     private static final VectorSpecies<Byte> BYTES = SHAPE.withLanes(byte.class);
 
@@ -24,6 +26,9 @@ final class PostingLanes {
     /** How far it may read past the last posting. */
     static final int PADDING = SHORTS.length();
 
+    /** Of a node of the tree that {@link #descend} searches. */
+    static final int BRANCHES = LONGS.length();
+
     /** If not, the processor has no instruction for it, and {@link #compress} must not be called. */
     static final boolean COMPRESSES = Constants.HAS_FAST_COMPRESS_MASK_CAST && INTS.length() >= 16;
 
@@ -31,6 +36,9 @@ final class PostingLanes {
 
     /** See {@link PostingList#find}. */
     static void find(char[] lows, int[] buckets, int shift, int[] docs, int from, int count, int[] places) {
+        // Two bare loops have many more cache misses under way at once than the long one would.
+        for (int i = 0; i < count; i++) places[i] = buckets[docs[from + i] >>> shift];
+        for (int i = 0; i < count; i++) places[i] = lows[places[i]] + lows[places[i] + PADDING - 1];
         for (int i = 0; i < count; i++) {
             int doc = docs[from + i];
             int place = buckets[doc >>> shift];
@@ -65,6 +73,14 @@ final class PostingLanes {
                     .compress(VectorMask.fromLong(INTS, wanted))
                     .intoArray(docs, end);
             end += Long.bitCount(wanted);
+        }
+    }
+
+    /** Moves each value from its node to the last child that is no greater. The level has all nodes' children in order. */
+    static void descend(long[] level, long[] values, int count, int[] nodes) {
+        for (int i = 0; i < count; i++) {
+            int first = Math.min(nodes[i] * BRANCHES, level.length - BRANCHES);
+            nodes[i] = first - 1 + LongVector.fromArray(LONGS, level, first).compare(VectorOperators.LE, values[i]).trueCount();
         }
     }
 
