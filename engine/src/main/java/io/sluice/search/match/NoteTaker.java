@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One scan's use of a term's notes: it finds them, makes those that are due, and counts what it spends for want of the others. */
 final class NoteTaker {
+    static final int NO_SLOT = -1;
+
     private static final Object LIVE = "live";
     private static final int POSTINGS_AT_ONCE = 2_048;
 
@@ -36,10 +38,7 @@ final class NoteTaker {
 
     private final PostingNotes notes;
     private @Nullable Touched touched;
-
-    // A bit for each slot whose note was wanted in vain.
-    private int lackedVerdicts;
-    private int lackedGrades;
+    private int lacked = NO_SLOT;
 
     NoteTaker(ShardTerm term, PostingNotes notes, LeafReaderContext segment, Position position) {
         this.term = term;
@@ -77,7 +76,7 @@ final class NoteTaker {
 
     private boolean isDue(int slot, boolean amendable) {
         if (notes.takeIfDue(slot) && (!amendable || followsChanges())) return true;
-        lackedVerdicts |= 1 << slot;
+        lacked = slot;
         return false;
     }
 
@@ -90,7 +89,7 @@ final class NoteTaker {
         long bytes = Grades.bytesFor(docs.size());
         Grades made = column != null && followsChanges() ? term.inRoomFor(bytes, () -> new Grades(docs, column)) : null;
         if (made != null) return keep(slot, name, made, true, bytes);
-        lackedGrades |= 1 << slot;
+        lacked = slot;
         return null;
     }
 
@@ -161,11 +160,15 @@ final class NoteTaker {
         }
     }
 
-    /** The later a clause comes, the fewer documents it meets, and the further apart they lie. Values are read last. */
-    void onSifted(int listed, int left) {
-        for (int slots = lackedVerdicts; slots != 0; slots &= slots - 1)
-            notes.spend(Integer.numberOfTrailingZeros(slots), listed + left);
-        for (int slots = lackedGrades; slots != 0; slots &= slots - 1)
-            notes.spend(Integer.numberOfTrailingZeros(slots), left);
+    /** The slot of the note that was last asked for, if that could be made but is not yet. */
+    int lacked() {
+        int slot = lacked;
+        lacked = NO_SLOT;
+        return slot;
+    }
+
+    /** Counts work that was done for want of a note. */
+    void spend(int slot, int postings) {
+        if (slot != NO_SLOT) notes.spend(slot, postings);
     }
 }

@@ -33,22 +33,28 @@ final class NotedLead implements Lead {
     private final List<Range> ranges = new ArrayList<>(2);
 
     /** The noted clauses that can leave a document in doubt. */
-    private final Clauses unsure = new Clauses();
+    private final Sifting unsure;
 
-    private final Clauses unnoted = new Clauses();
+    private final Sifting unnoted;
+
+    /** That of the grades which a hint could not use. Whoever gave it then reads each match's value. */
+    private int slotOfHint = NoteTaker.NO_SLOT;
+
     private @Nullable HeldImpacts impacts;
     private @Nullable ImpactBar bar;
 
     NotedLead(NoteTaker notes, Leads.Others others) throws IOException {
         this.notes = notes;
         this.docs = notes.docs;
+        this.unsure = new Sifting(notes);
+        this.unnoted = new Sifting(notes);
         for (Condition clause : others.required()) require(clause);
         for (Condition clause : others.excluded()) add(clause, false);
         for (Hint hint : others.hints()) take(hint);
         if (notes.position.deletedCount() == 0) return;
         long[] live = notes.live();
         if (live != null) verdicts.add(new Verdicts(live, 0, true));
-        (live != null ? unsure : unnoted).live = true;
+        (live != null ? unsure : unnoted).addBeingLive();
     }
 
     private void require(Condition clause) throws IOException {
@@ -80,7 +86,9 @@ final class NotedLead implements Lead {
 
     private void take(Hint hint) throws IOException {
         switch (hint) {
-            case Hint.Values values -> addRange(values.range(), values.columns(), false);
+            case Hint.Values values -> {
+                if (!addRange(values.range(), values.columns(), false)) slotOfHint = notes.lacked();
+            }
             case Hint.Scoring scoring -> {
                 bar = scoring.bar();
                 impacts = notes.term.impacts(notes.segment, 0);
@@ -175,31 +183,6 @@ final class NotedLead implements Lead {
             System.arraycopy(some.ints(), 0, out.ints(), before, kept);
             out.setLength(before + kept);
         }
-        notes.onSifted(some.length(), out.length() - before);
-    }
-
-    /** Some of the other clauses, which are opened only if a document gets as far. */
-    private final class Clauses {
-        private final List<Condition> required = new ArrayList<>();
-        private final List<Condition> excluded = new ArrayList<>();
-        private boolean live;
-        private @Nullable Matcher matcher;
-
-        void add(Condition clause, boolean wanted) {
-            (wanted ? required : excluded).add(clause);
-        }
-
-        boolean isEmpty() {
-            return !live && required.isEmpty() && excluded.isEmpty();
-        }
-
-        int keep(int[] some, int size) throws IOException {
-            if (matcher == null) {
-                if (required.isEmpty()) required.add(new Condition.Everything());
-                matcher = new Condition.All(required, excluded).open(notes.segment, size);
-            }
-            int kept = matcher.keep(some, size);
-            return live ? DocLists.keepLive(notes.position, some, 0, kept) : kept;
-        }
+        notes.spend(slotOfHint, out.length() - before);
     }
 }
