@@ -122,6 +122,10 @@ final class TermWord implements ShardWord {
 
             @Override
             public void score(int[] docs, int size, float[] scores) throws IOException {
+                if (source == null && term.surelyLacks(segment, docs, size)) {
+                    Arrays.fill(scores, 0, size, Formula.ABSENT);
+                    return;
+                }
                 HeldImpacts held = inMemory ? null : term.impacts(segment, (long) POSTINGS_A_SCORE * size);
                 if (held != null) source = inMemory(held);
                 inMemory |= held != null;

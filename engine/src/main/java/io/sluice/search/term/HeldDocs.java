@@ -2,6 +2,7 @@ package io.sluice.search.term;
 
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
+import java.util.Arrays;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;
@@ -66,6 +67,11 @@ public final class HeldDocs {
 
     public boolean has(int doc) {
         return list == null ? bits.get(doc) : list.has(doc);
+    }
+
+    /** They are ascending. */
+    boolean hasAny(int[] docs, int size) {
+        return size > 0 && (has(docs[0]) || sift(Arrays.copyOf(docs, size), size, true) > 0);
     }
 
     /** Keeps the ascending documents that have the term, or those that lack it, and returns how many they are. */

@@ -216,6 +216,16 @@ public final class ShardTerm {
         return here.impacts;
     }
 
+    /**
+     * If true, none of these ascending documents has it, so its impacts need not be read for them. That is usual for the rarer
+     * spellings of a fuzzy word. Once its impacts are held, it does not look.
+     */
+    public boolean surelyLacks(LeafReaderContext segment, int[] wanted, int size) throws IOException {
+        SegmentTerm here = in(segment);
+        HeldDocs docs = here.docs;
+        return here.impacts == null && docs != null && !docs.hasAny(wanted, size);
+    }
+
     /** Null unless its postings are in memory. */
     public @Nullable PostingNotes notes(LeafReaderContext segment) throws IOException {
         SegmentTerm here = in(segment);
