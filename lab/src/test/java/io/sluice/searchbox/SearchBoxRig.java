@@ -52,7 +52,8 @@ public final class SearchBoxRig implements Callable<Integer> {
         COLD,
         WARM_UP,
         UNIQUE,
-        REPEATS
+        REPEATS,
+        MERGE
     }
 
     @Parameters(description = "Where indices are kept. One that is missing is built.")
@@ -64,8 +65,8 @@ public final class SearchBoxRig implements Callable<Integer> {
     @Option(
             names = "--phases",
             split = ",",
-            description = "Of ${COMPLETION-CANDIDATES}. Only REPEATS has repeats, and WARM_UP is not printed.")
-    private List<Phase> phases = List.of(Phase.values());
+            description = "Of ${COMPLETION-CANDIDATES}. Only REPEATS has repeats, WARM_UP is not printed, and MERGE says when to --merge-to.")
+    private List<Phase> phases = List.of(Phase.COLD, Phase.WARM_UP, Phase.UNIQUE, Phase.REPEATS);
 
     @Option(names = "--searches", description = "In each phase. COLD has a quarter as many.")
     private int searches = 4_000;
@@ -125,16 +126,17 @@ public final class SearchBoxRig implements Callable<Integer> {
         StringJoiner summary = new StringJoiner(", ", "CPU ms a search: ", "");
         try (BareNode node = new BareNode(shop.definition(), folder, Files.createTempDirectory("sluice-rig"));
                 Writer answers = answersFile == null ? Writer.nullWriter() : Files.newBufferedWriter(answersFile)) {
-            if (mergeTo != null) {
-                node.mergeTo(mergeTo);
-                System.out.printf("Merged with %d s of CPU%n", SearchClock.processNanos() / 1_000_000_000);
-            }
+            if (!phases.contains(Phase.MERGE)) merge(node);
             for (int i = 0; i < 100 && age >= 100; i++) update(node, catalog, merchants.next(age / 100), history);
             System.out.printf(
                     "%s: %d segments, process %d%n",
                     folder, node.segments(), ProcessHandle.current().pid());
             for (int i = 0; i < phases.size(); i++) {
                 Phase phase = phases.get(i);
+                if (phase == Phase.MERGE) {
+                    merge(node);
+                    continue;
+                }
                 Shoppers.Habits habits = shop.habits().withRepeats(phase == Phase.REPEATS ? shop.repeats : 0);
                 Shoppers shoppers = new Shoppers(catalog, habits, searches, shop.trafficSeed * 1_000 + i);
                 PhaseCosts costs = new PhaseCosts();
@@ -158,6 +160,13 @@ public final class SearchBoxRig implements Callable<Integer> {
                     "WRONG: " + ruling.mistake() + ", for " + ruling.search().body(catalog.goods()));
         System.out.printf("%n%d wrong of %d answers checked%n%s%n", wrong.size(), kept.size(), summary);
         return wrong.isEmpty() ? 0 : 1;
+    }
+
+    private void merge(BareNode node) throws IOException {
+        if (mergeTo == null) return;
+        long start = SearchClock.processNanos();
+        node.mergeTo(mergeTo);
+        System.out.printf("Merged with %d s of CPU%n", (SearchClock.processNanos() - start) / 1_000_000_000);
     }
 
     /** Returns the CPU time that went into making the search and reading its answer. */

@@ -30,7 +30,8 @@ record Holding(
                     .buildAside(open -> read(open, flags -> open.core().postings(term, flags)));
     }
 
-    private void read(LeafReader segment, IOFunction<Integer, PostingsEnum> postings) throws IOException {
+    /** The caller has {@linkplain SegmentTerm#beginReading begun reading}. */
+    void read(LeafReader segment, IOFunction<Integer, PostingsEnum> postings) throws IOException {
         try {
             if (here.docs == null) readDocs(segment.maxDoc(), postings);
             HeldDocs docs = here.docs;
