@@ -17,7 +17,6 @@ public final class HeldDocs {
     /** From here bits take at most four times the list's memory, and answer in half its time. */
     private static final int DOCS_A_POSTING_OF_BITS = 64;
 
-    private static final int DOCS_A_LINE = 512;
     private static final int OVERHEAD_BYTES = 48;
     private static final FixedBitSet NO_BITS = new FixedBitSet(0);
 
@@ -76,10 +75,7 @@ public final class HeldDocs {
 
     /** Keeps the ascending documents that have the term, or those that lack it, and returns how many they are. */
     public int sift(int[] docs, int size, boolean wanted) {
-        if (list == null) {
-            if (size > 1 && docs[size - 1] - docs[0] > (long) size * DOCS_A_LINE) touch(bits.getBits(), docs, size);
-            return siftByBits(bits.getBits(), docs, size, wanted);
-        }
+        if (list == null) return siftByBits(bits.getBits(), docs, size, wanted);
         int[] places = Desk.ofThisThread().places;
         int flip = wanted ? 1 : 0;
         int kept = 0;
@@ -107,12 +103,6 @@ public final class HeldDocs {
             return to;
         }
         return list.addTo(window, from, to);
-    }
-
-    /** With nothing that waits for them, more cache misses are under way at once. */
-    private static void touch(long[] words, int[] docs, int size) {
-        long[] read = Desk.ofThisThread().norms;
-        for (int i = 0; i < size; i++) read[i % Desk.SIZE] = words[docs[i] >>> 6];
     }
 
     /** No branch depends on a bit, so the cache misses overlap. */

@@ -36,9 +36,6 @@ final class PostingLanes {
 
     /** See {@link PostingList#find}. */
     static void find(char[] lows, int[] buckets, int shift, int[] docs, int from, int count, int[] places) {
-        // Two bare loops have many more cache misses under way at once than the long one would.
-        for (int i = 0; i < count; i++) places[i] = buckets[docs[from + i] >>> shift];
-        for (int i = 0; i < count; i++) places[i] = lows[places[i]] + lows[places[i] + PADDING - 1];
         for (int i = 0; i < count; i++) {
             int doc = docs[from + i];
             int place = buckets[doc >>> shift];
