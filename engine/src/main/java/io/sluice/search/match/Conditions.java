@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
@@ -30,6 +31,7 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermInSetQuery;
@@ -37,6 +39,7 @@ import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefIterator;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the conditions of one search of one shard, and remembers what they were made from. One thread makes them. */
@@ -172,8 +175,28 @@ public final class Conditions {
             case PhraseQuery phrase when phrase.getTerms().length > 1 -> phrase(phrase);
             case DisjunctionMaxQuery best -> any(best.getDisjuncts());
             case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> all(bool);
-            default -> whole(query);
+            default -> {
+                TermInSetQuery set = setBehind(query);
+                yield set != null ? compile(set) : whole(query);
+            }
         };
+    }
+
+    /** Beside a clause that must be rewritten, such as a fuzzy word, Lucene wraps a small set of terms in a class of its own. */
+    private @Nullable TermInSetQuery setBehind(Query query) throws IOException {
+        List<Query> leaves = new ArrayList<>(1);
+        query.visit(new QueryVisitor() {
+            @Override
+            public void consumeTerms(Query leaf, Term... terms) {
+                if (leaves.isEmpty()) leaves.add(leaf);
+            }
+
+            @Override
+            public void consumeTermsMatching(Query leaf, String field, Supplier<ByteRunAutomaton> automaton) {
+                consumeTerms(leaf);
+            }
+        });
+        return !leaves.isEmpty() && leaves.getFirst() instanceof TermInSetQuery set && isSmall(set) && set.rewrite(searcher).equals(query) ? set : null;
     }
 
     private Condition whole(Query query) throws IOException {
