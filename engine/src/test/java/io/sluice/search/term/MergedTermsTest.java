@@ -47,10 +47,10 @@ class MergedTermsTest {
             shard.merge();
             shard.publish();
             try (ShardView view = shard.acquire()) {
-                SegmentTerm red = searched("red", view).knownIn(0);
-                assertThat(red.docFreq).isEqualTo(10);
-                assertThat(red.impacts).isNotNull();
-                assertThat(searched("blue", view).knownIn(0).docs).isNull();
+                LeafReaderContext merged = view.reader().leaves().getFirst();
+                assertThat(searched("red", view).docFreq(merged)).isEqualTo(10);
+                assertThat(searched("red", view).impacts(merged, 0)).isNotNull();
+                assertThat(searched("blue", view).impacts(merged, 0)).isNull();
             }
         }
     }
