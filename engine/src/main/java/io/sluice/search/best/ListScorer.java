@@ -45,19 +45,23 @@ public interface ListScorer {
         if (rewritten instanceof FunctionScoreQuery rescored && rescored.keepsEveryMatch())
             return new ListRescorer(of(rescored.query(), shard), rescored, shard);
         Formula formula = Formula.of(rewritten, 1);
-        return formula.hasOnlyTerms()
-                ? new FormulaScorer(formula, shard)
-                : of(searcher.createWeight(rewritten, ScoreMode.COMPLETE, 1));
+        if (formula.hasOnlyTerms()) return new FormulaScorer(formula, shard);
+        ListScorer phrase = ListedPhrase.takes(formula) ? ListedPhrase.of(formula, shard) : null;
+        return phrase != null ? phrase : of(searcher.createWeight(rewritten, ScoreMode.COMPLETE, 1));
     }
 
-    /** Whether a rewritten query needs none of Lucene's scorers. */
-    static boolean hasOnlyTerms(Query query) {
+    /** Whether the impacts of its terms tell which matches of a rewritten query may reach a score. */
+    static boolean goesByImpacts(Query query) {
+        return hasOnlyTerms(query) || ListedPhrase.takes(Formula.of(query, 1));
+    }
+
+    private static boolean hasOnlyTerms(Query query) {
         if (query instanceof FunctionScoreQuery rescored && rescored.keepsEveryMatch())
             return hasOnlyTerms(rescored.query());
         return Formula.of(query, 1).hasOnlyTerms();
     }
 
-    private static ListScorer of(Weight weight) {
+    static ListScorer of(Weight weight) {
         return segment -> {
             ScorerSupplier supplier = weight.scorerSupplier(segment);
             ShardWord.Cursor cursor = supplier == null ? null : LuceneWord.cursorOf(supplier.get(1));

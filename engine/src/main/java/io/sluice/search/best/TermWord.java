@@ -26,6 +26,7 @@ import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.search.similarities.Similarity.BulkSimScorer;
 import org.apache.lucene.search.similarities.Similarity.SimScorer;
+import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A term, scored from its postings with Lucene's own arithmetic. Its statistics are gathered only if a score is needed. */
@@ -36,11 +37,7 @@ final class TermWord implements ShardWord {
 
     private final ShardTerm term;
 
-    /** Statistics to score by in place of the term's own. */
-    private final @Nullable TermStates given;
-
-    private final float boost;
-    private final Similarity similarity;
+    private final IOFunction<TermStatistics, SimScorer> weighing;
     private long docFreq = -1;
     private @Nullable SimScorer scoring;
     private @Nullable BulkSimScorer bulk;
@@ -48,9 +45,14 @@ final class TermWord implements ShardWord {
 
     TermWord(TermQuery query, float boost, Similarity similarity, Lexicon lexicon) {
         this.term = lexicon.find(query.getTerm());
-        this.given = query.getTermStates();
-        this.boost = boost;
-        this.similarity = similarity;
+        // Statistics to score by in place of the term's own.
+        TermStates given = query.getTermStates();
+        this.weighing = own -> similarity.scorer(boost, term.fieldStatistics(), given == null ? own : new TermStatistics(own.term(), given.docFreq(), given.totalTermFreq()));
+    }
+
+    TermWord(ShardTerm term, SimScorer scoring) {
+        this.term = term;
+        this.weighing = _ -> scoring;
     }
 
     private void weigh() throws IOException {
@@ -58,8 +60,7 @@ final class TermWord implements ShardWord {
         TermStatistics statistics = term.statistics();
         docFreq = statistics == null ? 0 : statistics.docFreq();
         if (statistics == null) return;
-        if (given != null) statistics = new TermStatistics(statistics.term(), given.docFreq(), given.totalTermFreq());
-        scoring = similarity.scorer(boost, term.fieldStatistics(), statistics);
+        scoring = weighing.apply(statistics);
         most = scoring.score(Float.MAX_VALUE, 1);
     }
 

@@ -167,7 +167,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     /** Whether to {@link #list} it. Lucene's ways of skipping cost more than they save, unless much of the shard matches. */
     boolean listsQuickly(Conjunction query) throws IOException {
         if (shortlist(query, Shortlist.Use.RANKING) != null || leafContexts.isEmpty()) return true;
-        if (query.scoring && (query.scored == null || !ListScorer.hasOnlyTerms(rewrite(query.scored)))) return false;
+        if (query.scoring && (query.scored == null || !ListScorer.goesByImpacts(rewrite(query.scored)))) return false;
         LeafReaderContext largest = lexicon.largest();
         double share = query.scoring ? MAX_SHARE_TO_SCORE : MAX_SHARE_TO_LIST;
         // The terms alone mostly tell, and spare estimating a range.
@@ -179,7 +179,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     /** Whether a {@link Ranking} can tell which matches may reach a score. */
     boolean scoresOnlyTerms(Conjunction query) throws IOException {
         return query.scored != null
-                && ListScorer.hasOnlyTerms(rewrite(query.scored))
+                && ListScorer.goesByImpacts(rewrite(query.scored))
                 && Shortlist.opensCheaply(conditionOf(query));
     }
 
