@@ -65,7 +65,8 @@ public final class SearchBoxRig implements Callable<Integer> {
     @Option(
             names = "--phases",
             split = ",",
-            description = "Of ${COMPLETION-CANDIDATES}. Only REPEATS has repeats, WARM_UP is not printed, and MERGE says when to --merge-to.")
+            description =
+                    "Of ${COMPLETION-CANDIDATES}. Only REPEATS has repeats, WARM_UP is not printed, and MERGE says when to --merge-to.")
     private List<Phase> phases = List.of(Phase.COLD, Phase.WARM_UP, Phase.UNIQUE, Phase.REPEATS);
 
     @Option(names = "--searches", description = "In each phase. COLD has a quarter as many.")

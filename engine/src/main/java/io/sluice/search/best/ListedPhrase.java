@@ -40,7 +40,8 @@ final class ListedPhrase implements ListScorer {
     static boolean takes(Formula formula) {
         return formula.root() instanceof Formula.One
                 && formula.words().getFirst().query() instanceof PhraseQuery phrase
-                && phrase.getSlop() == 0 && phrase.getPositions()[1] > phrase.getPositions()[0];
+                && phrase.getSlop() == 0
+                && phrase.getPositions()[1] > phrase.getPositions()[0];
     }
 
     /** For a formula that it {@link #takes}. Null if the shard lacks a word. */
@@ -96,7 +97,8 @@ final class ListedPhrase implements ListScorer {
 
     private ListScorer byPositions() throws IOException {
         if (byPositions == null)
-            byPositions = ListScorer.of(shard.searcher().createWeight(phrase.query(), ScoreMode.COMPLETE, phrase.boost()));
+            byPositions =
+                    ListScorer.of(shard.searcher().createWeight(phrase.query(), ScoreMode.COMPLETE, phrase.boost()));
         return byPositions;
     }
 }

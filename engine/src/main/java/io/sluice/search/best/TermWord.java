@@ -47,7 +47,10 @@ final class TermWord implements ShardWord {
         this.term = lexicon.find(query.getTerm());
         // Statistics to score by in place of the term's own.
         TermStates given = query.getTermStates();
-        this.weighing = own -> similarity.scorer(boost, term.fieldStatistics(), given == null ? own : new TermStatistics(own.term(), given.docFreq(), given.totalTermFreq()));
+        this.weighing = own -> similarity.scorer(
+                boost,
+                term.fieldStatistics(),
+                given == null ? own : new TermStatistics(own.term(), given.docFreq(), given.totalTermFreq()));
     }
 
     TermWord(ShardTerm term, SimScorer scoring) {

@@ -30,6 +30,9 @@ final class Ranking {
     /** And going through so many postings as much as ranking one, if their clauses have no notes yet. */
     static final int POSTINGS_A_MATCH = 8;
 
+    /** Fewer known matches of a segment are ranked sooner than its notes are found or made. */
+    private static final int LEAST_SCANNED_AGAIN = 1_500;
+
     private static final int FIRST_STEP = 512;
 
     private final ShardScanner shard;
@@ -77,7 +80,7 @@ final class Ranking {
     }
 
     private boolean isWorthScanningAgain(LeafReaderContext segment, int matches) throws IOException {
-        if (matches < matchesAScan) return false;
+        if (matches < Thresholds.size(LEAST_SCANNED_AGAIN, 4)) return false;
         if (!(sink.ranksByScore() ? scorer != null && scorer.hasFewContenders() : sink.ranksByValue())) return false;
         return (long) matches * POSTINGS_A_MATCH >= Listing.bound(shard.conditionOf(query), segment);
     }

@@ -196,7 +196,12 @@ public final class Conditions {
                 consumeTerms(leaf);
             }
         });
-        return !leaves.isEmpty() && leaves.getFirst() instanceof TermInSetQuery set && isSmall(set) && set.rewrite(searcher).equals(query) ? set : null;
+        return !leaves.isEmpty()
+                        && leaves.getFirst() instanceof TermInSetQuery set
+                        && isSmall(set)
+                        && set.rewrite(searcher).equals(query)
+                ? set
+                : null;
     }
 
     private Condition whole(Query query) throws IOException {

@@ -15,7 +15,7 @@ import org.apache.lucene.index.LeafReaderContext;
  */
 final class Leads {
     /** Finding a term's notes costs about as much as sifting so many documents. */
-    private static final int LEAST_NOTED = 256;
+    private static final int LEAST_NOTED = 1_024;
 
     /** A clause with a document in so many is as quick to list and sift as to combine as bits. */
     private static final int DOCS_A_SIFTED_POSTING = 48;

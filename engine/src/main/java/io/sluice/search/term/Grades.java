@@ -53,8 +53,10 @@ public final class Grades {
     private static List<long[]> treeOf(long[] floors) {
         List<long[]> levels = new ArrayList<>();
         for (int stride = 1; stride < floors.length; stride *= PostingLanes.BRANCHES) {
-            long[] level = new long[Math.ceilDiv(floors.length, stride * PostingLanes.BRANCHES) * PostingLanes.BRANCHES];
-            for (int i = 0; i < level.length; i++) level[i] = i * stride < floors.length ? floors[i * stride] : Long.MAX_VALUE;
+            long[] level =
+                    new long[Math.ceilDiv(floors.length, stride * PostingLanes.BRANCHES) * PostingLanes.BRANCHES];
+            for (int i = 0; i < level.length; i++)
+                level[i] = i * stride < floors.length ? floors[i * stride] : Long.MAX_VALUE;
             levels.addFirst(level);
         }
         return levels;

@@ -114,7 +114,8 @@ public final class KeptTerms {
             fields = new ShardFields(shard, vocabularies, seating);
             latest.put(identity, fields);
             MergedTerms recipe = new MergedTerms(this, seating);
-            if (!fields.segments.isEmpty()) LiveSegment.of(fields.segments.getFirst().reader()).keepReady(recipe, recipe::prepare);
+            if (!fields.segments.isEmpty())
+                LiveSegment.of(fields.segments.getFirst().reader()).keepReady(recipe, recipe::prepare);
         }
         return fields;
     }
@@ -131,7 +132,9 @@ public final class KeptTerms {
 
     /** The terms that more than one search has asked for. */
     List<Entry> usedAgainIn(Seating index) {
-        return terms.asMap().values().stream().filter(entry -> entry.usedAgain && entry.key.index.equals(index)).toList();
+        return terms.asMap().values().stream()
+                .filter(entry -> entry.usedAgain && entry.key.index.equals(index))
+                .toList();
     }
 
     /** The norm of the shortest text that a segment has in the field. */

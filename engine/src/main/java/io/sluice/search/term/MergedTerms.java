@@ -26,7 +26,8 @@ record MergedTerms(KeptTerms kept, Seating index) {
             if (model == null) continue;
             Term term = entry.term();
             if (model.impacts != null && scored.add(term.field())) kept.norms.readAhead(merged, term.field());
-            var word = new Glossary.Headword(term, entry, Vocabulary.hash(term.bytes()), ShardTerm.isNeverAmended(term));
+            var word =
+                    new Glossary.Headword(term, entry, Vocabulary.hash(term.bytes()), ShardTerm.isNeverAmended(term));
             new ShardTerm(word, fields.get(term.field()), kept).holdLike(model, segment);
         }
     }

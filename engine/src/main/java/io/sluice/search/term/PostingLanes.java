@@ -77,7 +77,11 @@ final class PostingLanes {
     static void descend(long[] level, long[] values, int count, int[] nodes) {
         for (int i = 0; i < count; i++) {
             int first = Math.min(nodes[i] * BRANCHES, level.length - BRANCHES);
-            nodes[i] = first - 1 + LongVector.fromArray(LONGS, level, first).compare(VectorOperators.LE, values[i]).trueCount();
+            nodes[i] = first
+                    - 1
+                    + LongVector.fromArray(LONGS, level, first)
+                            .compare(VectorOperators.LE, values[i])
+                            .trueCount();
         }
     }
 

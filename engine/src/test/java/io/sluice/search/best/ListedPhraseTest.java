@@ -34,20 +34,29 @@ class ListedPhraseTest {
     /** A word that is its own stem is indexed twice at one position, and Lucene may then count the phrase twice. */
     @Test
     void scoresEqualLucenesWhereAPositionHasAWordTwice() throws IOException {
-        try (Analyzer analyzer = CustomAnalyzer.builder().withTokenizer("whitespace").addTokenFilter("keywordRepeat").addTokenFilter("porterStem").build();
+        try (Analyzer analyzer = CustomAnalyzer.builder()
+                        .withTokenizer("whitespace")
+                        .addTokenFilter("keywordRepeat")
+                        .addTokenFilter("porterStem")
+                        .build();
                 IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig(analyzer))) {
             for (int doc = 0; doc < 200; doc++) {
-                String text = String.join(" ", Stream.generate(this::word).limit(2 + random.nextInt(6)).toList());
+                String text = String.join(
+                        " ",
+                        Stream.generate(this::word).limit(2 + random.nextInt(6)).toList());
                 writer.addDocument(List.of(new TextField("title", text, Field.Store.NO)));
             }
             try (DirectoryReader shard = DirectoryReader.open(writer)) {
                 var searcher = new StoppableSearcher(shard, _ -> {});
-                var conditions = new Conditions(searcher, new Lexicon(shard), new SegmentColumns(new MemoryLedger(1 << 30), _ -> {}));
+                var conditions = new Conditions(
+                        searcher, new Lexicon(shard), new SegmentColumns(new MemoryLedger(1 << 30), _ -> {}));
                 for (int i = 0; i < 100; i++) {
                     Query phrase = phrase();
                     ListScorer scorer = ListScorer.of(phrase, conditions);
                     for (ScoreDoc hit : searcher.search(phrase, 200).scoreDocs)
-                        assertThat(scorer.open(shard.leaves().getFirst()).score(new int[] {hit.doc}, 1)[0]).as("%s in %d", phrase, hit.doc).isEqualTo(hit.score);
+                        assertThat(scorer.open(shard.leaves().getFirst()).score(new int[] {hit.doc}, 1)[0])
+                                .as("%s in %d", phrase, hit.doc)
+                                .isEqualTo(hit.score);
                 }
             }
         }

@@ -52,9 +52,11 @@ class PackedTest {
         }
         int[] docs = Arrays.copyOf(list.docs(), list.size());
         checkReads(packed, list, docs, codes, bits);
-        int[] scattered = IntStream.iterate(0, doc -> doc < SIZE, doc -> doc + 2_500 / bits).toArray();
+        int[] scattered = IntStream.iterate(0, doc -> doc < SIZE, doc -> doc + 2_500 / bits)
+                .toArray();
         int[] inside = within(scattered, codes, least, span);
-        assertThat(Arrays.copyOf(scattered, packed.keep(scattered, scattered.length, least, span))).isEqualTo(inside);
+        assertThat(Arrays.copyOf(scattered, packed.keep(scattered, scattered.length, least, span)))
+                .isEqualTo(inside);
         assertThat(Arrays.copyOf(list.docs(), packed.keep(list.docs(), docs.length, least, span)))
                 .isEqualTo(within(docs, codes, least, span));
     }

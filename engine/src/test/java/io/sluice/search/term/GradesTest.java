@@ -33,7 +33,10 @@ class GradesTest {
     @CsvSource({"10, 5", "100, 3", "400, 40", "1500, 1000", "6000, 100000"})
     void eachDocumentHasTheGradeOfItsValue(int docs, int distinct, @TempDir Path root) throws IOException {
         System.setProperty(Thresholds.EAGER, "true");
-        long[] values = new Random(docs).longs(docs, 0, distinct).map(less -> Long.MAX_VALUE - less).toArray();
+        long[] values = new Random(docs)
+                .longs(docs, 0, distinct)
+                .map(less -> Long.MAX_VALUE - less)
+                .toArray();
         values[1] = Long.MAX_VALUE;
         Schema schema = Schema.of(json("{}"), json("{'properties': {'n': {'type': 'long'}}}"));
         try (IndexResources resources = new IndexResources();
@@ -50,7 +53,9 @@ class GradesTest {
                     long value = column.docValue(column.codeOf(doc));
                     int grade = grades.cut(value, value).first();
                     grades.mark(grade, grade, doc / Long.SIZE, 1, marked.getBits());
-                    assertThat(marked.get(doc % Long.SIZE)).as("document %d", doc).isTrue();
+                    assertThat(marked.get(doc % Long.SIZE))
+                            .as("document %d", doc)
+                            .isTrue();
                 }
             }
         }
