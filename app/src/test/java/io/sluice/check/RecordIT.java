@@ -42,6 +42,7 @@ final class RecordIT {
         assertThat(verdict.toJson().findPath("writes_acknowledged").asInt()).isPositive();
         assertThat(verdict.toJson().findPath("searches_answered").asInt()).isPositive();
         assertThat(verdict.toJson().at("/judged/exact_offers").asInt()).isPositive();
+        assertThat(verdict.toJson().at("/judged/true_neighbours").asInt()).isPositive();
         assertThat(verdict.result()).as("without the store's record").isEqualTo(Verdict.Result.INCOMPLETE);
     }
 }

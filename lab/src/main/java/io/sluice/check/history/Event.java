@@ -248,6 +248,20 @@ public sealed interface Event {
             Map<String, Offers.ColourCount> colours)
             implements Event {}
 
+    /**
+     * What became of the photo with a number. A null one was deleted.
+     *
+     * @param seqNo as the answer gave it, or the due one if no answer did
+     */
+    record VectorChange(Call call, String index, long dueSeqNo, long seqNo, int number, @Nullable Photo photo) implements Event {}
+
+    /** As {@link OfferSearch}, of an index that began with so many {@link Photo#original}s. */
+    record VectorSearch(Call call, String index, int originals, Wish wish, long refreshedSeqNo, long maxSeqNo, List<Near> hits) implements Event {
+        public record Wish(List<Integer> vector, int k, int numberBelow, int priceBelow, boolean hybrid) {}
+
+        public record Near(int id, Photo source, double score) {}
+    }
+
     /** A second process ran under the name of a node that had been paused. */
     record Replaced(String node, long start, long end) implements Event {}
 

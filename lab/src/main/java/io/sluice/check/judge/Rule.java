@@ -29,6 +29,7 @@ public enum Rule {
     EXACT_FACETS(Promise.P2),
     EXACT_RANKING(Promise.P2),
     EXACT_OFFERS(Promise.P2, false),
+    TRUE_NEIGHBOURS(Promise.P2, false),
     PUBLISHED_CHECKPOINT(Promise.P2),
     NEVER_BACKWARD(Promise.P2),
     FRESH_ENOUGH(Promise.P3),

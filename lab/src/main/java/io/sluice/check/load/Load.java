@@ -103,6 +103,7 @@ public final class Load {
     private void startStories(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
         OfferStory offers = new OfferStory(errands, new SplittableRandom(Long.reverse(seed)));
+        VectorStory vectors = new VectorStory(errands, new SplittableRandom(Long.reverse(~seed)));
         SplittableRandom ofRules = random.split();
         Runnable ruleStories = () -> {
             while (!errands.ending()) new RuleStory(errands, ofRules).run();
@@ -119,6 +120,8 @@ public final class Load {
                 new RewindStory(errands, new SplittableRandom(Long.rotateLeft(seed, 17)))::run,
                 offers::sell,
                 offers::shop,
+                vectors::sell,
+                vectors::shop,
                 new JobStory(errands, random.split())::run)) {
             requests.execute(() -> {
                 try {
