@@ -166,6 +166,7 @@ final class VectorsCommand implements Callable<Integer> {
         index.note(making.withWrites(-1, -1, 0));
         var writer = new VectorUpdates(catalog, bulks);
         writer.age(reuse ? 0 : age, index);
+        if (!reuse && age > 0) index.awaitMerges(mergeWait);
         report.add("index", index.describe(making));
         if (!loadOnly)
             measure(new VectorPhase.Stage(
