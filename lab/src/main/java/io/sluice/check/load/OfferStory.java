@@ -43,7 +43,7 @@ final class OfferStory {
     private final String index;
     private final OfferShopper shopper;
     private final Map<String, Saved> listings = new HashMap<>();
-    private Http node;
+    private final HastySeller seller;
     private long lastSeqNo = -1;
 
     OfferStory(Errands errands, SplittableRandom random) {
@@ -52,7 +52,7 @@ final class OfferStory {
         ofShopper = random.split();
         index = errands.name("offers");
         shopper = new OfferShopper(errands, index);
-        node = errands.anyNode();
+        seller = new HastySeller(errands, index);
     }
 
     void sell() {
@@ -66,7 +66,7 @@ final class OfferStory {
         while (!errands.ending()) {
             change(CHANGES_PER_BULK);
             if (random.nextInt(30) == 0)
-                insist("POST", "_forcemerge?max_num_segments=1&wait_for_completion=false", "", _ -> true);
+                seller.insist("POST", "_forcemerge?max_num_segments=1&wait_for_completion=false", "", _ -> true);
             Errands.pause(PAUSE_MILLIS);
         }
         errands.insist("POST", "/" + index + "/_refresh", "");
@@ -90,8 +90,8 @@ final class OfferStory {
                 .toList();
         String lines = edits.stream().map(Edit::lines).collect(Collectors.joining());
         // Some answers are ignored, as if they were lost.
-        if (random.nextInt(10) == 0) insist("POST", "_bulk", lines, _ -> true);
-        Answer answer = insist(
+        if (random.nextInt(10) == 0) seller.insist("POST", "_bulk", lines, _ -> true);
+        Answer answer = seller.insist(
                 "POST",
                 "_bulk",
                 lines,
@@ -103,7 +103,7 @@ final class OfferStory {
             Call call = answer.callOfItem(position);
             // Nobody else writes, so a conflict is with an earlier try of this change.
             JsonNode revision = call.status() == 409
-                    ? insist("GET", "_doc/" + edit.id(), "", Answer::ok).body()
+                    ? seller.insist("GET", "_doc/" + edit.id(), "", Answer::ok).body()
                     : answer.item(position);
             long seqNo = revision.required("_seq_no").asLong();
             listings.put(
@@ -112,18 +112,6 @@ final class OfferStory {
             lastSeqNo = Math.max(lastSeqNo, seqNo);
             errands.history.add(new OfferChange(call, index, edit.id(), seqNo, edit.offers()));
         }
-    }
-
-    /** Stays with a node that answers and soon leaves one that does not, so that most failovers have changes to replay. */
-    private Answer insist(String method, String path, String body, Predicate<Answer> done) {
-        return errands.insist(
-                other -> {
-                    Answer answer = Errands.send(
-                            node.withPatience(OfferShopper.PATIENCE), method, "/" + index + "/" + path, body);
-                    if (!done.test(answer)) node = other;
-                    return answer;
-                },
-                done);
     }
 
     private Edit edit(String id) {

@@ -1,5 +1,6 @@
 package io.sluice.check.load;
 
+import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.check.history.Event.VectorChange;
 import io.sluice.check.history.Event.VectorSearch;
@@ -22,7 +23,7 @@ final class VectorStory {
     /** Enough for a merged segment to be searched approximately. */
     private static final int PHOTOS = 9_000;
 
-    private static final int PHOTOS_PER_BULK = 1_500;
+    private static final int PHOTOS_PER_BULK = 4_500;
     private static final int CHANGING = 24;
     private static final int NEIGHBOURS = 30;
     private static final long PAUSE_MILLIS = 150;
@@ -32,6 +33,7 @@ final class VectorStory {
     private final RandomGenerator random;
     private final RandomGenerator ofShopper;
     private final String index;
+    private final HastySeller seller;
     private final Map<Integer, Photo> live = new HashMap<>();
     private long lastSeqNo = PHOTOS - 1;
 
@@ -43,6 +45,7 @@ final class VectorStory {
         this.random = random;
         ofShopper = random.split();
         index = errands.name("vectors");
+        seller = new HastySeller(errands, index);
     }
 
     void sell() {
@@ -64,18 +67,15 @@ final class VectorStory {
                   'vector': {'type': 'knn_vector', 'dimension': %d}}}
                 """.formatted(Photo.DIMENSION));
         for (int from = 0; from < PHOTOS; from += PHOTOS_PER_BULK) {
-            write(IntStream.range(from, from + PHOTOS_PER_BULK)
-                    .mapToObj(number -> lines(number, Photo.original(number), 1))
-                    .toList());
+            String lines = IntStream.range(from, from + PHOTOS_PER_BULK).mapToObj(number -> lines(number, Photo.original(number), 1)).collect(Collectors.joining());
+            errands.insist(node -> Errands.send(node, "POST", "/" + index + "/_bulk", lines), bulk -> isApplied(bulk, PHOTOS_PER_BULK));
         }
         for (int number = 0; number < CHANGING; number++) live.put(number, Photo.original(number));
         merge();
     }
 
     private void merge() {
-        errands.anyNode()
-                .withPatience(OfferShopper.PATIENCE)
-                .send("POST", "/" + index + "/_forcemerge?max_num_segments=1&wait_for_completion=false", "");
+        seller.insist("POST", "_forcemerge?max_num_segments=1&wait_for_completion=false", "", _ -> true);
     }
 
     private void change() {
@@ -86,7 +86,7 @@ final class VectorStory {
         else if (kind > 1) live.put(number, new Photo(number, old.vector(), random.nextInt(Photo.PRICES)));
         if (old != null) wanted = old.vector();
         Photo next = live.get(number);
-        Answer answer = write(List.of(lines(number, next, ++lastSeqNo)));
+        Answer answer = seller.insist("POST", "_bulk", lines(number, next, ++lastSeqNo), bulk -> isApplied(bulk, 1));
         // Nobody else writes, so a conflict is with an earlier try, and does not say its sequence number.
         long seqNo = answer.item(0).path("_seq_no").asLong(lastSeqNo);
         errands.history.add(new VectorChange(answer.callOfItem(0), index, lastSeqNo, seqNo, number, next));
@@ -98,12 +98,8 @@ final class VectorStory {
         return photo == null ? action : action + Json.MAPPER.valueToTree(photo) + "\n";
     }
 
-    private Answer write(List<String> items) {
-        return errands.insist(
-                node -> Errands.send(node, "POST", "/" + index + "/_bulk", String.join("", items)),
-                bulk -> IntStream.range(0, items.size())
-                        .map(position -> bulk.callOfItem(position).status())
-                        .allMatch(status -> status / 100 == 2 || status == 409));
+    private static boolean isApplied(Answer bulk, int items) {
+        return IntStream.range(0, items).map(position -> bulk.callOfItem(position).status()).allMatch(status -> status / 100 == 2 || status == 409);
     }
 
     /** Runs beside {@link #sell}, on another thread. */

@@ -1,0 +1,28 @@
+package io.sluice.check.load;
+
+import io.sluice.check.load.Http.Answer;
+import java.util.function.Predicate;
+
+/** Stays with a node that answers and soon leaves one that does not, so that most failovers have changes to replay. */
+final class HastySeller {
+    private final Errands errands;
+    private final String index;
+    private Http node;
+
+    HastySeller(Errands errands, String index) {
+        this.errands = errands;
+        this.index = index;
+        node = errands.anyNode();
+    }
+
+    Answer insist(String method, String path, String body, Predicate<Answer> done) {
+        return errands.insist(
+                other -> {
+                    Answer answer = Errands.send(
+                            node.withPatience(OfferShopper.PATIENCE), method, "/" + index + "/" + path, body);
+                    if (!done.test(answer)) node = other;
+                    return answer;
+                },
+                done);
+    }
+}
