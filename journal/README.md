@@ -77,6 +77,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [What a search can reuse](search-caches.md): what stays valid when the checkpoint changes every second.
 - [Sub-aggregations under many terms](sub-aggregations.md): closing one gap to OpenSearch.
 - [Paging over indices with different types of number](paging-over-mixed-types.md): `search_after` across a `float` and a `double`.
+- [Hybrid ranking](hybrid-ranking.md): several queries on one checkpoint, fused where all shards meet.
 
 ## The API and commands
 
@@ -444,6 +445,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A search with `timeout=1s` waited up to 60 s](bugs/search-outlasts-timeout.md)
 - [A search that took over 10 s could never answer](bugs/slow-search-never-answered.md)
 - [A slow search ran twice if a fast shard published meanwhile](bugs/slow-search-ran-twice.md)
+- [Hits that were fetched in a second round had no `matched_queries`](bugs/named-queries-lost-in-fetch.md)
 
 ### Aggregations
 
