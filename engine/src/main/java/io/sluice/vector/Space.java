@@ -1,5 +1,7 @@
 package io.sluice.vector;
 
+import static io.sluice.vector.FixedOrderSums.products;
+
 import java.util.Arrays;
 import java.util.Locale;
 import org.apache.lucene.index.VectorSimilarityFunction;
@@ -35,39 +37,33 @@ public enum Space {
                 throw new IllegalArgumentException(
                         "a vector's numbers must be from -1e15 to 1e15, but one is " + number);
         }
-        if (this == COSINESIMIL && dot(vector, vector) < LEAST_SQUARED_LENGTH)
+        if (this == COSINESIMIL && products(vector, vector) < LEAST_SQUARED_LENGTH)
             throw new IllegalArgumentException("zero vector is not supported when space type is [cosinesimil]");
     }
 
     /**
-     * Less is nearer. Only that of an inner product can be negative. It uses no vector instructions, which add in an order that depends
+     * Less is nearer. Only that of an inner product can be negative. It uses none of Lucene's sums, which add in an order that depends
      * on the processor and the compiler: every copy must give a document the same score, or {@code search_after} would repeat it.
      */
     public float distance(float[] one, float[] other) {
         return (float)
                 switch (this) {
                     case COSINESIMIL ->
-                        Math.clamp(1 - dot(one, other) / Math.sqrt(dot(one, one) * dot(other, other)), 0, 2);
-                    case INNERPRODUCT -> 0 - dot(one, other);
-                    case L2, L1, LINF -> {
+                        Math.clamp(
+                                1 - products(one, other) / Math.sqrt(products(one, one) * products(other, other)),
+                                0,
+                                2);
+                    case INNERPRODUCT -> 0 - products(one, other);
+                    case L2 -> FixedOrderSums.squaredDifferences(one, other);
+                    case L1, LINF -> {
                         double sum = 0;
                         for (int i = 0; i < one.length; i++) {
                             double apart = Math.abs(one[i] - other[i]);
-                            sum = this == LINF ? Math.max(sum, apart) : sum + (this == L2 ? apart * apart : apart);
+                            sum = this == LINF ? Math.max(sum, apart) : sum + apart;
                         }
                         yield sum;
                     }
                 };
-    }
-
-    private static double dot(float[] one, float[] other) {
-        double sum = 0;
-        int i = 0;
-        for (; i + 3 < one.length; i += 4)
-            sum += (one[i] * other[i] + one[i + 1] * other[i + 1])
-                    + (one[i + 2] * other[i + 2] + one[i + 3] * other[i + 3]);
-        for (; i < one.length; i++) sum += one[i] * other[i];
-        return sum;
     }
 
     /** That of a {@code knn} query. It is never negative. */

@@ -253,10 +253,18 @@ public sealed interface Event {
      *
      * @param seqNo as the answer gave it, or the due one if no answer did
      */
-    record VectorChange(Call call, String index, long dueSeqNo, long seqNo, int number, @Nullable Photo photo) implements Event {}
+    record VectorChange(
+            Call call,
+            String index,
+            long dueSeqNo,
+            long seqNo,
+            int number,
+            @Nullable Photo photo) implements Event {}
 
     /** As {@link OfferSearch}, of an index that began with so many {@link Photo#original}s. */
-    record VectorSearch(Call call, String index, int originals, Wish wish, long refreshedSeqNo, long maxSeqNo, List<Near> hits) implements Event {
+    record VectorSearch(
+            Call call, String index, int originals, Wish wish, long refreshedSeqNo, long maxSeqNo, List<Near> hits)
+            implements Event {
         public record Wish(List<Integer> vector, int k, int numberBelow, int priceBelow, boolean hybrid) {}
 
         public record Near(int id, Photo source, double score) {}

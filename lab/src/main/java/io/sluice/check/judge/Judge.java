@@ -132,8 +132,8 @@ public final class Judge {
                         searches.forEach(new OfferJudge(offerChanges.getOrDefault(index, List.of()), verdict)::judge));
         var vectorChanges = grouped(Event.VectorChange.class, Event.VectorChange::index);
         grouped(Event.VectorSearch.class, Event.VectorSearch::index)
-                .forEach((index, searches) ->
-                        searches.forEach(new VectorJudge(vectorChanges.getOrDefault(index, List.of()), verdict)::judge));
+                .forEach((index, searches) -> searches.forEach(
+                        new VectorJudge(vectorChanges.getOrDefault(index, List.of()), verdict)::judge));
         all(Event.EndedJob.class).forEach(new JobJudge(verdict)::judge);
         var pricings = grouped(Event.Pricing.class, Event.Pricing::index);
         RewindJudge rewinds = new RewindJudge(all(Event.Fault.class), verdict, limits);

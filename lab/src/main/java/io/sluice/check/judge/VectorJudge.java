@@ -24,7 +24,9 @@ final class VectorJudge {
 
     VectorJudge(List<VectorChange> changes, Verdict verdict) {
         this.verdict = verdict;
-        this.changes = changes.stream().sorted(Comparator.comparingLong(VectorChange::dueSeqNo)).toList();
+        this.changes = changes.stream()
+                .sorted(Comparator.comparingLong(VectorChange::dueSeqNo))
+                .toList();
         for (VectorChange change : changes) {
             verdict.check(Rule.ONE_WRITE_PER_SEQ_NO, change.seqNo() >= change.dueSeqNo(), change);
             verdict.check(Rule.NO_UNEXPLAINED_SEQ_NO, change.seqNo() <= change.dueSeqNo(), change);
@@ -33,21 +35,29 @@ final class VectorJudge {
 
     void judge(VectorSearch search) {
         verdict.check(Rule.REFRESH_IS_VISIBLE, search.maxSeqNo() >= search.refreshedSeqNo(), search);
-        verdict.check(Rule.NO_UNEXPLAINED_SEQ_NO, search.maxSeqNo() < (long) search.originals() + changes.size(), search);
+        verdict.check(
+                Rule.NO_UNEXPLAINED_SEQ_NO, search.maxSeqNo() < (long) search.originals() + changes.size(), search);
         if (search.maxSeqNo() < search.originals() - 1L) return;
         List<@Nullable Photo> photos = photosSeenBy(search);
         Wish wish = search.wish();
         List<Near> hits = search.hits();
-        long expected = photos.stream().filter(photo -> passes(photo, wish)).limit(wish.k()).count();
+        long expected = photos.stream()
+                .filter(photo -> passes(photo, wish))
+                .limit(wish.k())
+                .count();
         List<Near> wrong = hits.stream()
-                .filter(hit -> !hit.source().equals(photos.get(hit.id())) || !passes(hit.source(), wish) || !isScoredRightly(hit, wish))
+                .filter(hit -> !hit.source().equals(photos.get(hit.id()))
+                        || !passes(hit.source(), wish)
+                        || !isScoredRightly(hit, wish))
                 .toList();
         verdict.check(
                 Rule.TRUE_NEIGHBOURS,
                 wrong.isEmpty()
                         && hits.size() == expected
                         && hits.stream().map(Near::id).distinct().count() == expected
-                        && IntStream.range(1, hits.size()).allMatch(i -> hits.get(i - 1).score() >= hits.get(i).score()),
+                        && IntStream.range(1, hits.size())
+                                .allMatch(i ->
+                                        hits.get(i - 1).score() >= hits.get(i).score()),
                 search,
                 wrong,
                 expected + " hits are due");
@@ -70,7 +80,8 @@ final class VectorJudge {
     private static boolean isScoredRightly(Near hit, Wish wish) {
         if (wish.hybrid()) return true;
         double distance = IntStream.range(0, Photo.DIMENSION)
-                .mapToDouble(i -> Math.pow(hit.source().vector().get(i) - wish.vector().get(i), 2))
+                .mapToDouble(i ->
+                        Math.pow(hit.source().vector().get(i) - wish.vector().get(i), 2))
                 .sum();
         return Math.abs(hit.score() * (1 + distance) - 1) <= TOLERANCE;
     }

@@ -1,6 +1,5 @@
 package io.sluice.check.load;
 
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.check.history.Event.VectorChange;
 import io.sluice.check.history.Event.VectorSearch;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +67,12 @@ final class VectorStory {
                   'vector': {'type': 'knn_vector', 'dimension': %d}}}
                 """.formatted(Photo.DIMENSION));
         for (int from = 0; from < PHOTOS; from += PHOTOS_PER_BULK) {
-            String lines = IntStream.range(from, from + PHOTOS_PER_BULK).mapToObj(number -> lines(number, Photo.original(number), 1)).collect(Collectors.joining());
-            errands.insist(node -> Errands.send(node, "POST", "/" + index + "/_bulk", lines), bulk -> isApplied(bulk, PHOTOS_PER_BULK));
+            String lines = IntStream.range(from, from + PHOTOS_PER_BULK)
+                    .mapToObj(number -> lines(number, Photo.original(number), 1))
+                    .collect(Collectors.joining());
+            errands.insist(
+                    node -> Errands.send(node, "POST", "/" + index + "/_bulk", lines),
+                    bulk -> isApplied(bulk, PHOTOS_PER_BULK));
         }
         for (int number = 0; number < CHANGING; number++) live.put(number, Photo.original(number));
         merge();
@@ -99,7 +103,9 @@ final class VectorStory {
     }
 
     private static boolean isApplied(Answer bulk, int items) {
-        return IntStream.range(0, items).map(position -> bulk.callOfItem(position).status()).allMatch(status -> status / 100 == 2 || status == 409);
+        return IntStream.range(0, items)
+                .map(position -> bulk.callOfItem(position).status())
+                .allMatch(status -> status / 100 == 2 || status == 409);
     }
 
     /** Runs beside {@link #sell}, on another thread. */
@@ -113,14 +119,16 @@ final class VectorStory {
                     ofShopper.nextBoolean() ? CHANGING : PHOTOS,
                     1 + ofShopper.nextInt(Photo.PRICES),
                     ofShopper.nextInt(3) == 0);
-            Answer answer = ask(errands.anyNode().withPatience(OfferShopper.PATIENCE), wish, Traffic.any(COPIES, ofShopper));
+            Answer answer =
+                    ask(errands.anyNode().withPatience(OfferShopper.PATIENCE), wish, Traffic.any(COPIES, ofShopper));
             if (answer.ok()) note(answer, wish, -1);
         }
     }
 
     private Answer ask(Http node, VectorSearch.Wish wish, String preference) {
-        String filter = "'filter': {'bool': {'filter': [{'range': {'number': {'lt': %d}}}, {'range': {'price': {'lt': %d}}}]}}"
-                .formatted(wish.numberBelow(), wish.priceBelow());
+        String filter =
+                "'filter': {'bool': {'filter': [{'range': {'number': {'lt': %d}}}, {'range': {'price': {'lt': %d}}}]}}"
+                        .formatted(wish.numberBelow(), wish.priceBelow());
         String near = "'vector': %s, 'k': %d".formatted(wish.vector(), wish.k());
         String query = wish.hybrid()
                 ? "{'hybrid': {%s, 'queries': [{'knn': {'vector': {%s}}}, {'match_all': {}}]}}".formatted(filter, near)
