@@ -23,9 +23,10 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "rebuild",
         description = "Builds a new index from a live one, and returns when that has caught up."
-                + " The rebuild goes on if this command is stopped, and the same command watches it again.")
+                + " The rebuild goes on if this command is stopped, and the same command watches it again. Exits with 3 if the new index refuses documents.")
 public final class RebuildCommand implements Callable<Integer> {
     private static final int MOST_SHOWN = 10;
+private static final int SOME_REFUSED = 3;
 
     @Parameters(index = "0", paramLabel = "SOURCE", description = "The live index, or its alias.")
     private String source;
@@ -86,7 +87,7 @@ public final class RebuildCommand implements Callable<Integer> {
             System.out.println(
                     "It follows " + source + " until you run this again with --switch, or cancel task " + task + ".");
             showRefused(status.path("refused").asInt(), status.path("failures"));
-            return status.path("refused").asInt() == 0 ? 0 : 1;
+            return status.path("refused").asInt() == 0 ? 0 : SOME_REFUSED;
         }
     }
 

@@ -225,10 +225,13 @@ class RebuildIT {
         assertThat(ended(task).path("response").has("canceled")).isTrue();
         assertThat(CLUSTER.get("/wrong-2").status()).isEqualTo(404);
 
-        String second = start("wrong", STOPPED, "");
+        call("PUT", "/wrong/_doc/unrouted", "{}").ok();
+String second = start("wrong", "", "{'mappings':{'_routing':{'required':true}}}");
+awaitFollowing(second);
+assertThat(status(second).findValuesAsText("id")).containsExactly("unrouted");
         call("DELETE", "/wrong-2", "").ok();
         assertThat(ended(second).at("/error/reason").asText()).contains("deleted");
-        assertThat(contents("wrong")).hasSize(10);
+        assertThat(contents("wrong")).hasSize(11);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.sluice.write.primary;
 
+import io.sluice.mapping.Schema;
+
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
@@ -33,11 +35,13 @@ record CopyRules(IndexMetadata source, int sourceShard) {
 
     /** Null if it is to be written. */
     @Nullable
-    Outcome answer(Operation operation, @Nullable Document current) {
+    Outcome answer(Operation operation, @Nullable Document current, Schema schema) {
         WriteCondition condition = operation.condition();
         boolean evicts = condition.kind() == WriteCondition.Kind.OUTDATED;
         byte[] copied = operation.action() instanceof Operation.Index index ? index.source() : null;
-        if (current == null) return evicts ? NOTHING_TO_DO : null;
+        if (copied != null && operation.routing() == null && schema.routingRequired())
+return new Outcome.Failed(SluiceException.mapping("it has no routing key, and the new mapping requires one"));
+if (current == null) return evicts ? NOTHING_TO_DO : null;
         long version = current.revision().version();
         if (current.deleted()) return evicts || (copied == null && version >= condition.value()) ? NOTHING_TO_DO : null;
         String key = Objects.requireNonNullElse(current.routing(), current.id());

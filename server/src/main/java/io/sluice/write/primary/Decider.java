@@ -85,7 +85,7 @@ record Decider(
 
     /** Decides a write, given the document, its delete marker, or null if there is neither. A script pays the account. */
     Decision decide(Operation operation, @Nullable Held held, ScriptAccount account) {
-        Outcome passedOver = copies == null ? null : copies.answer(operation, documentOf(held));
+        Outcome passedOver = copies == null ? null : copies.answer(operation, documentOf(held), schema);
         if (passedOver != null) return new Decision.Answer(passedOver);
         try {
             return switch (operation.action()) {

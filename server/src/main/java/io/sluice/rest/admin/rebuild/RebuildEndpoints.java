@@ -122,10 +122,15 @@ public final class RebuildEndpoints {
         var _ = JobService.aside(() -> work.apply(() -> !answer.isDone())).whenComplete((body, failure) -> {
             room.release();
             if (failure == null) answer.complete(RestResponse.ok(body));
-            else answer.completeExceptionally(failure);
-        });
-        return answer;
-    }
+            else answer.completeExceptionally(repeatable(Failures.unwrap(failure)));
+});
+return answer;
+}
+
+/** Other jobs answer 500 when their start is in doubt, so that clients do not send them again. */
+private static Throwable repeatable(Throwable failure) {
+return failure instanceof SluiceException open && open.status() == 500 ? new SluiceException(503, open.type(), open.reason()) : failure;
+}
 
     private JobRecord.Label start(RebuildOrder.Kind kind, RestRequest request) {
         double rate = JobTasks.rate(request);

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RebuildJob {
     private static final long POLL_MILLIS = 250;
-    private static final long DISK_CHECK_MILLIS = 2_000;
+    private static final long DISK_CHECK_MILLIS = 1_000;
 
     /** What refreshes and logs may need before the next look at the disks. */
     private static final long SPARE_DISK_BYTES = 2L << 30;
@@ -148,22 +148,23 @@ final class RebuildJob {
         if (order.kind() != RebuildOrder.Kind.REBUILD
                 && next.feeds().stream()
                         .allMatch(feed -> feed.following() && feed.refused().isEmpty())) {
-            var _ = new Switch(
+            Switch.Attempt attempt = new Switch(
                             means,
                             run.id(),
                             (catalog, now) -> RebuildOrder.finish(catalog, now, false),
                             false,
                             Switch.DEFAULT_MAX_WAIT)
                     .attempt();
+if (attempt.result() == Switch.Result.TOO_SLOW) JobRun.sleep(SwitchRequest.REST_MILLIS);
         }
     }
 
-    /** A node must keep a tenth of its disk, or if that is less, room to merge its largest copy of the target. */
+    /** A node must keep a fifth of its disk, or if that is less, room to merge its largest copy of the target. */
     static @Nullable String shortageIn(ClusterHealth target) {
         for (WantedCopy copy : target.copies().toList()) {
             NodeStatus node = copy.node() == null ? null : target.nodes().get(copy.node());
             if (node != null
-                    && node.freeDiskBytes() < Math.min(node.totalDiskBytes() / 10, SPARE_DISK_BYTES + copy.sizeBytes()))
+                    && node.freeDiskBytes() < Math.min(node.totalDiskBytes() / 5, SPARE_DISK_BYTES + copy.sizeBytes()))
                 return "the disk of [" + copy.node()
                         + "] is nearly full. Free some, add nodes, or give the target fewer replicas";
         }

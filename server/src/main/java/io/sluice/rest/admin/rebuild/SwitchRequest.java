@@ -21,7 +21,7 @@ record SwitchRequest(Switch change, HealthWatch health, String target) {
     private static final long POLL_MILLIS = 100;
 
     /** After a try that may have held writes, so that those which waited get through before the next. */
-    private static final long REST_MILLIS = 1_000;
+    static final long REST_MILLIS = 1_000;
 
     private static final int MOST_NAMED = 10;
 
