@@ -16,6 +16,8 @@ Each takes for granted what another shows. Every rule has a `BREAK_` variant tha
 | `outcomes.pml` | Lost replies, late landings and the read-back, for a head, a log slot and the catalog | 2 clients, up to 5 writes | 1,636 | 6 |
 | `copies.pml` | Proofs and their age, hints, the lists of copies and leavers, the floor, a refresh, a restart | 1 copy, 2 writers, 2 checkpoints | 1.3 million | 10 |
 | `barrier.pml` | A close, block or alias change against writes on their way and a failover | 3 primaries in turn | 8,477 | 6 |
+| `rebuild.pml` | A rebuild's feeds against a failover, and copies that come late or twice | 2 primaries in turn, 3 writes, 2 target shards | 189,739 | 7 |
+| `switch.pml` | A rebuild's switch against writes, a failover and ended holds | 2 primaries in turn, 3 writes, 2 holds | 41,041 | 6 |
 | `cleanup.pml` | The pack floor, `settled`, orphans by term, released and deposed writers, the janitor | 3 terms, 4 checkpoints, 1 copy | 2.1 million | 9 |
 | `roll.pml` | The roll's three keys as one register | 2 writers, 1 reader, 4 ballots | 690,096 | 4 |
 

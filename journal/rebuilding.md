@@ -57,3 +57,24 @@ A batch that has stored new fields cannot be redirected without a 503, so a swit
 
 A copy gets a new sequence number in term 1, so a token from the source could match a later state of the same document. Keeping the source's numbers would let tokens carry over, but a shard relies on its numbers rising, and several shards feed one.
 So the target's numbers start 2^44 higher, and an old token gets the 409 that its client handles anyway.
+
+## What the checks found
+
+The first twelve schedules of `RebuildSimulationTest` passed. Of 400, 35 failed in one way that we looked at: a document met its namesake, which then left during the hold, and `accept_data_loss` left it out for a reason that no longer held.
+Under the hold, such refusals are now tried again once every feed has caught up. Other refusals are not, since there may be 50,000.
+
+## Speed
+
+[The manual](../docs/performance.md#rebuilding) has the rates. A rebuild is about one and a half times as fast as `sluice load`, and 15% faster than the generator's own 24 clients, which loaded the same 10M in 275 s.
+The copies take the ordinary write path, log included. Building segments beside it would spare the log's upload, but needs its own recovery. That was not tried, and the rebuild was not profiled.
+
+For the switch, three nodes shared four cores of a very busy machine, with the standard store. Eight clients sent bulks of 20 scripted increments through the alias, each of which usually took 0.11 s. No write failed, and the sums were exact.
+
+| Change | Switches | The slowest write of each: median, worst |
+|---|---|---|
+| As first built, into 3, 4 or 8 shards | 20 | 0.81, 1.22 s |
+| A write that finds its alias moved no longer waits for the old shard's log; 3 or 4 shards | 14 | 0.76, 0.91 s |
+| Also, the target publishes while its last copies are logged. Mixed at random with the row above | 10 | 0.78, 1.00 s |
+
+We expected 0.1 s from the last, and it is not in the product ([patch](patches/switch-publishes-early.patch)). A likely reason is that the refresh still waits for a beat of the log, to show that its primary is not deposed.
+What remains is about ten waits for the store in a row, four of them also for a beat. With many writers each is the slowest of many, so holds will run out more often. That is why `max_wait` exists.

@@ -22,11 +22,12 @@ import picocli.CommandLine.Parameters;
 /** {@code sluice rebuild}. */
 @Command(
         name = "rebuild",
-        description = "Builds a new index from a live one, and returns when that has caught up."
-                + " The rebuild goes on if this command is stopped, and the same command watches it again. Exits with 3 if the new index refuses documents.")
+        description =
+                "Builds a new index from a live one, and returns when that has caught up."
+                        + " The rebuild goes on if this command is stopped, and the same command watches it again. Exits with 3 if the new index refuses documents.")
 public final class RebuildCommand implements Callable<Integer> {
     private static final int MOST_SHOWN = 10;
-private static final int SOME_REFUSED = 3;
+    private static final int SOME_REFUSED = 3;
 
     @Parameters(index = "0", paramLabel = "SOURCE", description = "The live index, or its alias.")
     private String source;

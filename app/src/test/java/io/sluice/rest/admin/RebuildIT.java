@@ -226,9 +226,9 @@ class RebuildIT {
         assertThat(CLUSTER.get("/wrong-2").status()).isEqualTo(404);
 
         call("PUT", "/wrong/_doc/unrouted", "{}").ok();
-String second = start("wrong", "", "{'mappings':{'_routing':{'required':true}}}");
-awaitFollowing(second);
-assertThat(status(second).findValuesAsText("id")).containsExactly("unrouted");
+        String second = start("wrong", "", "{'mappings':{'_routing':{'required':true}}}");
+        awaitFollowing(second);
+        assertThat(status(second).findValuesAsText("id")).containsExactly("unrouted");
         call("DELETE", "/wrong-2", "").ok();
         assertThat(ended(second).at("/error/reason").asText()).contains("deleted");
         assertThat(contents("wrong")).hasSize(11);

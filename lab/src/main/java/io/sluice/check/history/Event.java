@@ -230,9 +230,9 @@ public sealed interface Event {
             implements Event {}
 
     /** How a rebuilt index differed from the acknowledged writes: each document by its id, routing key, version and source. */
-record Rebuilt(Call call, String index, List<String> missing, List<String> unexpected) implements Event {}
+    record Rebuilt(Call call, String index, List<String> missing, List<String> unexpected) implements Event {}
 
-/** The offers that a seller meant a listing to have, and the sequence number at which that was applied. */
+    /** The offers that a seller meant a listing to have, and the sequence number at which that was applied. */
     record OfferChange(Call call, String index, String id, long seqNo, List<Offers.Offer> offers) implements Event {}
 
     /**

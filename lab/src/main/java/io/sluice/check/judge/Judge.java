@@ -139,8 +139,12 @@ public final class Judge {
         RewindJudge rewinds = new RewindJudge(all(Event.Fault.class), verdict, limits);
         all(Event.Rewind.class)
                 .forEach(rewind -> rewinds.judge(rewind, pricings.getOrDefault(rewind.index(), List.of())));
-        all(Event.Rebuilt.class).forEach(index -> verdict.check(Rule.REBUILT_EXACTLY, index.missing().isEmpty() && index.unexpected().isEmpty(), index));
-all(Event.Purge.class).forEach(new PurgeJudge(verdict)::judge);
+        all(Event.Rebuilt.class)
+                .forEach(index -> verdict.check(
+                        Rule.REBUILT_EXACTLY,
+                        index.missing().isEmpty() && index.unexpected().isEmpty(),
+                        index));
+        all(Event.Purge.class).forEach(new PurgeJudge(verdict)::judge);
         for (Event.Forbidden write : all(Event.Forbidden.class)) {
             Rule rule = switch (write.ban()) {
                 case DELETED_INDEX -> Rule.DELETED_TAKES_NO_WRITE;

@@ -20,7 +20,7 @@ public enum Rule {
     DELETES_ITS_MATCHES(Promise.P1, false),
     SCRIPT_APPLIED_ONCE(Promise.P1, false),
     JOB_APPLIED_ONCE(Promise.P1, false),
-REBUILT_EXACTLY(Promise.P1, false),
+    REBUILT_EXACTLY(Promise.P1, false),
     REWOUND_TO_ITS_INSTANT(Promise.P1, false),
     WHOLE_ANSWER(Promise.P2),
     PAGE_IS_REPEATED(Promise.P2, false),

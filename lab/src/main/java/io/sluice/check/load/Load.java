@@ -119,7 +119,7 @@ public final class Load {
                 new CounterStory(errands, random.split())::run,
                 new RewindStory(errands, new SplittableRandom(Long.rotateLeft(seed, 17)))::run,
                 new RebuildStory(errands, new SplittableRandom(Long.reverseBytes(seed)))::run,
-offers::sell,
+                offers::sell,
                 offers::shop,
                 vectors::sell,
                 vectors::shop,

@@ -1,18 +1,17 @@
 package io.sluice.check.load;
 
-import java.util.concurrent.CompletableFuture;
+import io.sluice.check.history.Event;
+import io.sluice.check.load.Http.Answer;
 import io.sluice.error.Failures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import io.sluice.check.history.Event;
-import java.util.TreeMap;
-import java.util.Map;
-
-import io.sluice.check.load.Http.Answer;
 
 /** Rebuilds an index into another number of shards, again and again, while a feed writes to its alias. */
 final class RebuildStory {
@@ -36,8 +35,10 @@ final class RebuildStory {
 
     void run() {
         String source = alias.substring(0, alias.lastIndexOf('-'));
-        errands.create(source, "'settings': {'number_of_shards': 2, 'gc_deletes': '1d'},"
-                + " 'mappings': {'properties': {'price': {'type': 'long'}, 'title': {'type': 'text'}}}");
+        errands.create(
+                source,
+                "'settings': {'number_of_shards': 2, 'gc_deletes': '1d'},"
+                        + " 'mappings': {'properties': {'price': {'type': 'long'}, 'title': {'type': 'text'}}}");
         write(IntStream.range(0, ITEMS).boxed().toList());
         for (int generation = 0; !errands.ending(); generation++) {
             String from = source;
@@ -45,7 +46,10 @@ final class RebuildStory {
             int shards = List.of(3, 1, 2).get(generation % 3);
             var switched = CompletableFuture.runAsync(() -> rebuild(from, target, shards), Thread::startVirtualThread);
             while (!switched.isDone() && !errands.ending()) {
-                write(random.ints(CHANGES_IN_A_BULK, 0, ITEMS).distinct().boxed().toList());
+                write(random.ints(CHANGES_IN_A_BULK, 0, ITEMS)
+                        .distinct()
+                        .boxed()
+                        .toList());
                 Errands.pause(50);
             }
             Failures.await(switched);
@@ -59,11 +63,13 @@ final class RebuildStory {
     private void rebuild(String source, String target, int shards) {
         String path = "/" + source + "/_rebuild/" + target;
         errands.insist("POST", path + "?requests_per_second=150", "{'settings': {'number_of_shards': " + shards + "}}");
-        errands.insist(node -> {
-            Answer answer = node.send("POST", path + "/_switch?timeout=5s", "");
-            // An earlier try may have switched.
-            return answer.call().status() == 404 ? node.get("/" + target + "/_alias/" + alias) : answer;
-        }, Answer::ok);
+        errands.insist(
+                node -> {
+                    Answer answer = node.send("POST", path + "/_switch?timeout=5s", "");
+                    // An earlier try may have switched.
+                    return answer.call().status() == 404 ? node.get("/" + target + "/_alias/" + alias) : answer;
+                },
+                Answer::ok);
     }
 
     /** Most change only a price, which is done in place. */
@@ -75,8 +81,12 @@ final class RebuildStory {
             else sources.put(id, "{'title':'edition %d','price':%d}".formatted(version / 8, random.nextInt(1_000)));
             lines.append(lines(id, version, sources.get(id)));
         }
-        errands.insist(node -> bulk(node, lines.toString()), answer -> IntStream.range(0, ids.size())
-                .allMatch(item -> answer.ok() && (answer.item(item).has("result") || answer.callOfItem(item).status() == 409)));
+        errands.insist(
+                node -> bulk(node, lines.toString()),
+                answer -> IntStream.range(0, ids.size())
+                        .allMatch(item -> answer.ok()
+                                && (answer.item(item).has("result")
+                                        || answer.callOfItem(item).status() == 409)));
     }
 
     private Answer bulk(Http node, String lines) {
@@ -84,7 +94,8 @@ final class RebuildStory {
     }
 
     private static String lines(int id, long version, @Nullable String source) {
-        String target = "{'_id': '%d', 'routing': '%s', 'version': %d, 'version_type': 'external'}".formatted(id, routing(id), version);
+        String target = "{'_id': '%d', 'routing': '%s', 'version': %d, 'version_type': 'external'}"
+                .formatted(id, routing(id), version);
         return source == null ? "{'delete': " + target + "}\n" : "{'index': " + target + "}\n" + source + "\n";
     }
 
@@ -94,11 +105,21 @@ final class RebuildStory {
 
     /** First it sends every id a write that is one version too old, which a document or its delete marker must keep out. */
     private void compare(String target) {
-        bulk(errands.anyNode(), versions.entrySet().stream().map(last -> lines(last.getKey(), last.getValue() - 1, "{}")).collect(Collectors.joining()));
+        bulk(
+                errands.anyNode(),
+                versions.entrySet().stream()
+                        .map(last -> lines(last.getKey(), last.getValue() - 1, "{}"))
+                        .collect(Collectors.joining()));
         errands.insist("POST", "/" + target + "/_refresh", "");
         Answer all = errands.insist("POST", "/" + target + "/_search", "{'size': 10000, 'version': true}");
-        List<String> unexpected = all.body().at("/hits/hits").valueStream()
-                .map(hit -> String.join(" ", hit.path("_id").asText(), hit.path("_routing").asText(), hit.path("_version").asText(),
+        List<String> unexpected = all.body()
+                .at("/hits/hits")
+                .valueStream()
+                .map(hit -> String.join(
+                        " ",
+                        hit.path("_id").asText(),
+                        hit.path("_routing").asText(),
+                        hit.path("_version").asText(),
                         hit.path("_source").toString().replace('"', '\'')))
                 .collect(Collectors.toCollection(ArrayList::new));
         List<String> missing = new ArrayList<>();

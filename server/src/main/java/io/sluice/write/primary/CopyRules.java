@@ -1,11 +1,10 @@
 package io.sluice.write.primary;
 
-import io.sluice.mapping.Schema;
-
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
+import io.sluice.mapping.Schema;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -40,8 +39,9 @@ record CopyRules(IndexMetadata source, int sourceShard) {
         boolean evicts = condition.kind() == WriteCondition.Kind.OUTDATED;
         byte[] copied = operation.action() instanceof Operation.Index index ? index.source() : null;
         if (copied != null && operation.routing() == null && schema.routingRequired())
-return new Outcome.Failed(SluiceException.mapping("it has no routing key, and the new mapping requires one"));
-if (current == null) return evicts ? NOTHING_TO_DO : null;
+            return new Outcome.Failed(
+                    SluiceException.mapping("it has no routing key, and the new mapping requires one"));
+        if (current == null) return evicts ? NOTHING_TO_DO : null;
         long version = current.revision().version();
         if (current.deleted()) return evicts || (copied == null && version >= condition.value()) ? NOTHING_TO_DO : null;
         String key = Objects.requireNonNullElse(current.routing(), current.id());

@@ -123,14 +123,16 @@ public final class RebuildEndpoints {
             room.release();
             if (failure == null) answer.complete(RestResponse.ok(body));
             else answer.completeExceptionally(repeatable(Failures.unwrap(failure)));
-});
-return answer;
-}
+        });
+        return answer;
+    }
 
-/** Other jobs answer 500 when their start is in doubt, so that clients do not send them again. */
-private static Throwable repeatable(Throwable failure) {
-return failure instanceof SluiceException open && open.status() == 500 ? new SluiceException(503, open.type(), open.reason()) : failure;
-}
+    /** Other jobs answer 500 when their start is in doubt, so that clients do not send them again. */
+    private static Throwable repeatable(Throwable failure) {
+        return failure instanceof SluiceException open && open.status() == 500
+                ? new SluiceException(503, open.type(), open.reason())
+                : failure;
+    }
 
     private JobRecord.Label start(RebuildOrder.Kind kind, RestRequest request) {
         double rate = JobTasks.rate(request);

@@ -155,7 +155,7 @@ final class RebuildJob {
                             false,
                             Switch.DEFAULT_MAX_WAIT)
                     .attempt();
-if (attempt.result() == Switch.Result.TOO_SLOW) JobRun.sleep(SwitchRequest.REST_MILLIS);
+            if (attempt.result() == Switch.Result.TOO_SLOW) JobRun.sleep(SwitchRequest.REST_MILLIS);
         }
     }
 

@@ -49,7 +49,8 @@ record RebuildProgress(List<FeedState> feeds, boolean switched) {
             status.put(
                     "waiting",
                     "a shard has " + FeedState.mostRefusals(feeds.size())
-                            + " refused documents. Mend or delete some, or cancel. The first: " + status.at("/failures/0/reason").asText());
+                            + " refused documents. Mend or delete some, or cancel. The first: "
+                            + status.at("/failures/0/reason").asText());
         return status;
     }
 
