@@ -60,6 +60,7 @@ final class HistorySimulation implements SimBucket.Observer {
     private Catalog stored = new Catalog("", 0, new TreeMap<>(), List.of());
     private long names;
     private long begunAt;
+    private long failingUntil;
     private int checked;
 
     HistorySimulation(long seed, Path directory) {
@@ -75,15 +76,7 @@ final class HistorySimulation implements SimBucket.Observer {
                 world.pick(List.of(16_000L, 1L << 26)));
         for (int i = world.random().nextInt(2, 4); i > 0; i--) nodes.add(new LuceneNode(site, "node" + i));
         controller = new SimController(world, nodes, List.of());
-        nemesis = new Nemesis<>(
-                world,
-                nodes,
-                network,
-                controller,
-                List.of(
-                        _ -> moveWhileFailing(Keys.CHAPTERS, 20_000),
-                        _ -> moveWhileFailing("/history", 4_000),
-                        _ -> moveWhileFailing("/log/", 1_500)));
+        nemesis = new Nemesis<>(world, nodes, network, controller, List.of());
         model = new RewindModel(world, nodes);
         retentionMillis = world.pick(List.of(15_000L, 200_000L));
         switchesRetention = world.chance(0.25);
@@ -118,9 +111,10 @@ final class HistorySimulation implements SimBucket.Observer {
 
     /** The primaries change while the store takes no key with that part. */
     private void moveWhileFailing(String part, long millis) {
+        failingUntil = world.now() + millis + 1;
         nodes.forEach(node -> node.storeFaults().unwritable = key -> key.contains(part));
         world.after(millis, () -> nodes.forEach(node -> node.storeFaults().unwritable = _ -> false));
-        String from = world.pick(nodes).name();
+        String from = controller.layout().shards().get(new ShardId(SOURCE, 0)).primary();
         world.after(millis / 4, () -> controller.movePrimaries(from, world.chance(0.7), 1));
     }
 
@@ -146,6 +140,13 @@ final class HistorySimulation implements SimBucket.Observer {
             IndexMetadata source = run.ready ? run.catalog.current().byUuid(SOURCE) : null;
             if (source != null) run.fibers.deliver(0, () -> act(run, source));
             if (world.chance(faultRate)) nemesis.strike();
+            if (world.now() >= failingUntil && world.chance(0.02)) {
+                switch (world.random().nextInt(4)) {
+                    case 0 -> moveWhileFailing(Keys.CHAPTERS, 20_000);
+                    case 1 -> moveWhileFailing("/history", 4_000);
+                    default -> moveWhileFailing("/log/", 3_000);
+                }
+            }
             model.readClocks();
             world.runFor(100);
             model.readClocks();

@@ -86,7 +86,8 @@ final class HistoryKeeper {
         this.shard = shard;
         this.term = term;
         this.urgent = node.bucket()
-                .requests(Priority.URGENT, tenure::running)
+                .requests(
+                        Priority.URGENT, () -> tenure.running() && !node.host().isDeleted(shard))
                 .givingUp((_, _) -> node.bucket().health().failsAlone(Keys.history(shard)));
         this.queued = node.bucket().requests(Priority.CATCH_UP, tenure::running);
         this.wake = new Signal(node.fibers());

@@ -19,6 +19,8 @@ import io.sluice.rest.admin.health.ClusterHealth;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.LongWait;
 import io.sluice.rest.admin.health.WantedCopy;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
 import io.sluice.snapshot.Branches;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -39,6 +41,9 @@ record BranchJob(
         implements JobKind {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final Duration LOOK = Duration.ofSeconds(1);
+
+    /** Each try holds up all cleanup, which must get its turns while a shard has no primary for long. */
+    private static final long LONGEST_PAUSE_MILLIS = 60_000;
 
     /** An object that fails its checksum may only have been misread. */
     private static final int TRIES_BEFORE_DAMAGE = 10;
@@ -62,6 +67,7 @@ record BranchJob(
                 .put("acknowledged", false)
                 .put("shards_acknowledged", false)
                 .put("index", order.target());
+        long pauseMillis = LOOK.toMillis();
         for (int damaged = 0; ; ) {
             try {
                 IndexMetadata target = created(run);
@@ -78,11 +84,17 @@ record BranchJob(
                 if (!passing) return Errors.body(e);
                 run.report(new JobRecord.Progress(
                         run.state(), status("preparing", 0, order.shards()).put("waiting", e.reason()), 0));
-                JobRun.sleep(LOOK.toMillis());
+                pause(run, pauseMillis);
+                if (e.status() != 500) pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
             }
         }
         if (run.wishes().cancelled()) response.put("canceled", "by user request");
         return Json.object().set("response", response);
+    }
+
+    private static void pause(JobRun run, long millis) {
+        Moment start = Moment.now(Clock.SYSTEM);
+        run.pauseWhile(() -> start.ageMillis() < millis);
     }
 
     private @Nullable IndexMetadata created(JobRun run) {
