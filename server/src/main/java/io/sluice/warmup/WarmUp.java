@@ -72,6 +72,7 @@ public final class WarmUp {
     private volatile boolean replayAwaited;
     private volatile boolean tookClients;
     private volatile boolean stopped;
+    private long restEndMillis;
 
     public WarmUp(Plan plan, SlowStart slowStart, MemoryLedger memory, @Nullable Security security) {
         this.slowStart = slowStart;
@@ -146,28 +147,31 @@ public final class WarmUp {
 
     private void tend(Attached node) throws InterruptedException {
         long savedAtMillis = uptimeMillis();
-        long restMillis = rounds.played() > 0 ? 0 : SAVE_EVERY_MILLIS;
+        restEndMillis = savedAtMillis + (rounds.played() > 0 ? 0 : SAVE_EVERY_MILLIS);
         while (!stopped) {
-            Set<ShardId> due = slowStart.awaitDue(restMillis);
+            Set<ShardId> due = slowStart.awaitDue(restEndMillis - uptimeMillis());
             if (!due.isEmpty()) warm(due, node);
-            restMillis = rehearseWrites();
+            rehearseWritesIfRested();
             if (uptimeMillis() - savedAtMillis < SAVE_EVERY_MILLIS) continue;
             savedAtMillis = uptimeMillis();
             save(node);
         }
     }
 
-    /** A replica sees no real write. Returns how long to rest. */
-    private long rehearseWrites() {
-        boolean needless = rounds.played() >= OPENING_ROUNDS && slowStart.has(Service.PRIMARY);
-        if (needless || !rounds.areLeft()) return SAVE_EVERY_MILLIS;
+    /** A replica sees no real write. */
+    private void rehearseWritesIfRested() {
         long startMillis = uptimeMillis();
+        if (startMillis < restEndMillis) return;
+        restEndMillis = startMillis + SAVE_EVERY_MILLIS;
+        boolean needless = rounds.played() >= OPENING_ROUNDS && slowStart.has(Service.PRIMARY);
+        if (needless || !rounds.areLeft()) return;
         rounds.play(Rehearsal::write);
-        return REST_FACTOR * (uptimeMillis() - startMillis);
+        restEndMillis = uptimeMillis() + REST_FACTOR * (uptimeMillis() - startMillis);
     }
 
     private void warm(Set<ShardId> shards, Attached node) throws InterruptedException {
         long startMillis = uptimeMillis();
+        restEndMillis = startMillis;
         try {
             if (slowStart.has(Service.WAITING) || !replayAwaited) node.calls().learn(shards);
             SearchReplay replay =
@@ -209,14 +213,26 @@ public final class WarmUp {
             boolean building = replay.isInFirstPass() || !Builders.SHARED.areIdle();
             if (settling.isOver(building, compiledMillis(), uptimeMillis())) return;
             if (!building && !replay.isRunning()) replayAwaited = false;
-            if (slowStart.isWarm() || !slowStart.has(Service.WAITING) || !rounds.areLeft()) Thread.sleep(NAP);
-            else
+            if (!slowStart.isWarm() && hasNoWorkYet() && rounds.areLeft()) {
                 rounds.play(rehearsal -> {
                     rehearsal.useWire();
                     rehearsal.write();
                     rehearsal.search(replay.isRunning() ? FEW_SEARCHES : SEARCHES);
                 });
+                continue;
+            }
+            // Left until the compilers are idle, the writes would set them to work again under a full load.
+            if (!replay.isRunning()) rehearseWritesIfRested();
+            Thread.sleep(NAP);
         }
+    }
+
+    /** Other copies have its searches, or it has only replicas that nobody searches so far, as during an index's first load. */
+    private boolean hasNoWorkYet() {
+        return slowStart.has(Service.WAITING)
+                || (!slowStart.has(Service.PRIMARY)
+                        && !replayAwaited
+                        && repertoire.answered() < SEARCHES_THAT_TAKE_OVER);
     }
 
     private static long compiledMillis() {
