@@ -6,11 +6,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +19,15 @@ import org.jspecify.annotations.Nullable;
  * OpenSearch, a number or a flag may be written as a string, and one value stands for a list of one.
  */
 public final class JsonOptions {
+    /** So many are found sooner in a list than in a hash table. */
+    private static final int FEW_OPTIONS = 8;
+
     private final JsonNode node;
     private final String owner;
     private final Function<String, SluiceException> failure;
 
     /** Of the options that are there. Most that are asked for are not, and every search asks for dozens. */
-    private final Set<String> read = new HashSet<>(4);
+    private final Collection<String> read;
 
     private final @Nullable ObjectNode changed;
 
@@ -43,6 +46,7 @@ public final class JsonOptions {
         this.changed = changed;
         if (!node.isObject()) throw failure.apply(owner + " must be a JSON object");
         this.node = node;
+        this.read = node.size() <= FEW_OPTIONS ? new ArrayList<>(node.size()) : new HashSet<>();
         this.owner = owner;
         this.failure = failure;
     }
@@ -51,7 +55,7 @@ public final class JsonOptions {
     public @Nullable JsonNode get(String name) {
         JsonNode value = node.get(name);
         if (value == null) return null;
-        read.add(name);
+        if (!read.contains(name)) read.add(name);
         return value.isNull() ? null : value;
     }
 

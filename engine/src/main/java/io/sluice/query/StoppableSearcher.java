@@ -34,7 +34,8 @@ public class StoppableSearcher extends IndexSearcher {
 
     /** @param open is shared by the searchers of one request */
     public StoppableSearcher(IndexReader reader, OpenClauses open) {
-        super(reader);
+        // With no executor, Lucene would divide the segments into slices at once, and no search uses them.
+        super(reader, Runnable::run);
         this.open = open;
         setQueryCache(null);
     }

@@ -17,13 +17,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 
 /** The named aggregations at one level of a request. Immutable. */
 public final class Aggregations {
     private static final Tally[] NO_TALLIES = {};
+    private static final Set<String> BESIDE_THE_TYPE = Set.of("aggs", "aggregations", "meta");
     private static final int MAX_PER_LEVEL = 1_000;
 
     /** A filter is compared with no more siblings, so that parsing takes linear time. */
@@ -59,9 +59,13 @@ public final class Aggregations {
     private Aggregations(List<Named> members, JsonNode definitions) {
         this.members = members;
         this.definitions = definitions;
-        this.additive = members.stream().allMatch(member -> member.aggregation().isAdditive());
-        this.firstAlike =
-                IntStream.range(0, members.size()).map(this::findFirstAlike).toArray();
+        this.firstAlike = new int[members.size()];
+        boolean allAdditive = true;
+        for (int i = 0; i < firstAlike.length; i++) {
+            firstAlike[i] = findFirstAlike(i);
+            allAdditive &= members.get(i).aggregation().isAdditive();
+        }
+        this.additive = allAdditive;
     }
 
     private int findFirstAlike(int member) {
@@ -87,26 +91,23 @@ public final class Aggregations {
         if (!definitions.isObject() || definitions.size() > MAX_PER_LEVEL) {
             throw SluiceException.parsing("[aggs] must be an object with at most " + MAX_PER_LEVEL + " aggregations");
         }
-        return new Aggregations(
-                definitions
-                        .propertyStream()
-                        .map(entry -> named(entry.getKey(), entry.getValue(), topLevel, level))
-                        .toList(),
-                definitions);
+        List<Named> members = new ArrayList<>(definitions.size());
+        for (Map.Entry<String, JsonNode> entry : definitions.properties())
+            members.add(named(entry.getKey(), entry.getValue(), topLevel, level));
+        return new Aggregations(members, definitions);
     }
 
     private static Named named(String name, JsonNode definition, boolean topLevel, String level) {
-        if (name.isEmpty() || name.chars().anyMatch(c -> c == '[' || c == ']' || c == '>')) {
+        if (name.isEmpty() || name.contains("[") || name.contains("]") || name.contains(">")) {
             throw SluiceException.parsing("Invalid aggregation name [" + name
                     + "]. Aggregation names can contain any character except '[', ']', and '>'");
         }
         JsonOptions options = Options.of(name, definition);
 
-        List<String> types = definition
-                .propertyStream()
-                .map(Map.Entry::getKey)
-                .filter(key -> !Set.of("aggs", "aggregations", "meta").contains(key))
-                .toList();
+        List<String> types = new ArrayList<>(1);
+        for (Map.Entry<String, JsonNode> entry : definition.properties()) {
+            if (!BESIDE_THE_TYPE.contains(entry.getKey())) types.add(entry.getKey());
+        }
         if (types.size() != 1)
             throw SluiceException.parsing("aggregation [" + name + "] needs exactly one type, but has " + types);
         String type = types.getFirst();

@@ -45,8 +45,9 @@ public final class SearchBody {
         this.bytes = bytes;
         this.hash = Arrays.hashCode(bytes);
         this.json = Json.parse(bytes);
+        Mentions mentions = new Mentions(json);
         // The rest can be checked without their sources.
-        this.usesStoredScripts = StoredScriptUses.fill(json, _ -> "");
+        this.usesStoredScripts = mentions.mayReferElsewhere && StoredScriptUses.fill(json, _ -> "");
         JsonOptions options = Options.of("search", json.isMissingNode() ? Json.object() : json);
         this.request = SearchRequest.parse(options);
         this.aggregations = RequestWork.reportingTo(
@@ -54,10 +55,8 @@ public final class SearchBody {
         this.profiled = options.flag("profile", false);
         options.finish();
         this.namesIndexField = json.findValue("_index") != null;
-        this.lookups = TermsLookup.in(json);
-        this.aggregatedFields = aggregations.isEmpty()
-                ? List.of()
-                : json.findValuesAsText("field").stream().distinct().toList();
+        this.lookups = mentions.mayReferElsewhere ? TermsLookup.in(json) : List.of();
+        this.aggregatedFields = aggregations.isEmpty() ? List.of() : List.copyOf(mentions.fields);
     }
 
     private void countAutomaton(long size) {

@@ -27,6 +27,9 @@ final class SearchJob<T> extends QueuedJob {
     /** It usually ends within milliseconds, but its helpers may have chores to finish. */
     private static final Duration WAIT_FOR_A_REFUSED_JOB = Duration.ofMillis(500);
 
+    /** All threads share the budget, and most searches hold less than this in dozens of pieces. A job's stack is far larger. */
+    private static final long CLAIMED_AT_ONCE_BYTES = 32 << 10;
+
     private enum Signal {
         GO,
         PAUSE,
@@ -128,6 +131,7 @@ final class SearchJob<T> extends QueuedJob {
         private final MemoryClaim memory = threads.budget.open();
         private final AtomicLong briefBytes = new AtomicLong();
         private final AtomicLong heldBytes = new AtomicLong();
+        private final AtomicLong unclaimedBytes = new AtomicLong();
         private boolean evicted;
 
         /**
@@ -161,9 +165,10 @@ final class SearchJob<T> extends QueuedJob {
         }
 
         @Override
-        public void hold(long bytes) {
+        public void hold(long more) {
+            if (unclaimedBytes.addAndGet(more) < CLAIMED_AT_ONCE_BYTES) return;
+            long bytes = unclaimedBytes.getAndSet(0);
             memory.addOrGiveWay(bytes, WAIT_FOR_A_REFUSED_JOB);
-            if (bytes == 0) return;
             heldBytes.addAndGet(bytes);
             threads.heldBytes.addAndGet(bytes);
         }

@@ -1,0 +1,35 @@
+package io.sluice.search.message;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** What a search body names anywhere in it. One walk finds that, and spares most bodies the closer ones. */
+final class Mentions {
+    final Set<String> fields = new LinkedHashSet<>();
+
+    /** False if it has no {@link TermsLookup} and no {@link StoredScriptUses}. */
+    boolean mayReferElsewhere;
+
+    Mentions(JsonNode body) {
+        visit(body);
+    }
+
+    private void visit(JsonNode node) {
+        if (node instanceof ArrayNode list) {
+            for (int i = 0; i < list.size(); i++) visit(list.get(i));
+        } else if (node instanceof ObjectNode object) {
+            for (Map.Entry<String, JsonNode> member : object.properties()) {
+                switch (member.getKey()) {
+                    case "field" -> fields.add(member.getValue().asText());
+                    case "script", "path", "more_like_this", "wrapper" -> mayReferElsewhere = true;
+                    default -> {}
+                }
+                visit(member.getValue());
+            }
+        }
+    }
+}
