@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import io.sluice.json.RawJson;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,13 +72,31 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
     }
 
     /** The same, for many sources. Threads may share it. */
-    public UnaryOperator<byte[]> compiled() {
-        if (includes.isEmpty() && excludes.isEmpty()) return UnaryOperator.identity();
-        TopLevelMembers names = TopLevelMembers.of(includes, excludes);
-        return source -> {
+    public Compiled compiled() {
+        return new Compiled();
+    }
+
+    /** It filters sources, and tells which of their top-level texts it would keep. */
+    public final class Compiled implements UnaryOperator<byte[]>, MemberChoice {
+        private final boolean keepsAll = includes.isEmpty() && excludes.isEmpty();
+        private final @Nullable TopLevelMembers names = keepsAll ? null : TopLevelMembers.of(includes, excludes);
+
+        private Compiled() {}
+
+        @Override
+        public byte[] apply(byte[] source) {
+            if (keepsAll) return source;
             byte[] quick = names == null ? null : names.filter(source);
             return quick != null ? quick : takenApart(source);
-        };
+        }
+
+        @Override
+        public boolean wants(byte[] source, int nameStart, int nameEnd) {
+            if (keepsAll) return true;
+            if (names != null) return names.wants(source, nameStart, nameEnd);
+            String name = new String(source, nameStart, nameEnd - nameStart, StandardCharsets.UTF_8);
+            return !covers(excludes, name) && (includes.isEmpty() || covers(includes, name));
+        }
     }
 
     private byte[] takenApart(byte[] source) {

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Filters stored sources by plain top-level names, as most searches do for every hit, without parsing them. Immutable. */
-final class TopLevelMembers {
+final class TopLevelMembers implements MemberChoice {
     private final PlainNames includes;
     private final PlainNames excludes;
 
@@ -23,6 +23,12 @@ final class TopLevelMembers {
                 : null;
     }
 
+    @Override
+    public boolean wants(byte[] source, int nameStart, int nameEnd) {
+        return (includes.all.length == 0 || includes.cover(source, nameStart, nameEnd))
+                && !excludes.cover(source, nameStart, nameEnd);
+    }
+
     /** Null if a name in the source has an escape. */
     byte @Nullable [] filter(byte[] source) {
         if (source.length == 0 || source[0] != '{') return null;
@@ -32,8 +38,7 @@ final class TopLevelMembers {
         for (JsonMembers member = new JsonMembers(source, 0); member.next(); ) {
             if (member.nameHasEscapes()) return null;
             int name = member.nameStart();
-            if ((includes.all.length > 0 && !includes.cover(source, name, member.nameEnd()))
-                    || excludes.cover(source, name, member.nameEnd())) continue;
+            if (!wants(source, name, member.nameEnd())) continue;
             int quotedLength = member.nameEnd() - name + 2;
             int valueLength = member.valueEnd() - member.valueStart();
             int needed = size + quotedLength + valueLength + 3;

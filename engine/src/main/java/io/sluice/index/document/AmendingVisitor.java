@@ -1,17 +1,24 @@
 package io.sluice.index.document;
 
+import io.sluice.source.MemberChoice;
 import java.io.IOException;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.StoredFieldVisitor;
 
 /** Shows another visitor a document's stored fields as an amendment leaves them. */
-public final class AmendingVisitor extends StoredFieldVisitor {
+public final class AmendingVisitor extends SourceVisitor {
     private final Amendment amendment;
     private final StoredFieldVisitor visitor;
 
     public AmendingVisitor(Amendment amendment, StoredFieldVisitor visitor) {
         this.amendment = amendment;
         this.visitor = visitor;
+    }
+
+    /** An amendment edits no long text, so it fits a source without them too. */
+    @Override
+    public MemberChoice members() {
+        return visitor instanceof SourceVisitor own ? own.members() : MemberChoice.ALL;
     }
 
     @Override

@@ -25,7 +25,7 @@ public final class MetadataFields {
     /** Stored: the id, routing key, version, sequence number and primary term, so that one read finds them all. */
     static final String HEADER = "_header";
     /** Stored, after the header. */
-    static final String SOURCE = "_source";
+    public static final String SOURCE = "_source";
 
     /** Stored after the source, if that has vectors: the notes of its {@link Spellings}. */
     static final String SPELLINGS = ".spellings";

@@ -1,11 +1,11 @@
 package io.sluice.index.document;
 
+import io.sluice.source.MemberChoice;
 import java.io.IOException;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
-import org.apache.lucene.index.StoredFieldVisitor;
 import org.apache.lucene.index.StoredFields;
 
 /** Reads documents by doc id, in any order. It serves one thread at a time, while its reader is open. */
@@ -27,7 +27,12 @@ public final class StoredDocuments {
     }
 
     public StoredDocument read(int docId, boolean withSource) throws IOException {
-        Visitor visitor = new Visitor(withSource);
+        return read(docId, withSource, MemberChoice.ALL);
+    }
+
+    /** Texts that are not wanted may be empty in the source. */
+    public StoredDocument read(int docId, boolean withSource, MemberChoice members) throws IOException {
+        Visitor visitor = new Visitor(withSource, members);
         fields.document(docId, visitor);
         if (visitor.spellings.length == 0) return StoredDocument.decode(visitor.header, visitor.source);
         LeafReaderContext segment = reader.leaves().get(ReaderUtil.subIndex(docId, reader.leaves()));
@@ -36,14 +41,21 @@ public final class StoredDocuments {
         return StoredDocument.decode(visitor.header, source);
     }
 
-    private static final class Visitor extends StoredFieldVisitor {
+    private static final class Visitor extends SourceVisitor {
+        private final MemberChoice members;
         private final boolean withSource;
         private byte[] header = NONE;
         private byte[] source = NONE;
         private byte[] spellings = NONE;
 
-        Visitor(boolean withSource) {
+        Visitor(boolean withSource, MemberChoice members) {
             this.withSource = withSource;
+            this.members = members;
+        }
+
+        @Override
+        public MemberChoice members() {
+            return members;
         }
 
         @Override

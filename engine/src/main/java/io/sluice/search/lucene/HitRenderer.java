@@ -17,6 +17,8 @@ import io.sluice.search.request.HitContents;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.JsonOutput;
 import io.sluice.search.syntax.Scalars;
+import io.sluice.source.MemberChoice;
+import io.sluice.source.SourceFilter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -45,6 +47,7 @@ final class HitRenderer {
     private final HitContents contents;
     private final Function<byte[], byte[]> sourceFilter;
     private final SerializedString indexName;
+    private final MemberChoice neededTexts;
     private final HitFields fields;
     private final ScriptFields scriptFields;
     private final @Nullable Highlighter highlighter;
@@ -59,10 +62,11 @@ final class HitRenderer {
         this.index = index;
         this.schema = schema;
         this.contents = request.contents();
-        this.sourceFilter =
-                schema.shownSource().compiled().andThen(contents.source().compiled());
+        SourceFilter.Compiled asked = contents.source().compiled();
+        this.sourceFilter = schema.shownSource().compiled().andThen(asked);
         this.indexName = new SerializedString(index.name());
         this.fields = new HitFields(contents, schema, collapse);
+        this.neededTexts = fields.needsSource() || !contents.highlights().isEmpty() ? MemberChoice.ALL : asked;
         this.scriptFields = new ScriptFields(contents, schema, nowMillis);
         this.highlighter = contents.highlights().isEmpty()
                 ? null
@@ -79,7 +83,8 @@ final class HitRenderer {
         NestedPlace nested = NestedPlace.of(segment.reader(), hit.doc() - segment.docBase, schema);
         StoredDocument document = documents.read(
                 nested == null ? hit.doc() : segment.docBase + nested.root(),
-                contents.source().enabled() || fields.needsSource() || highlighter != null);
+                contents.source().enabled() || fields.needsSource() || highlighter != null,
+                nested == null ? neededTexts : MemberChoice.ALL);
         GrowingHold memory = new GrowingHold(pulse);
         if (document.source().length > LARGE_SOURCE_BYTES) memory.add(memoryFor(document.source()));
         byte[] whole = nested == null ? document.source() : nested.alone(document.source());

@@ -21,7 +21,8 @@ public final class PackedFieldsFormat extends StoredFieldsFormat {
     /** Of release 0.2.0, with no checksum but that of the whole file. */
     static final int UNCHECKED_VERSION = 0;
 
-    static final int VERSION = 1;
+    /** Version 1 differs only in having no {@link SplitSource}. */
+    static final int VERSION = 2;
 
     /** Room for thousands of values in a document, which has two. It bounds what a damaged length can ask for. */
     static final int MAX_HEADS_BYTES = 1 << 16;

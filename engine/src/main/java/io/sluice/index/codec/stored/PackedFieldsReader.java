@@ -1,7 +1,10 @@
 package io.sluice.index.codec.stored;
 
 import io.sluice.index.codec.checked.NotedBlocks;
+import io.sluice.index.document.SourceVisitor;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.codecs.StoredFieldsReader;
 import org.apache.lucene.index.CorruptIndexException;
@@ -33,6 +36,14 @@ final class PackedFieldsReader extends StoredFieldsReader {
             long offsetsStart,
             long offsetsLength,
             @Nullable Dictionary dictionary) {}
+
+    private record Head(Packing packing, int storedLength, int length) {
+        static Head read(int tag, DataInput heads) throws IOException {
+            Packing packing = Packing.of(tag);
+            int stored = heads.readVInt();
+            return new Head(packing, stored, packing == Packing.PLAIN ? stored : heads.readVInt());
+        }
+    }
 
     private final IndexInput in;
     private final Trailer trailer;
@@ -114,20 +125,43 @@ final class PackedFieldsReader extends StoredFieldsReader {
     private boolean visitValue(DataInput heads, StoredFieldVisitor visitor) throws IOException {
         int tag = heads.readVInt();
         FieldInfo field = trailer.fields.fieldInfo(tag >>> Packing.BITS);
-        Packing packing = Packing.of(tag);
-        int stored = heads.readVInt();
-        int length = packing == Packing.PLAIN ? stored : heads.readVInt();
-        switch (visitor.needsField(field)) {
-            case YES -> {
-                Value value = new Value(packing, readValue(in, stored, trailer.checksums), length, trailer.dictionary);
-                visitor.binaryField(field, new StoredFieldDataInput(value, length));
-            }
-            case NO -> in.skipBytes(trailer.checksums != null ? stored + Integer.BYTES : stored);
-            case STOP -> {
-                return false;
-            }
+        StoredFieldVisitor.Status need = visitor.needsField(field);
+        if (need == StoredFieldVisitor.Status.STOP) return false;
+        if (Packing.of(tag) != Packing.SPLIT) {
+            Head head = Head.read(tag, heads);
+            if (need == StoredFieldVisitor.Status.YES) show(field, read(head), visitor);
+            else skip(head);
+            return true;
         }
+        List<SplitSource.Cut> cuts = new ArrayList<>(1);
+        for (int left = heads.readVInt(); left > 0; left--) cuts.add(SplitSource.Cut.readFrom(heads));
+        Head first = Head.read(heads.readVInt(), heads);
+        Head texts = Head.read(heads.readVInt(), heads);
+        if (need == StoredFieldVisitor.Status.NO) {
+            skip(first);
+            skip(texts);
+            return true;
+        }
+        Value outline = read(first);
+        boolean suffices = visitor instanceof SourceVisitor own && !SplitSource.wantsAny(own.members(), cuts, outline);
+        if (suffices) skip(texts);
+        show(field, suffices ? outline : new SplitSource(cuts, outline, read(texts)), visitor);
         return true;
+    }
+
+    private Value read(Head head) throws IOException {
+        return new Value(
+                head.packing, readValue(in, head.storedLength, trailer.checksums), head.length, trailer.dictionary);
+    }
+
+    private void skip(Head head) throws IOException {
+        in.skipBytes(trailer.checksums != null ? head.storedLength + Integer.BYTES : head.storedLength);
+    }
+
+    /** Lucene would copy a stream for a visitor that takes an array. */
+    private static void show(FieldInfo field, LazyBytes value, StoredFieldVisitor visitor) throws IOException {
+        if (visitor instanceof SourceVisitor) visitor.binaryField(field, value.bytes());
+        else visitor.binaryField(field, new StoredFieldDataInput(value, value.length));
     }
 
     private static byte[] readValue(IndexInput in, int length, @Nullable Checksums checksums) throws IOException {

@@ -1,5 +1,6 @@
 package io.sluice.index.codec.stored;
 
+import io.sluice.index.document.MetadataFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.StoredFieldDataInput;
 import org.apache.lucene.store.ByteArrayDataOutput;
+import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
@@ -23,9 +25,10 @@ final class PackedFieldsWriter extends StoredFieldsWriter {
     /** What a held value takes on the heap beside its bytes. */
     private static final int BYTES_A_VALUE = 100;
 
-    private static final int MAX_BYTES_A_HEAD = 15;
+    /** Those of a split source: four numbers for each cut, and eight more. */
+    private static final int MAX_BYTES_OF_A_FIELDS_HEADS = 5 * (4 * SplitSource.MOST_CUTS + 8);
 
-    private record Field(int number, Value value) {}
+    private record Field(FieldInfo info, LazyBytes value) {}
 
     private final IndexOutput out;
     private final Checksums checksums;
@@ -34,6 +37,7 @@ final class PackedFieldsWriter extends StoredFieldsWriter {
     private final PackedLongValues.Builder starts = PackedLongValues.monotonicBuilder(PackedInts.COMPACT);
     private final List<List<Field>> held = new ArrayList<>();
     private long heldBytes;
+    private byte[] room = {};
     private List<Field> document = new ArrayList<>();
     private @Nullable ValuePacker packer;
 
@@ -65,12 +69,12 @@ final class PackedFieldsWriter extends StoredFieldsWriter {
 
     @Override
     public void writeField(FieldInfo field, StoredFieldDataInput value) throws IOException {
-        if (value.in() instanceof Value stored) add(field, stored);
+        if (value.in() instanceof LazyBytes stored) add(field, stored);
         else super.writeField(field, value);
     }
 
-    private void add(FieldInfo field, Value value) {
-        document.add(new Field(field.number, value));
+    private void add(FieldInfo field, LazyBytes value) {
+        document.add(new Field(field, value));
     }
 
     @Override
@@ -105,14 +109,23 @@ final class PackedFieldsWriter extends StoredFieldsWriter {
 
     private void write(List<Field> fields, ValuePacker chosen) throws IOException {
         List<Value> values = new ArrayList<>(fields.size());
-        byte[] room = new byte[fields.size() * MAX_BYTES_A_HEAD];
+        room = ArrayUtil.growNoCopy(room, fields.size() * MAX_BYTES_OF_A_FIELDS_HEADS);
         ByteArrayDataOutput described = new ByteArrayDataOutput(room);
         for (Field field : fields) {
-            Value value = chosen.pack(field.value);
-            values.add(value);
-            described.writeVInt((field.number << Packing.BITS) | value.packing.ordinal());
-            described.writeVInt(value.stored.length);
-            if (value.packing != Packing.PLAIN) described.writeVInt(value.length);
+            int tag = field.info.number << Packing.BITS;
+            LazyBytes packed = field.value instanceof Value value && !field.info.name.equals(MetadataFields.SOURCE)
+                    ? chosen.pack(value)
+                    : chosen.packSource(field.value);
+            switch (packed) {
+                case Value value -> values.add(describe(tag, value, described));
+                case SplitSource split -> {
+                    described.writeVInt(tag | Packing.SPLIT.ordinal());
+                    described.writeVInt(split.cuts.size());
+                    for (SplitSource.Cut cut : split.cuts) cut.writeTo(described);
+                    values.add(describe(0, split.outline, described));
+                    values.add(describe(0, split.texts, described));
+                }
+            }
         }
         byte[] heads = ArrayUtil.copyOfSubArray(room, 0, described.getPosition());
         if (heads.length > PackedFieldsFormat.MAX_HEADS_BYTES)
@@ -123,6 +136,13 @@ final class PackedFieldsWriter extends StoredFieldsWriter {
         out.writeBytes(heads, heads.length);
         out.writeInt(checksums.ofHeads(doc, heads));
         for (Value value : values) writeChecked(value.stored);
+    }
+
+    private static Value describe(int tag, Value value, DataOutput heads) throws IOException {
+        heads.writeVInt(tag | value.packing.ordinal());
+        heads.writeVInt(value.stored.length);
+        if (value.packing != Packing.PLAIN) heads.writeVInt(value.length);
+        return value;
     }
 
     private void writeChecked(byte[] bytes) throws IOException {

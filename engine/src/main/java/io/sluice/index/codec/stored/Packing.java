@@ -4,7 +4,9 @@ package io.sluice.index.codec.stored;
 enum Packing {
     PLAIN,
     ZSTD,
-    ZSTD_WITH_DICTIONARY;
+    ZSTD_WITH_DICTIONARY,
+    /** As the two values of a {@link SplitSource}, each with a packing of its own. */
+    SPLIT;
 
     static final int BITS = 2;
     private static final Packing[] ALL = values();

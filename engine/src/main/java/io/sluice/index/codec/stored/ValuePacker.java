@@ -17,6 +17,18 @@ final class ValuePacker implements AutoCloseable {
         this.leastBytes = leastBytes;
     }
 
+    /** A source that is packed as this segment packs stays whole, since a merge unpacks nothing. */
+    LazyBytes packSource(LazyBytes source) {
+        return switch (source) {
+            case SplitSource split -> new SplitSource(split.cuts, pack(split.outline), pack(split.texts));
+            case Value whole when whole.packing != Packing.PLAIN && isInForm(whole) -> whole;
+            case Value whole -> {
+                SplitSource split = SplitSource.of(whole.bytes());
+                yield split == null ? pack(whole) : packSource(split);
+            }
+        };
+    }
+
     Value pack(Value value) {
         if (isInForm(value)) return value;
         byte[] bytes = value.bytes();
@@ -31,6 +43,7 @@ final class ValuePacker implements AutoCloseable {
     private boolean isInForm(Value value) {
         return switch (value.packing) {
             case PLAIN -> value.length < leastBytes;
+            case SPLIT -> false;
             case ZSTD -> dictionary == null;
             case ZSTD_WITH_DICTIONARY -> dictionary != null && dictionary.equals(value.dictionary);
         };
