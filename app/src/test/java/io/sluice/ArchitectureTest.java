@@ -50,7 +50,7 @@ final class ArchitectureTest {
             entry("mapping", "catalog index vector"),
             entry("query", "mapping script vector"),
             entry("write", "catalog cluster index mapping query runtime script shard transport"),
-            entry("search", "catalog cluster index mapping query runtime script shard transport write"),
+            entry("search", "catalog cluster index mapping query runtime script shard transport vector write"),
             entry(
                     "rest",
                     "catalog cluster history index job mapping metrics query runtime script search security shard snapshot transport write"),

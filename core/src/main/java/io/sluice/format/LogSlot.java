@@ -33,6 +33,12 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
 
     private static final int LEVEL_IN_A_LOAD = 5;
 
+    /** Digits repeat only by chance. Higher levels find those repeats, which takes five times as long and makes the slot larger. */
+    private static final int LEVEL_FOR_VECTORS = 1;
+
+    private static final double DIGITS_IN_VECTORS = 0.4;
+    private static final int SAMPLED_ONE_IN = 1_021;
+
     static {
         // Unpacking the library takes a while and can fail, so it does not wait for the first slot that is large
         // enough.
@@ -94,8 +100,7 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
 
     public byte[] encode() {
         byte[] plain = new Encoder().list(items, Item::writeTo).toBytes();
-        int level = plain.length < LOAD_BYTES ? LEVEL : LEVEL_IN_A_LOAD;
-        byte[] packed = plain.length < LEAST_PACKED_BYTES ? plain : Zstd.compress(plain, level);
+        byte[] packed = plain.length < LEAST_PACKED_BYTES ? plain : Zstd.compress(plain, levelFor(plain));
         return Envelope.LOG.wrap(out -> {
             out.flag(seal);
             if (!seal) out.number(storedBelow);
@@ -103,6 +108,15 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
             else out.number(0).raw(plain, 0, plain.length);
             if (!items.isEmpty()) SlotShards.append(items, out);
         });
+    }
+
+    private static int levelFor(byte[] plain) {
+        if (plain.length < LOAD_BYTES) return LEVEL;
+        long digits = 0;
+        for (int i = 0; i < plain.length; i += SAMPLED_ONE_IN) digits += Character.isDigit(plain[i]) ? 1 : 0;
+        return (double) digits * SAMPLED_ONE_IN / plain.length > DIGITS_IN_VECTORS
+                ? LEVEL_FOR_VECTORS
+                : LEVEL_IN_A_LOAD;
     }
 
     public static LogSlot decode(byte[] bytes) {

@@ -116,8 +116,8 @@ final class KnnSearchTest {
         String sum = "'aggs':{'sum':{'sum':{'field':'price'}}}";
         List<String> expected = List.of();
         for (int round = 0; round < 12; round++) {
-            for (int i = 0; i < (round == 0 ? 3_000 : 100); i++) {
-                Item item = new Item(random.nextInt(1_000_000), random.nextInt(100));
+            for (int i = 0; i < (round == 0 ? 20_000 : 100); i++) {
+                Item item = new Item(random.nextInt(10_000_000), random.nextInt(100));
                 items.put(round + "-" + i, item);
                 shard.put(round + "-" + i, "{\"l2\":[" + item.place() + ",0],\"price\":" + item.price() + "}");
             }

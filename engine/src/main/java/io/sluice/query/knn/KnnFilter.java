@@ -98,16 +98,21 @@ record KnnFilter(
 
     /** In each segment that has vectors in the field. */
     List<Eligible> eligible(IndexSearcher shard, String field) throws IOException {
-        var roots = ofRoots == null
+        var quick = ofRoots != null && shard instanceof QuickFilters own ? own.inEachSegment(ofRoots) : null;
+        IOFunction<LeafReaderContext, FixedBitSet> roots = ofRoots == null
                 ? null
-                : shard instanceof FilterSets quick ? quick.liveMatchesOf(ofRoots) : matchesOf(ofRoots, shard, true);
+                : quick == null
+                        ? matchesOf(ofRoots, shard, true)
+                        : segment -> quick.apply(segment).list();
         var objects = ofObjects == null ? null : matchesOf(ofObjects, shard, false);
         List<Eligible> segments = new ArrayList<>();
         for (LeafReaderContext segment : shard.getLeafContexts()) {
             SegmentVectors vectors = SegmentVectors.of(segment.reader(), field);
             if (vectors == null) continue;
-            if (roots != null || objects != null)
-                RequestWork.claim(segment.reader().maxDoc() / Byte.SIZE);
+            if (quick != null && level.isEmpty()) {
+                segments.add(Eligible.passing(quick.apply(segment), segment, vectors));
+                continue;
+            }
             Bits docs = roots == null ? segment.reader().getLiveDocs() : roots.apply(segment);
             Descent descent = level.isEmpty() ? null : Descent.of(segment.reader(), "", level);
             if (descent != null) docs = objectsOf(docs, descent, objects == null ? null : objects.apply(segment));
@@ -120,6 +125,7 @@ record KnnFilter(
             Query filter, IndexSearcher shard, boolean onlyLive) throws IOException {
         Weight weight = shard.createWeight(shard.rewrite(filter), ScoreMode.COMPLETE_NO_SCORES, 1);
         return segment -> {
+            RequestWork.claim(segment.reader().maxDoc() / Byte.SIZE);
             FixedBitSet matches = new FixedBitSet(segment.reader().maxDoc());
             Scorer scorer = weight.scorer(segment);
             if (scorer != null) matches.or(scorer.iterator());

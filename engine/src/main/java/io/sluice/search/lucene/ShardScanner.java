@@ -3,12 +3,11 @@ package io.sluice.search.lucene;
 import io.sluice.error.SluiceException;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.clause.KnownTerms;
-import io.sluice.query.knn.FilterSets;
+import io.sluice.query.knn.QuickFilters;
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.pattern.Expansions;
 import io.sluice.search.best.ListScorer;
 import io.sluice.search.best.Sieve;
-import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
@@ -17,11 +16,13 @@ import io.sluice.search.match.Scan;
 import io.sluice.search.term.Glossary;
 import io.sluice.search.term.Lexicon;
 import io.sluice.search.total.Total;
+import io.sluice.vector.nearest.SegmentFilter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
@@ -36,13 +37,11 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Searches one shard for one search, and can be stopped between and within segments. */
-final class ShardScanner extends StoppableSearcher implements Expansions, KnownTerms, FilterSets {
+final class ShardScanner extends StoppableSearcher implements Expansions, KnownTerms, QuickFilters {
     private static final int LARGE_SEGMENT_DOCS = 100_000;
     private static final double MAX_SHARE_TO_LIST = 0.25;
     private static final double MAX_SHARE_TO_SCORE = 0.125;
@@ -92,14 +91,9 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     }
 
     @Override
-    public IOFunction<LeafReaderContext, FixedBitSet> liveMatchesOf(Query filter) throws IOException {
+    public Function<LeafReaderContext, SegmentFilter> inEachSegment(Query filter) throws IOException {
         Condition matching = conditions().of(filter);
-        return segment -> {
-            FixedBitSet matches = new FixedBitSet(segment.reader().maxDoc());
-            Scan scan = new Scan(matching, segment, 0, matches.length(), pulse::beat);
-            for (MatchBatch batch = new MatchBatch(); scan.next(batch); ) batch.markIn(matches);
-            return matches;
-        };
+        return segment -> new NeighbourFilter(matching, segment, pulse);
     }
 
     Conditions conditions() {

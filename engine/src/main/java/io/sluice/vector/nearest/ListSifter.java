@@ -23,6 +23,7 @@ final class ListSifter {
     private final SignScanner scanner;
     private final SignBlock block;
     private final long[] passed = new long[SignBlock.MOST_MEMBERS];
+    private final int[] asked = new int[SignBlock.MOST_MEMBERS];
     private final int[] docs = new int[SKETCHES_AT_ONCE];
 
     /** @param deviations by how many standard deviations an estimate may be too large */
@@ -79,13 +80,25 @@ final class ListSifter {
             for (int i = SignScanner.nextWithin(gaps, 0, size, bar);
                     i < size;
                     i = SignScanner.nextWithin(gaps, i + 1, size, bar)) {
-                promising = true;
-                if (segment.has(block.id(i))) passed[count++] = keyOf(gaps[i], block.id(i));
+                passed[count] = keyOf(gaps[i], block.id(i));
+                asked[count++] = block.id(i);
             }
-            refine(segment, count, depth);
-            for (int i = 0; i < size; i += stride, sampled++) eligible += segment.has(block.id(i)) ? 1 : 0;
+            promising |= count > 0;
+            refine(segment, keepEligible(segment, count), depth);
+            int samples = Math.ceilDiv(size, stride);
+            for (int i = 0; i < samples; i++) asked[i] = block.id(i * stride);
+            sampled += samples;
+            eligible += segment.keep(asked, samples);
         }
         return new Sifted(promising, (float) eligible / Math.max(1, sampled));
+    }
+
+    private int keepEligible(Eligible segment, int count) throws IOException {
+        int eligible = segment.keep(asked, count);
+        for (int kept = 0, i = 0; kept < eligible; i++) {
+            if ((int) passed[i] == asked[kept]) passed[kept++] = passed[i];
+        }
+        return eligible;
     }
 
     /** The likeliest go first, since each may lower the bar for the rest. */
@@ -101,6 +114,7 @@ final class ListSifter {
 
     /** Hands over every eligible document, without a look at its signs. */
     void takeAll(Eligible segment) throws IOException {
+        segment.listed();
         DocIdSetIterator each = segment.iterator();
         int taken = 0;
         while (each.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {

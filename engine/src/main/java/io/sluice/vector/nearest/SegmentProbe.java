@@ -19,6 +19,9 @@ final class SegmentProbe {
     private static final int COST_OF_A_SKETCH = 16;
     private static final int COST_OF_A_HOME = 1;
 
+    /** A filter lists so many matches in the time that it takes to ask it about a list, for each of the list's members. */
+    private static final int LISTED_FOR_A_MEMBER = 1;
+
     /** While lists count for nothing, a step is planned so many times as long. */
     private static final int MOST_STRETCH = 8;
 
@@ -30,12 +33,6 @@ final class SegmentProbe {
     private final SignLists lists;
     private final double usualListCost;
     private final double costOfADepth;
-
-    /** How many documents are eligible, if they can be listed. */
-    private final long listed;
-
-    /** A list counts in full if that share of its members is eligible. */
-    private final float fullShare;
 
     private @Nullable ListOrder order;
     private boolean narrowed;
@@ -53,8 +50,6 @@ final class SegmentProbe {
         this.lists = segment.vectors().lists();
         this.usualListCost = COST_OF_A_LIST + (double) size() / lists.count();
         this.costOfADepth = usualListCost * Math.sqrt(lists.count());
-        this.listed = segment.docs() instanceof FixedBitSet docs ? docs.cardinality() : Integer.MAX_VALUE;
-        this.fullShare = segment.docs() instanceof FixedBitSet docs ? (float) listed / docs.length() / 2 : 0.25f;
     }
 
     int size() {
@@ -81,19 +76,20 @@ final class SegmentProbe {
 
     /** Reads lists until its progress is at the goal, or it has spent what was planned. */
     private void step(double goal, double planned) throws IOException {
-        if (listed * COST_OF_A_SKETCH <= Math.min(size(), Math.max(planned, 2 * costOfADepth))) {
+        long count = segment.count();
+        if (count * COST_OF_A_SKETCH <= Math.min(size(), Math.max(planned, 2 * costOfADepth))) {
             sifter.takeAll(segment);
             done = true;
             return;
         }
         if (order == null) order = new ListOrder(lists, sifter);
-        if (!narrowed
-                && lists.count() > 1
-                && listed * COST_OF_A_HOME <= planned - goal
-                && segment.docs() instanceof FixedBitSet docs) {
+        FixedBitSet docs =
+                !narrowed && lists.count() > 1 && count * COST_OF_A_HOME <= planned - goal ? segment.listed() : null;
+        if (docs != null) {
             order.keepOnly(homesOf(docs));
             narrowed = true;
         }
+        if (count <= planned * LISTED_FOR_A_MEMBER) segment.listed();
         order.expect((int) Math.ceil(Math.min(planned - spent, narrowed ? goal - progress : planned) / usualListCost));
         do {
             int list = order.next();
@@ -104,6 +100,8 @@ final class SegmentProbe {
 
     private void read(int list) throws IOException {
         int cost = COST_OF_A_LIST + lists.open(list, sifter.centroid);
+        // A list counts in full if that share of its members is eligible.
+        float fullShare = Math.min(0.25f, segment.share() / 2);
         float depth = (float) ((progress + SHARE_OF_THE_WAY * (spent - progress)) / costOfADepth);
         ListSifter.Sifted sifted = sifter.sift(segment, lists, depth, fullShare);
         spent += cost;
