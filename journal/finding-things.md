@@ -9,7 +9,7 @@ They had to fit beside the fast paths, and leave a search that uses none of them
 |---|---|---|
 | How suggestions travel | At the start of the bytes that carry a node's buckets, so relays, caches and the ledger needed no change | A hidden aggregation would count every match |
 | Similarities | One for each field, set on the shard's searcher. The bounds behind kept finalists hold for any `k1` and `b` | Other models, for which they have not been shown to hold |
-| Completions | Ordinary terms that begin with a byte for the weight's grade, the heaviest first. A search seeks once in each grade and stops when the rest cannot win | Lucene's suggest postings, which were not built: a new stored format, with automata outside the ledger. The price is that there is no `fuzzy`, and up to 256 seeks in a segment |
+| Completions | Ordinary terms that begin with a byte for the weight's grade, the heaviest first. A search seeks once in each grade and stops when the rest cannot win | Lucene's suggest postings, which were not built: a new stored format, with automata outside the ledger. The price is up to 256 seeks in a segment |
 | A liked document | A search of a replica, and a get only if that finds nothing | A get alone, which waits for the primary's log. The query took 77 ms where OpenSearch took 11; afterwards 13 and 8, both times cold on busy cores |
 | `more_like_this` | Our own choice of terms, made as a shard rewrites the query, so kept counts treat it like a fuzzy word | Lucene's `MoreLikeThis` has no `unlike` |
 | `composite` | One page of buckets, and a bit for each ordinal that is off the page | Counting all keys takes memory without bound |

@@ -68,6 +68,9 @@ The load differed between the two runs, so each has OpenSearch's times beside it
 
 A document with several values, a batch in which one lacks a number, and a segment with over 16,384 combinations still take the old way.
 
+A fuzzy completion intersects the graded terms with one automaton, and stops at the first grade that cannot win. 600 random requests got OpenSearch's answers.
+**It is slower:** on 100,000 texts and a node that had just started, two runs took 3.8, 3.1, 3.5 and 7.0, 6.3, 6.3 ms, against 3.1, 2.8, 3.3 and 4.4, 4.1, 4.6. It walks the automaton again in each grade; that was not profiled.
+
 ## Wrong guesses
 
 - *In an expression, any number but 0 is true.* Only at the top. Inside, Lucene drops the fraction first, so `0.5 && 1` is 0. About one random request in ten showed it.
@@ -75,4 +78,4 @@ A document with several values, a batch in which one lacks a number, and a segme
 
 ## Not done
 
-`geo_shape`, `dfs_query_then_fetch`, fuzzy completion and its contexts, and regular expressions in scripts.
+`geo_shape`, `dfs_query_then_fetch`, a completion's contexts, and regular expressions in scripts.

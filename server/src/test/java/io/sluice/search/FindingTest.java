@@ -60,6 +60,21 @@ class FindingTest {
     }
 
     @Test
+    void aFuzzyCompletionWeighsEachLetterThatWasTypedRightly() {
+        String body =
+                "{'suggest':{'c':{'prefix':'%s','completion':{'field':'hint','skip_duplicates':true,'fuzzy':%s}}}}";
+        assertThat(search(body.formatted("boost", true))
+                        .at("/suggest/c/0/options")
+                        .findValuesAsText("text"))
+                .containsExactly("Boots", "Bootees");
+        assertThat(scores(body.formatted("boost", true))).containsExactly(2_700.0, 3.0);
+        assertThat(scores(body.formatted("boost", false))).isEmpty();
+        assertThat(scores(body.formatted("belts", "{'fuzziness':1}"))).containsExactly(4.0);
+        assertThat(scores(body.formatted("melt", true))).isEmpty();
+        assertFails(search(body.formatted("b".repeat(300), true)), 400, "256 bytes");
+    }
+
+    @Test
     void collatingDropsOrMarksAPhraseThatFindsNothing() {
         String body = """
                 {'suggest':{'text':'%s','s':{'phrase':{'field':'title','size':1,'highlight':{'pre_tag':'<','post_tag':'>'},

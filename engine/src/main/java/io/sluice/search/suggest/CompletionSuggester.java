@@ -8,6 +8,7 @@ import io.sluice.search.suggest.Suggestion.Proposal;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -23,21 +24,21 @@ import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes the heaviest texts that begin with a prefix, each with its document.
  *
  * @param distinct whether a text is shown only once
  */
-record CompletionSuggester(boolean distinct) implements Suggester {
-    private static final Comparator<Find> BEST_FIRST = Comparator.<Find>comparingInt(
-                    find -> find.completion().weight())
+record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) implements Suggester {
+    private static final Comparator<Find> BEST_FIRST = Comparator.comparingLong(Find::score)
             .reversed()
             .thenComparing(find -> find.completion().form())
             .thenComparing(find -> find.completion().text(), Scalars::compare)
             .thenComparingInt(Find::doc);
 
-    private record Find(Completion completion, int doc) {}
+    private record Find(Completion completion, long score, int doc) {}
 
     @Override
     public Comparator<Proposal> order() {
@@ -57,13 +58,17 @@ record CompletionSuggester(boolean distinct) implements Suggester {
             throw SluiceException.illegalArgument(
                     "[completion] does not support [analyzer], or a field of a [nested] object");
         var best = new Best(basics.size(), distinct, shard.pulse());
-        for (BytesRef prefix : field.formsOfPrefix(basics.text(), Meter.forTexts(shard.pulse()))) {
-            for (LeafReaderContext segment : shard.reader().leaves())
-                best.search(Terms.getTerms(segment.reader(), field.name()).iterator(), prefix, segment);
+        List<BytesRef> forms = field.formsOfPrefix(basics.text(), Meter.forTexts(shard.pulse()));
+        FuzzyPrefix near = fuzzy == null || forms.isEmpty() ? null : new FuzzyPrefix(forms, fuzzy);
+        if (near != null) shard.pulse().accept(near.terms.ramBytesUsed());
+        for (LeafReaderContext segment : shard.reader().leaves()) {
+            Terms terms = Terms.getTerms(segment.reader(), field.name());
+            if (near != null) best.searchNear(terms, near, segment);
+            else for (BytesRef prefix : forms) best.search(terms.iterator(), prefix, segment);
         }
         List<Proposal> options = new ArrayList<>();
         for (Find find : best.kept) {
-            float score = (float) find.completion().weight();
+            float score = (float) find.score();
             options.add(new Proposal(
                     find.completion().text(), score, 0, null, null, shard.hits().render(find.doc(), score)));
         }
@@ -85,8 +90,8 @@ record CompletionSuggester(boolean distinct) implements Suggester {
             this.pulse = pulse;
         }
 
-        private int leastWeight() {
-            return kept.size() < size ? 0 : kept.last().completion().weight();
+        private long leastScore() {
+            return kept.size() < size ? 0 : kept.last().score();
         }
 
         void search(TermsEnum terms, BytesRef prefix, LeafReaderContext segment) throws IOException {
@@ -94,7 +99,7 @@ record CompletionSuggester(boolean distinct) implements Suggester {
             start.append((byte) 0);
             start.append(prefix);
             int grade = 0;
-            while (grade < MappedCompletion.GRADES && MappedCompletion.heaviestOf(grade) >= leastWeight()) {
+            while (grade < MappedCompletion.GRADES && MappedCompletion.heaviestOf(grade) >= leastScore()) {
                 start.setByteAt(0, (byte) grade);
                 if (terms.seekCeil(start.get()) == TermsEnum.SeekStatus.END) return;
                 BytesRef term = terms.term();
@@ -103,20 +108,49 @@ record CompletionSuggester(boolean distinct) implements Suggester {
                     pulse.accept(0);
                     int weight = Completion.weightOf(term);
                     // If the grade's heaviest loses, so does every later term of the grade.
-                    if (weight >= leastWeight()
-                            && !offer(Completion.of(term), terms, segment)
+                    if (weight >= leastScore()
+                            && !offer(Completion.of(term), weight, terms, segment)
                             && weight == MappedCompletion.heaviestOf(grade)) break;
                 }
                 grade = next;
             }
         }
 
+        void searchNear(Terms all, FuzzyPrefix near, LeafReaderContext segment) throws IOException {
+            TermsEnum terms = all.intersect(near.terms, null);
+            for (BytesRef term = terms.next(); term != null; term = terms.next()) {
+                pulse.accept(0);
+                int heaviest = MappedCompletion.heaviestOf(Byte.toUnsignedInt(term.bytes[term.offset]));
+                if (scoreOf(heaviest, near.mostBoost) < leastScore()) return;
+                Completion completion = Completion.of(term);
+                int matched = near.matchedLength(term);
+                // An edit may have reached past the analyzed text, into its weight.
+                if (matched > 1 + completion.form().length) continue;
+                int boost = near.boostOf(term, matched);
+                if (offer(completion, scoreOf(completion.weight(), boost), terms, segment)) continue;
+                if (completion.weight() == heaviest || scoreOf(heaviest, boost) < leastScore())
+                    terms = all.intersect(near.terms, lastWithBeginning(term, matched));
+            }
+        }
+
+        private static long scoreOf(int weight, int boost) {
+            return weight == 0 || boost == 0 ? (long) weight + boost : (long) weight * boost;
+        }
+
+        /** No text has a byte of all ones. */
+        private static BytesRef lastWithBeginning(BytesRef term, int length) {
+            byte[] last = Arrays.copyOfRange(term.bytes, term.offset, term.offset + length + 1);
+            last[length] = (byte) 0xFF;
+            return new BytesRef(last);
+        }
+
         /** Returns false if it is too weak. */
-        private boolean offer(Completion completion, TermsEnum terms, LeafReaderContext segment) throws IOException {
+        private boolean offer(Completion completion, long score, TermsEnum terms, LeafReaderContext segment)
+                throws IOException {
             Bits live = segment.reader().getLiveDocs();
             PostingsEnum docs = terms.postings(null, PostingsEnum.NONE);
             while (docs.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-                var find = new Find(completion, segment.docBase + docs.docID());
+                var find = new Find(completion, score, segment.docBase + docs.docID());
                 if (kept.size() == size && BEST_FIRST.compare(find, kept.last()) > 0) return false;
                 if (live != null && !live.get(docs.docID())) continue;
                 keep(find);

@@ -61,7 +61,9 @@ public final class Suggesters {
                     case "term" -> new TermSuggester(new Speller(options));
                     case "phrase" -> new PhraseSuggester(options);
                     case TermVectors.NAME -> new TermVectors(options);
-                    default -> new CompletionSuggester(options.flag("skip_duplicates", false));
+                    default ->
+                        new CompletionSuggester(
+                                options.flag("skip_duplicates", false), FuzzyPrefix.Rules.parse(options.get("fuzzy")));
                 });
         options.finish();
         return named;
