@@ -14,6 +14,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [A primary that fails](forfeits.md): giving up one shard without a seal, and merges that wait for room.
 - [Mappings as immutable objects](definitions.md): replaying each write by the mapping that accepted it.
 - [Snapshots](snapshots.md): pins that win against a late delete.
+- [History](history.md): rewinding to any instant, by chapters and waypoints.
 - [Requests of an idle cluster](idle-requests.md): what cleanup costs at rest.
 - [Protocol code runs on fibers](fibers.md): blocking code that a simulator can schedule.
 
