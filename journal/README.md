@@ -62,6 +62,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Measuring large shards](measuring-large-shards.md): the rig, what misled us, and why 4M listings gain less than 31M.
 - [The best hits of a large shard](best-hits.md): finding the first page without visiting most matches.
 - [What every search pays](what-every-search-pays.md): terms, totals and sorts kept across checkpoints, and passes for more kinds of search.
+- [Storing long texts apart](long-texts-apart.md): a page of hits unpacks no description, and what else a routed search pays.
 - [What a search costs besides its matches](fixed-costs.md): one entry for a term in all shards, and lighter fetches.
 - [One pass for a search box](one-pass-search.md): postings in memory, and one list of matches for hits, total and facets.
 - [Notes beside postings](beside-postings.md): filters and sort values in the order of a term's postings, and ranking only contenders.

@@ -86,3 +86,28 @@ Each had replayed only about 165 searches when its minute ran out. Probably the 
 1. A lone node's first minute has about 35 s of compiling whatever a search costs. So the ratio to warm gets *worse* as searches get cheaper. Only a whole cache, or less code on a search's path, changes that.
 2. Time real processes on 31M listings and on 32 small shards, and the minute after a large merge and after an idle spell. None of those was run.
 3. The port still opens before the node has joined. And the scratch rehearsal should give way to a replay.
+
+## The standard traffic cost a fifth more
+
+With this design, twelve nodes took 5.87, 5.63 and 5.05 cores for the standard traffic, and 0.3.0 took 4.71, 4.61 and 4.53. We suspected the scheduler, billing, the membership's probes and structures built at each refresh.
+Both builds then ran side by side, once, on 16 cores each. These are thousandths of a core, over all nodes:
+
+| Threads | 45 to 70 s into the traffic: 0.3.0 | This design | 70 to 95 s: 0.3.0 | This design |
+|---|---|---|---|---|
+| All | 5,248 | 7,772 | 4,442 | 4,810 |
+| The compilers' lasting threads | 1,158 | 2,071 | 721 | 860 |
+| The rehearsal | 0 | 182 | 0 | 0 |
+| Searching | 1,425 | 1,495 | 1,351 | 1,363 |
+| The network | 1,422 | 1,589 | 1,294 | 1,429 |
+| The watch for [slow nodes](slow-nodes.md) | | 64 | | 60 |
+
+**Most of it was the warm-up.** Rehearsed writes waited until the node had settled, and under load its compilers never rest, so they waited the whole minute. They then set the compilers to work again, and ended 30 s later than in 0.3.0.
+
+| Change | By itself |
+|---|---|
+| Writes are rehearsed while the node settles | Not timed apart |
+| A cold node with only replicas that nobody searches yet rehearses without rests, and searches too | One pair, on 16 cores each, which the first minute overloaded: 6.0 cores against 7.2, and a routed p99 of 9 ms against 3.9 s. The better one also had fewer network threads, which changed nothing elsewhere |
+| The watch times 10 round trips a second while all is well, and not 20 | Not timed apart. By the table it is about 2% |
+
+Together they are [level with 0.3.0](../docs/performance.md#the-search-box), and **not ahead**. The second has a price where twelve nodes share one machine: loading 200,000 listings took 11 s and not 7, and a whole run took a tenth more CPU.
+A fifth of what the measured window takes is still the compilers'.

@@ -34,8 +34,16 @@ None of these was timed by itself. By the profile, the last two can gain 3% at m
 ## Asking each node for less than a page
 
 [patches/less-than-a-page.patch](patches/less-than-a-page.patch) asks each node for twice its even share of the page and six hits more. A node whose last hit makes the page is asked again, at the same checkpoints and without facets.
-**It has been neither compiled, tested nor timed.** We expect a few percent at best. Equal scores and a seller's listings lie in one shard, so the guess should often be wrong, and each time costs a second wait in a queue.
-Nodes still share no floor.
+The patch has never been compiled. We measured what it could gain on 4M listings in 2 shards, and **left it out.**
+
+| Question | Method | Answer |
+|---|---|---|
+| What does a node save? | Searches with no sources that count to 500, as one of 75 nodes gets them. Whole pages and 7 hits took turns, on a busy machine | 1,629, 1,324, 1,499, 1,472 and 1,289 µs against 1,525, 1,349, 1,356, 1,258 and 1,199, so 7% |
+| How often is a node asked again? | The 718 of 3,000 first pages that had 1,000 matches, with their sellers dealt out to 75 nodes | 21%. With half a page from each node it was 3%, and with listings dealt out by id none |
+
+A seller's listings lie together, so a fifth of broad searches would wait in a second queue, and fail if that is full, to save 7%. We did not measure a real node's 155M listings, where a higher bar may skip more.
+
+Nodes share no floor either. It would have to come from an earlier round of calls, which every search would wait for. The limit on the total has been shared since [whole-catalog.md](whole-catalog.md).
 
 ## Afterwards, on 32 shards
 
@@ -53,6 +61,6 @@ That is a fifth of OpenSearch's CPU, where the target is a sixth, and each kind 
 
 ## Left to do
 
-- Time 4M in 2 shards again, a routed search, and a search over several nodes.
+- Time a search over several nodes.
 - The bounds of a `range` facet are parsed again for each shard, and a lone node encodes its facets only to decode them.
-- Unpacking a long source for a few short fields would need those stored apart.
+- [long-texts-apart.md](long-texts-apart.md) has what is left of a routed search.
