@@ -79,6 +79,8 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [What a search can reuse](search-caches.md): what stays valid when the checkpoint changes every second.
 - [Sub-aggregations under many terms](sub-aggregations.md): closing one gap to OpenSearch.
 - [Paging over indices with different types of number](paging-over-mixed-types.md): `search_after` across a `float` and a `double`.
+- [Lists and not a graph, for vectors](vector-structure.md): three precisions, and a search that finds its own depth.
+- [Storing a vector once](vector-sources.md): a source that comes back byte for byte from its floats.
 - [Hybrid ranking](hybrid-ranking.md): several queries on one checkpoint, fused where all shards meet.
 
 ## The API and commands
@@ -152,6 +154,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A kept count's correction lowered `sum_other_doc_count`](bugs/unwanted-term-corrected.md)
 - [A stopping node had clients repeat an update by query](bugs/stopping-node-repeats-job.md)
 - [A reindex that was only to create deleted documents](bugs/create-only-reindex-deleted.md)
+- [A filter far from a vector query lost most neighbours](bugs/far-filter-loses-neighbours.md)
 - [Reading a document with a vector failed its primary](bugs/get-of-a-vector-fails-primary.md)
 - [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
 - [Many bad items with new fields failed their whole bulk](bugs/bad-items-stall-bulk.md)
