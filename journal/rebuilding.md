@@ -60,8 +60,18 @@ So the target's numbers start 2^44 higher, and an old token gets the 409 that it
 
 ## What the checks found
 
-The first twelve schedules of `RebuildSimulationTest` passed. Of 400, 35 failed in one way that we looked at: a document met its namesake, which then left during the hold, and `accept_data_loss` left it out for a reason that no longer held.
-Under the hold, such refusals are now tried again once every feed has caught up. Other refusals are not, since there may be 50,000.
+The first twelve schedules of `RebuildSimulationTest` passed. Of 400, 35 failed, and those that we read in one way: a document met its namesake, which then left during the hold, and `accept_data_loss` left it out for a reason that no longer held.
+Under the hold, such refusals are now tried again once every feed has caught up. Other refusals are not, since there may be 50,000. After that, 600 schedules passed.
+
+| Rule taken out of the product | Schedules that fail, of 60 |
+|---|---|
+| The target refuses older copies | 4 |
+| Markers are held | 4 |
+| A new routing key leaves a marker | 23 |
+| The target refreshes before the switch | 41 |
+
+Three minutes of `sluice check`, on three nodes with 16 faults, compared eight rebuilt indices and found them exact.
+On a disk of 400 MB a rebuild began to wait at a fifth, and ended up with a tenth free, since what was on its way still landed. The source went on taking writes, and the rebuild finished once there was room.
 
 ## Speed
 
