@@ -87,6 +87,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 
 - [Scripts](scripts.md): a compiler of our own with bounded steps and memory, and its speed beside OpenSearch.
 - [Long jobs](long-jobs.md): a list of matches in the bucket and a tally in each shard's log, so that any node can repeat any step.
+- [Rebuilding a live index](rebuilding.md): each primary reads its own index as a compacted log, and a hold in the catalog makes the switch.
 - [The HTTP layer](http-server.md): routes, bodies, passwords, health and OpenSearch's REST suite.
 - [Mappings and queries: one encoding, and OpenSearch as the judge](mappings-and-queries.md): what random requests to both engines found.
 - [Suggesters, likeness and ranking](finding-things.md): how they fit beside the fast paths, completions as graded terms, and their times.

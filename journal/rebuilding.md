@@ -88,3 +88,4 @@ For the switch, three nodes shared four cores of a very busy machine, with the s
 
 We expected 0.1 s from the last, and it is not in the product ([patch](patches/switch-publishes-early.patch)). A likely reason is that the refresh still waits for a beat of the log, to show that its primary is not deposed.
 What remains is about ten waits for the store in a row, four of them also for a beat. With many writers each is the slowest of many, so holds will run out more often. That is why `max_wait` exists.
+Between 40 and 41 shards, on the same four cores, the slowest writes of four switches took 1.22, 1.07, 0.84 and 0.91 s, and the first switch needed a second hold.
