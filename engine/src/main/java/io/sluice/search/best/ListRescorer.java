@@ -11,6 +11,7 @@ import io.sluice.search.match.Hint;
 import io.sluice.search.match.NumberRange;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.ArrayUtil;
@@ -24,6 +25,8 @@ final class ListRescorer implements ListScorer {
     /** Few documents get more than this share of the most that their words can score: those that repeat one in a short text. */
     private static final float USUAL_SHARE = 0.6f;
 
+    private static final float RISE_FOR_A_NEW_FLOOR = 1.02f;
+
     private final ListScorer words;
     private final FunctionScoreQuery query;
     private final Conditions shard;
@@ -32,7 +35,13 @@ final class ListRescorer implements ListScorer {
     private long docsBeforeBounding;
     private float least;
     private float leastOfWords = Float.NEGATIVE_INFINITY;
+
+    /** What a document's field must give, however well its words score. It may be that of a lower bar. */
+    private FunctionLimits.@Nullable Floor floor;
+
+    private float barOfFloor;
     private float[] scores = {};
+    private int[] aboveFloor = {};
     private int[] hopeful = {};
 
     ListRescorer(ListScorer words, FunctionScoreQuery query, Conditions shard) throws IOException {
@@ -56,6 +65,9 @@ final class ListRescorer implements ListScorer {
         least = bar;
         leastOfWords = bound.leastFor(bar);
         words.raiseBar(leastOfWords);
+        if (!(words instanceof FormulaScorer terms) || bar < barOfFloor * RISE_FOR_A_NEW_FLOOR) return;
+        floor = limits().floorFor(bar, terms.most());
+        barOfFloor = bar;
     }
 
     /** If so, every match is scored, so that the search fails as Lucene's would. */
@@ -80,9 +92,9 @@ final class ListRescorer implements ListScorer {
     /** At least the contenders whose words score from one amount to another. The less that is, the more their field must give. */
     private @Nullable Condition scoringBetween(FormulaScorer terms, float low, float high) throws IOException {
         Condition byWords = terms.reaching(low);
-        FunctionLimits.Floor floor = byWords == null || least == 0 ? null : limits().floorFor(least, high);
-        if (byWords == null || floor == null) return byWords;
-        NumberRange range = new NumberRange(floor.field(), floor.docValue(), Long.MAX_VALUE);
+        FunctionLimits.Floor needed = byWords == null || least == 0 ? null : limits().floorFor(least, high);
+        if (byWords == null || needed == null) return byWords;
+        NumberRange range = new NumberRange(needed.field(), needed.docValue(), Long.MAX_VALUE);
         return new Condition.Hinted(byWords, new Hint.Values(range, shard.columns()));
     }
 
@@ -93,6 +105,30 @@ final class ListRescorer implements ListScorer {
 
     @Override
     public Cursor open(LeafReaderContext segment) throws IOException {
+        Cursor all = openForAll(segment);
+        return new Cursor() {
+            private @Nullable ListedNumbers field;
+            private float[] spread = {};
+
+            @Override
+            public float[] score(int[] docs, int size) throws IOException {
+                if (floor == null) return all.score(docs, size);
+                if (field == null) field = new ListedNumbers(segment.reader(), floor.field(), shard.columns());
+                aboveFloor = ArrayUtil.growNoCopy(aboveFloor, size);
+                int count = field.keepFrom(floor.docValue(), docs, size, aboveFloor);
+                spread = ArrayUtil.grow(spread, size);
+                Arrays.fill(spread, 0, size, Formula.ABSENT);
+                if (count == 0) return spread;
+                float[] found = all.score(aboveFloor, count);
+                for (int i = 0, next = 0; next < count; i++) {
+                    if (docs[i] == aboveFloor[next]) spread[i] = found[next++];
+                }
+                return spread;
+            }
+        };
+    }
+
+    private Cursor openForAll(LeafReaderContext segment) throws IOException {
         Cursor inner = words.open(segment);
         List<ListedNumbers> fields = new ArrayList<>(1);
         Rescoring.Cursor outer = functions.open(segment, field -> {
@@ -100,6 +136,7 @@ final class ListRescorer implements ListScorer {
             return fields.getLast();
         });
         return (docs, size) -> {
+            docsBeforeBounding -= size;
             float[] ofWords = inner.score(docs, size);
             scores = ArrayUtil.grow(scores, size);
             hopeful = ArrayUtil.growNoCopy(hopeful, size);

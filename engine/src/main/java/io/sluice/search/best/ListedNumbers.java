@@ -36,6 +36,13 @@ final class ListedNumbers implements ScoreFunction.Numbers {
         for (int i = 0; i < size; i++) codes[i] = column.codeOf(listed[i]);
     }
 
+    /** Lists those of the ascending documents that may have at least this doc value, and returns how many they are. */
+    int keepFrom(long least, int[] listed, int size, int[] kept) throws IOException {
+        System.arraycopy(listed, 0, kept, 0, size);
+        if (column == null) column = columns.numbers(segment, field, size);
+        return column == null ? size : column.within(least, Long.MAX_VALUE).keep(kept, size);
+    }
+
     @Override
     public int moveTo(int doc) throws IOException {
         if (column == null) {
