@@ -31,7 +31,7 @@ final class Ranking {
     static final int POSTINGS_A_MATCH = 8;
 
     /** Fewer known matches of a segment are ranked sooner than its notes are found or made. */
-    private static final int LEAST_SCANNED_AGAIN = 1_500;
+    private static final int LEAST_SCANNED_AGAIN = 6_000;
 
     private static final int FIRST_STEP = 512;
 

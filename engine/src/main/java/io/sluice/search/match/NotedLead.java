@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.search.column.PackedNumbers;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.term.Grades;
 import io.sluice.search.term.HeldImpacts;
@@ -37,7 +38,9 @@ final class NotedLead implements Lead {
 
     private final Sifting unnoted;
 
-    /** That of the grades which a hint could not use. Whoever gave it then reads each match's value. */
+    /** Stands in for the grades that a hint lacks. It goes first, since it leaves far fewer than a filter does. */
+    private PackedNumbers.@Nullable Within hinted;
+
     private int slotOfHint = NoteTaker.NO_SLOT;
 
     private @Nullable HeldImpacts impacts;
@@ -87,7 +90,9 @@ final class NotedLead implements Lead {
     private void take(Hint hint) throws IOException {
         switch (hint) {
             case Hint.Values values -> {
-                if (!addRange(values.range(), values.columns(), false)) slotOfHint = notes.lacked();
+                if (addRange(values.range(), values.columns(), false)) return;
+                slotOfHint = notes.lacked();
+                hinted = values.range().inMemory(notes.segment.reader(), values.columns(), 1);
             }
             case Hint.Scoring scoring -> {
                 bar = scoring.bar();
@@ -176,13 +181,17 @@ final class NotedLead implements Lead {
         int before = out.length();
         IntsRefBuilder some = bench.sifted;
         some.clear();
-        docs.list(firstWord, words, bench.left, unnoted.isEmpty() ? out : some);
+        docs.list(firstWord, words, bench.left, unnoted.isEmpty() && hinted == null ? out : some);
+        if (hinted != null) {
+            // Grading a value costs as much again as reading it.
+            notes.spend(slotOfHint, some.length() / 2);
+            some.setLength(hinted.keep(some.ints(), some.length()));
+        }
         if (some.length() > 0) {
             int kept = unnoted.keep(some.ints(), some.length());
             out.grow(before + kept);
             System.arraycopy(some.ints(), 0, out.ints(), before, kept);
             out.setLength(before + kept);
         }
-        notes.spend(slotOfHint, out.length() - before);
     }
 }
