@@ -58,7 +58,7 @@ class BusyTermsTest {
             for (int id = 0; id < ITEMS; id++) put(id);
             List<PointInTime> past = new ArrayList<>();
             for (int round = 0; round < 8; round++) {
-                // The merged segment arrives with the busy terms held, while old points in time still read the others.
+                // Old points in time still read the segments that this replaces.
                 if (round == 5) rig.shards.getFirst().merge();
                 rig.publish();
                 PointInTime now = new PointInTime(openPointInTime(), new LinkedHashMap<>());

@@ -79,18 +79,13 @@ final class HeldNorms {
     byte @Nullable [] of(LeafReader leaf, String field, int wanted) {
         if (leaf.maxDoc() < LEAST_DOCS) return null;
         LiveSegment segment = LiveSegment.of(leaf);
-        segment.keepReady(new NormsOf(field), merged -> readAhead(merged, field));
+        segment.keepReady(new NormsOf(field), merged -> {
+            if (merged.maxDoc() >= LEAST_DOCS) slotOf(merged, field).read(merged);
+        });
         Slot slot = slotOf(segment, field);
         slot.spent += (long) NORMS_A_SCATTERED_ONE * wanted;
         if (slot.spent >= segment.maxDoc() && slot.reading.compareAndSet(false, true)) segment.buildAside(slot::read);
         return slot.norms;
-    }
-
-    /** On the caller's thread, for a segment that no search has seen. */
-    void readAhead(LiveSegment merged, String field) throws IOException {
-        if (merged.maxDoc() < LEAST_DOCS) return;
-        Slot slot = slotOf(merged, field);
-        if (slot.reading.compareAndSet(false, true)) slot.read(merged);
     }
 
     private Slot slotOf(LiveSegment segment, String field) {

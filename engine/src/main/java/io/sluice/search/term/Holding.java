@@ -30,8 +30,7 @@ record Holding(
                     .buildAside(open -> read(open, flags -> open.core().postings(term, flags)));
     }
 
-    /** The caller has {@linkplain SegmentTerm#beginReading begun reading}. */
-    void read(LeafReader segment, IOFunction<Integer, PostingsEnum> postings) throws IOException {
+    private void read(LeafReader segment, IOFunction<Integer, PostingsEnum> postings) throws IOException {
         try {
             if (here.docs == null) readDocs(segment.maxDoc(), postings);
             HeldDocs docs = here.docs;

@@ -2,11 +2,9 @@ package io.sluice.search.term;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.IndexReader;
@@ -42,14 +40,9 @@ public final class KeptTerms {
         // Changes that race may be lost until it is next weighed.
         private long spareBytes;
         private int largeDepartures;
-        private boolean usedAgain;
 
         private Entry(Key key) {
             this.key = key;
-        }
-
-        Term term() {
-            return key.term;
         }
 
         @Override
@@ -113,9 +106,6 @@ public final class KeptTerms {
         if (fields == null || !fields.shard.equals(shard)) {
             fields = new ShardFields(shard, vocabularies, seating);
             latest.put(identity, fields);
-            MergedTerms recipe = new MergedTerms(this, seating);
-            if (!fields.segments.isEmpty())
-                LiveSegment.of(fields.segments.getFirst().reader()).keepReady(recipe, recipe::prepare);
         }
         return fields;
     }
@@ -123,18 +113,10 @@ public final class KeptTerms {
     Entry of(Seating index, Term term) {
         Key key = new Key(index, term);
         Entry entry = terms.getIfPresent(key);
-        if (entry != null && !entry.usedAgain) entry.usedAgain = true;
         if (entry != null && entry.largeDepartures == index.largeDepartures()) return entry;
         if (entry == null) entry = new Entry(key);
         entry.weigh();
         return entry;
-    }
-
-    /** The terms that more than one search has asked for. */
-    List<Entry> usedAgainIn(Seating index) {
-        return terms.asMap().values().stream()
-                .filter(entry -> entry.usedAgain && entry.key.index.equals(index))
-                .toList();
     }
 
     /** The norm of the shortest text that a segment has in the field. */

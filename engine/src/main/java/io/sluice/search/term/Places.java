@@ -40,15 +40,6 @@ class Places {
 
     void onGrown(int bytes) {}
 
-    /** What the open segment says that has the term most. Null if none has it. */
-    final @Nullable SegmentTerm mostPostings() {
-        SegmentTerm most = null;
-        for (SegmentTerm term : found) {
-            if (term != null && !term.seat.vacated && term.docFreq > (most == null ? 0 : most.docFreq)) most = term;
-        }
-        return most;
-    }
-
     /** Lets go of the segments that have closed, and returns what the rest takes. */
     final long tidy() {
         @Nullable SegmentTerm[] all = found;

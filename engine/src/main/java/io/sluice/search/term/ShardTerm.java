@@ -204,16 +204,7 @@ public final class ShardTerm {
                     .begin(segment.reader(), flags -> postings(segment, flags));
     }
 
-    /** Looks it up, and holds as much as another segment does. The caller's thread reads it, however long that takes. */
-    void holdLike(SegmentTerm model, LeafReaderContext segment) throws IOException {
-        SegmentTerm here = in(segment);
-        if (here.docFreq == 0 || model.docs == null || entry == null || kept == null) return;
-        HeldNorms norms = model.impacts == null ? null : kept.norms;
-        if (here.beginReading())
-            new Holding(term, here, entry, norms).read(segment.reader(), flags -> postings(segment, flags));
-    }
-
-    /** As {@link #docs}, where the work is in postings that could have been given their frequencies and norms. */
+    /** Likewise, where the work is in postings that could have been given their frequencies and norms. */
     public @Nullable HeldImpacts impacts(LeafReaderContext segment, long work) throws IOException {
         SegmentTerm here = in(segment);
         HeldImpacts known = here.impacts;

@@ -24,7 +24,8 @@ class ListRescorerTest {
     /** With the usual thresholds. The lowered ones, under which answers are compared, skip from the first match. */
     @Test
     void itSkipsHopelessMatchesOnceItHasScoredSome(@TempDir Path root) throws IOException {
-        Schema schema = Schema.of(json("{}"), json("{'properties': {'title': {'type': 'text'}, 'sold': {'type': 'long'}}}"));
+        Schema schema =
+                Schema.of(json("{}"), json("{'properties': {'title': {'type': 'text'}, 'sold': {'type': 'long'}}}"));
         Query query = QueryCompiler.compile(schema, json("""
                 {'function_score': {'query': {'term': {'title': 'lamp'}}, 'field_value_factor': {'field': 'sold'}}}"""), 0).query();
         try (IndexResources resources = new IndexResources();
@@ -32,10 +33,14 @@ class ListRescorerTest {
             for (int id = 0; id < 100; id++) shard.put("" + id, "{\"title\": \"lamp\", \"sold\": 2}");
             shard.publish();
             try (ShardView view = shard.acquire()) {
-                var conditions = new Conditions(new StoppableSearcher(view.reader(), _ -> {}), new Lexicon(view.reader()), new SegmentColumns(new MemoryLedger(1 << 30), _ -> {}).withoutNumbers());
+                var conditions = new Conditions(
+                        new StoppableSearcher(view.reader(), _ -> {}),
+                        new Lexicon(view.reader()),
+                        new SegmentColumns(new MemoryLedger(1 << 30), _ -> {}).withoutNumbers());
                 ListScorer scorer = ListScorer.of(query, conditions);
                 ListScorer.Cursor cursor = scorer.open(view.reader().leaves().getFirst());
-                assertThat(cursor.score(IntStream.range(0, 50).toArray(), 50)[0]).isPositive();
+                assertThat(cursor.score(IntStream.range(0, 50).toArray(), 50)[0])
+                        .isPositive();
                 scorer.raiseBar(1_000);
                 assertThat(cursor.score(new int[] {50}, 1)[0]).isEqualTo(Formula.ABSENT);
             }
