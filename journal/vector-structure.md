@@ -111,6 +111,11 @@ OpenSearch's `k` is for each shard, so a page of 100 from 400 shards finds 40,00
 Any eligible documents stand in for the rest of its `k`, with no score, so the total is unchanged and no message had to change. If a whole quota is on the page, as when routing
 puts one seller's like listings together, the search is made again in full, for 1.4 times the plain cost.
 
+## Through HTTP
+
+One run of `sluice bench vectors --items 1000000 --age 20000 --force-merge` on one node, with no replica: recall was 0.987 or more under each of its filters, and no hit was wrong. The merge into one segment took 36 s,
+and freshness p99 was 1.05 s meanwhile. In a search with no filter, finding the neighbours is half of the CPU. In a load, writing the three parts is 11%, parsing the numbers 15% and noting their spelling 11%.
+
 ## Left open
 
 - Hybrid searches, and those with facets or sorts, get no quota.
