@@ -155,6 +155,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A kept count's correction lowered `sum_other_doc_count`](bugs/unwanted-term-corrected.md)
 - [A stopping node had clients repeat an update by query](bugs/stopping-node-repeats-job.md)
 - [A reindex that was only to create deleted documents](bugs/create-only-reindex-deleted.md)
+- [A reindex left out documents that were written as it began](bugs/reindex-skips-rewritten.md)
 - [A filter far from a vector query lost most neighbours](bugs/far-filter-loses-neighbours.md)
 - [Reading a document with a vector failed its primary](bugs/get-of-a-vector-fails-primary.md)
 - [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)

@@ -36,6 +36,8 @@ final class MatchListing {
         var paging = new PublishedMatches.Paging(
                 id, Math.min(QueryJob.FEW_MATCHES, Math.ceilDiv(PART_MATCHES, Math.max(1, sources.size()))));
         boolean numbered = order.verb() == QueryOrder.Verb.DELETE;
+        // A reindex must not lack a document just because that has been written again.
+        boolean copies = order.copy() != null;
         SortedMap<Integer, PublishedMatches> questions = new TreeMap<>();
         for (MatchSource source : sources)
             questions.put(
@@ -43,7 +45,7 @@ final class MatchListing {
                     source.chosen() != null
                             ? new PublishedMatches.Numbered(paging, source.chosen())
                             : new PublishedMatches.OfQuery(
-                                    paging, order.query(), source.filter(), order.startMillis(), numbered));
+                                    paging, order.query(), source.filter(), order.startMillis(), numbered, copies));
         pages = ask(questions, age);
         total = pages.values().stream()
                 .mapToLong(chosen -> chosen.page().total())

@@ -65,20 +65,22 @@ record PrimaryRequests(
             PublishedMatches matches, Schema schema, long begunMillis, MemoryClaim memory) throws IOException {
         ShardView published = storage.acquire();
         if (published == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
+        boolean evenIfNewer = matches instanceof PublishedMatches.OfQuery query && query.evenIfNewer();
         MatchChooser.Picked picked = null;
         try {
             long lastSeqNo = primary.writeTimes().lastPublishedAt(begunMillis);
             // A replica may have opened that checkpoint before this node knows that it is published.
             if (!primary.isActive() || published.maxSeqNo() < lastSeqNo)
                 return CompletableFuture.completedFuture(new ShardReply.NotHere());
-            picked = new MatchChooser(published.reader(), lastSeqNo, memory).choose(matches, schema);
+            picked = new MatchChooser(published.reader(), evenIfNewer ? Long.MAX_VALUE : lastSeqNo, memory)
+                    .choose(matches, schema);
         } finally {
             if (picked == null) published.close();
         }
         MatchPage page = choices.firstPage(matches.paging(), published, picked.docs(), memory);
         SeqNos seqNos = picked.seqNos();
         // Numbers were dated when a query chose them.
-        long newest = matches instanceof PublishedMatches.Numbered ? -1 : picked.newestSeqNo();
+        long newest = evenIfNewer || matches instanceof PublishedMatches.Numbered ? -1 : picked.newestSeqNo();
         return link.confirm().thenApply(_ -> new ShardReply.Chosen(seqNos, page, leastAgeMillis(newest)));
     }
 

@@ -17,6 +17,7 @@ import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -73,7 +74,7 @@ class MatchChooserTest {
     @Test
     void laterPagesAreOfTheSameCheckpointUntilThePrimaryChanges() throws IOException {
         var paging = new PublishedMatches.Paging(1, 100);
-        MatchPage first = page(new PublishedMatches.OfQuery(paging, "{\"match_all\":{}}", null, 0, false));
+        MatchPage first = page(new PublishedMatches.OfQuery(paging, "{\"match_all\":{}}", null, 0, false, false));
         rig.write(update("150", "{'n':1000}"), delete("151", WriteCondition.NONE));
         rig.publish();
         MatchPage second = page(new PublishedMatches.Further(paging, first.next()));
@@ -83,6 +84,23 @@ class MatchChooserTest {
         rig.failOver();
         var lost = (ShardReply.Done) find(new PublishedMatches.Further(paging, second.next()), MemoryClaim.uncounted());
         assertThat(((Outcome.Failed) lost.outcomes().getFirst()).cause().type()).isEqualTo(MatchPage.LOST);
+    }
+
+    @Test
+    void aReindexAlsoChoosesWhatWasWrittenAgainWhileItsQueryWasOnTheWay() throws IOException {
+        rig.pass(2_000);
+        rig.write(update("7", "{'n':1000}"));
+        rig.publish();
+        for (boolean evenIfNewer : List.of(false, true)) {
+            var all = new PublishedMatches.OfQuery(
+                    new PublishedMatches.Paging(1, 300), "{\"match_all\":{}}", null, 0, false, evenIfNewer);
+            var chosen = (ShardReply.Chosen) rig.primary
+                    .requests()
+                    .find(new ShardRequest.Find(1, all), 1_000, MemoryClaim.uncounted())
+                    .join();
+            assertThat(chosen.page().documents()).hasSize(evenIfNewer ? 300 : 299);
+            assertThat(chosen.isOlderThan(1_000)).isTrue();
+        }
     }
 
     @Test
