@@ -60,14 +60,18 @@ public final class Branches {
 
     /** One for each shard. The index has a retention. */
     public CompletableFuture<List<Retrospect>> retrospects(IndexMetadata index, Retrospect.Span span) {
-        return snapshots.offFiber(() -> snapshots.primaries().retrospects(index, span));
+        return snapshots.offFiber(
+                () -> snapshots.primaries().whileExists(index, catalogs).retrospects(index, span));
     }
 
     /** Completes once the new index is in the catalog. It has every write that was acknowledged before this call. */
     public CompletableFuture<CatalogService.Change> cloneOf(IndexMetadata source, Offshoot target) {
         return snapshots.offFiber(() -> branch(source, target, job -> {
-            List<PinnedShard> pinned =
-                    snapshots.primariesFor(job).pin(List.of(source)).get(source.uuid());
+            List<PinnedShard> pinned = snapshots
+                    .primariesFor(job)
+                    .whileExists(source, catalogs)
+                    .pin(List.of(source))
+                    .get(source.uuid());
             // Read after the checkpoints were made, so that the mapping has every field that they use.
             IndexMetadata latest = fibers.await(catalogs.refresh()).byUuid(source.uuid());
             if (latest == null) throw SluiceException.indexNotFound(source.name());
@@ -80,7 +84,10 @@ public final class Branches {
         return snapshots.offFiber(() -> {
             List<WayBack.Found> ways = new ArrayList<>();
             CatalogService.Change change = branch(source, target, job -> {
-                for (WayBack way : snapshots.primariesFor(job).waysBack(source, instantMillis)) {
+                for (WayBack way : snapshots
+                        .primariesFor(job)
+                        .whileExists(source, catalogs)
+                        .waysBack(source, instantMillis)) {
                     switch (way) {
                         case WayBack.Found found -> ways.add(found);
                         case WayBack.Lacking lacking ->

@@ -2,6 +2,7 @@ package io.sluice.snapshot;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
@@ -48,6 +49,14 @@ public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView clust
     private static final long WITHOUT_PRIMARY_MILLIS = 30_000;
 
     private static final long POLL_MILLIS = 200;
+
+    /** The same, but it ends with a 404 once the index is deleted, in place of waiting for its primaries. */
+    PrimaryCalls whileExists(IndexMetadata index, CatalogService catalogs) {
+        return new PrimaryCalls(fibers, transport, cluster, id, () -> {
+            if (catalogs.current().byUuid(index.uuid()) == null) throw SluiceException.indexNotFound(index.name());
+            return wanted.getAsBoolean();
+        });
+    }
 
     /** Each index's shards, in order. The catalog lists the caller's job already. */
     Map<String, List<PinnedShard>> pin(List<IndexMetadata> indices) {
