@@ -131,6 +131,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [A benchmark for the search box](search-box-benchmark.md): shoppers' traffic, a model of its answers, and the roofline.
 - [The baseline](baseline.md): the commit that speed is compared with.
 - [Modules](modules.md): how the code is divided.
+- [Measuring vector searches](vector-benchmark.md): made-up and real vectors, recall under updates, and OpenSearch's settings.
 
 ## Figures of release 0.1.0
 

@@ -33,3 +33,16 @@ The scripts were compared with OpenSearch 3.5 and its vector plugin, in 26 cases
 
 - That Spring AI could join the Spring Data test program. It is compiled against version 2 of the Java client, and fails on 3 with `NoSuchMethodError`.
 - That its failing similarity threshold was our bug. Its exact search halves the script's score, and OpenSearch 3.5 already gives (1 + cosine) / 2, as we do.
+
+## Speed
+
+Through HTTP, on 43,000 product names with 384 dimensions in one segment, on three cores of a busy machine. The medians of the last two of five rounds, in ms:
+
+| `match` | `knn` | Both in a `bool` | `hybrid` | With a stored pipeline | `knn_score` of all | The same in Painless |
+|---|---|---|---|---|---|---|
+| 1.0, 0.8 | 1.7, 1.4 | 1.8, 1.8 | 1.5, 2.1 | 2.0, 2.5 | 54, 65 | 43, 42 |
+
+Fusing costs nothing that shows. A stored pipeline adds 0.4 ms, since the body is parsed again with the definition in it.
+
+The scripts took a microsecond for each vector. Distances avoided vector instructions, so that every copy gives the same score. Four fixed lanes, with no fused multiplication and a sum by hand, keep that.
+In a loop by themselves, three times each, a cosine went from 520 ns to 160, an inner product from 196 to 60, and `l2` from 414 to 97. The table is from before that.
