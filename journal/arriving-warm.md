@@ -106,8 +106,8 @@ Both builds then ran side by side, once, on 16 cores each. These are thousandths
 | Change | By itself |
 |---|---|
 | Writes are rehearsed while the node settles | Not timed apart |
-| A cold node with only replicas that nobody searches yet rehearses without rests, and searches too | One pair, on 16 cores each, which the first minute overloaded: 6.0 cores against 7.2, and a routed p99 of 9 ms against 3.9 s. The better one also had fewer network threads, which changed nothing elsewhere |
-| The watch times 10 round trips a second while all is well, and not 20 | Not timed apart. By the table it is about 2% |
+| A cold node with only replicas that nobody searches yet rehearses without rests, and searches too | One pair, on 16 cores each, which the first minute overloaded: 6.0 cores against 7.2, and a routed p99 of 9 ms against 3.9 s. The better one also had fewer network threads, which changed nothing elsewhere. Three nodes on four cores of a busy machine showed nothing: 1.72 and 1.14 cores against 1.58 and 1.33 |
+| The watch times 10 round trips a second while all is well, and not 20 | Not timed apart. By the table it is about 2%. **Taken out again** after the runs below, since two cases of `BusyClusterTest` failed with it: after a lost zone, 96 nodes answered 75% of whole-catalog searches and not 79%. We did not find why. It is [patches/fewer-round-trips.patch](patches/fewer-round-trips.patch) |
 
 Together they are [level with 0.3.0](../docs/performance.md#the-search-box), and **not ahead**. The second has a price where twelve nodes share one machine: loading 200,000 listings took 11 s and not 7, and a whole run took a tenth more CPU.
 A fifth of what the measured window takes is still the compilers'.

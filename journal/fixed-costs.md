@@ -63,4 +63,4 @@ That is a fifth of OpenSearch's CPU, where the target is a sixth, and each kind 
 
 - Time a search over several nodes.
 - The bounds of a `range` facet are parsed again for each shard, and a lone node encodes its facets only to decode them.
-- [long-texts-apart.md](long-texts-apart.md) has what is left of a routed search.
+- [long-texts-apart.md](long-texts-apart.md) has what is left of a routed search. Its smaller changes hardly reach the search box: on 4M listings, side by side on a busy machine, it took 2.88, 2.82 and 2.72 ms against 2.92, 2.92 and 2.71.

@@ -111,17 +111,10 @@ public final class LagWatch {
         }
         vitals.after(LONGEST_TRIP_NANOS, () -> first.cancel(false));
         first.whenComplete((mate, _) -> {
-            scheduleTrip(gapNanos(all.size(), vitals.nanos() - dueNanos));
+            // A group of two can spare no node, and no time either.
+            scheduleTrip(all.size() > 1 ? BETWEEN_TRIPS_NANOS : 10 * BETWEEN_TRIPS_NANOS);
             judge(mate, dueNanos, vitals.nanos());
         });
-    }
-
-    private long gapNanos(int mateCount, long tookNanos) {
-        // A group of two can spare no node, and no time either.
-        if (mateCount == 1) return 10 * BETWEEN_TRIPS_NANOS;
-        // A trip wakes six threads, so there are half as many while all is well.
-        boolean well = suspicion.isNone() && !suspicion.isLagging() && Suspicion.lateness(tookNanos, 0) == 0;
-        return well ? 2 * BETWEEN_TRIPS_NANOS : BETWEEN_TRIPS_NANOS;
     }
 
     private void onOwnThread(Runnable task) {
