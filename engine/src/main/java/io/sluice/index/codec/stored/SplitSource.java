@@ -49,6 +49,19 @@ final class SplitSource extends LazyBytes {
     /** Null if it has no long text. Both parts are plain. */
     static @Nullable SplitSource of(byte[] source) {
         if (source.length < LEAST_BYTES_OF_A_TEXT || source[0] != '{') return null;
+List<Cut> cuts = cutsOf(source);
+        if (cuts.isEmpty()) return null;
+int cutBytes = 0;
+for (Cut cut : cuts) cutBytes += cut.length;
+        var split =
+                new SplitSource(cuts, Value.plain(new byte[source.length - cutBytes]), Value.plain(new byte[cutBytes]));
+        split.forEachStretch(
+                (part, start, startInSource, length) -> System.arraycopy(source, startInSource, part, start, length));
+        return split;
+    }
+
+private static List<Cut> cutsOf(byte[] source) {
+try {
         List<Cut> cuts = new ArrayList<>(1);
         int cutBytes = 0;
         for (JsonMembers member = new JsonMembers(source, 0); cuts.size() < MOST_CUTS && member.next(); ) {
@@ -62,13 +75,12 @@ final class SplitSource extends LazyBytes {
                     length));
             cutBytes += length;
         }
-        if (cuts.isEmpty()) return null;
-        var split =
-                new SplitSource(cuts, Value.plain(new byte[source.length - cutBytes]), Value.plain(new byte[cutBytes]));
-        split.forEachStretch(
-                (part, start, startInSource, length) -> System.arraycopy(source, startInSource, part, start, length));
-        return split;
-    }
+return cuts;
+} catch (IndexOutOfBoundsException _) {
+// Bytes that are no JSON stay whole. A failure here would close the shard's writer.
+return List.of();
+}
+}
 
     static boolean wantsAny(MemberChoice members, List<Cut> cuts, Value outline) {
         for (Cut cut : cuts) {
