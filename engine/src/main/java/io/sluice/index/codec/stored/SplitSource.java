@@ -49,10 +49,10 @@ final class SplitSource extends LazyBytes {
     /** Null if it has no long text. Both parts are plain. */
     static @Nullable SplitSource of(byte[] source) {
         if (source.length < LEAST_BYTES_OF_A_TEXT || source[0] != '{') return null;
-List<Cut> cuts = cutsOf(source);
+        List<Cut> cuts = cutsOf(source);
         if (cuts.isEmpty()) return null;
-int cutBytes = 0;
-for (Cut cut : cuts) cutBytes += cut.length;
+        int cutBytes = 0;
+        for (Cut cut : cuts) cutBytes += cut.length;
         var split =
                 new SplitSource(cuts, Value.plain(new byte[source.length - cutBytes]), Value.plain(new byte[cutBytes]));
         split.forEachStretch(
@@ -60,27 +60,27 @@ for (Cut cut : cuts) cutBytes += cut.length;
         return split;
     }
 
-private static List<Cut> cutsOf(byte[] source) {
-try {
-        List<Cut> cuts = new ArrayList<>(1);
-        int cutBytes = 0;
-        for (JsonMembers member = new JsonMembers(source, 0); cuts.size() < MOST_CUTS && member.next(); ) {
-            int length = member.valueEnd() - member.valueStart() - 2;
-            if (length < LEAST_BYTES_OF_A_TEXT || source[member.valueStart()] != '"' || member.nameHasEscapes())
-                continue;
-            cuts.add(new Cut(
-                    member.nameStart() - cutBytes,
-                    member.nameEnd() - cutBytes,
-                    member.valueStart() + 1 - cutBytes,
-                    length));
-            cutBytes += length;
+    private static List<Cut> cutsOf(byte[] source) {
+        try {
+            List<Cut> cuts = new ArrayList<>(1);
+            int cutBytes = 0;
+            for (JsonMembers member = new JsonMembers(source, 0); cuts.size() < MOST_CUTS && member.next(); ) {
+                int length = member.valueEnd() - member.valueStart() - 2;
+                if (length < LEAST_BYTES_OF_A_TEXT || source[member.valueStart()] != '"' || member.nameHasEscapes())
+                    continue;
+                cuts.add(new Cut(
+                        member.nameStart() - cutBytes,
+                        member.nameEnd() - cutBytes,
+                        member.valueStart() + 1 - cutBytes,
+                        length));
+                cutBytes += length;
+            }
+            return cuts;
+        } catch (IndexOutOfBoundsException _) {
+            // Bytes that are no JSON stay whole. A failure here would close the shard's writer.
+            return List.of();
         }
-return cuts;
-} catch (IndexOutOfBoundsException _) {
-// Bytes that are no JSON stay whole. A failure here would close the shard's writer.
-return List.of();
-}
-}
+    }
 
     static boolean wantsAny(MemberChoice members, List<Cut> cuts, Value outline) {
         for (Cut cut : cuts) {
