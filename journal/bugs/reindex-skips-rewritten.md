@@ -6,6 +6,6 @@
 
 **Cause.** A primary leaves out of a job's matches whatever was written after the request began. That protects newer writes from an update or deletion. But if the query was held up past a refresh, a reindex never heard of the documents that had been written again.
 
-**Fix.** A reindex chooses every match in the primary's newest checkpoint.
+**Fix.** A reindex chooses every match in the primary's newest checkpoint. So does an update by query, which the first fix had left with the same gap. Only a deletion still spares newer writes, since its client may have given up and written them on purpose.
 
-**Test.** `MatchChooserTest.aReindexAlsoChoosesWhatWasWrittenAgainWhileItsQueryWasOnTheWay`.
+**Test.** `MatchChooserTest.onlyADeletionPassesOverWhatWasWrittenAgainWhileItsQueryWasOnTheWay`.

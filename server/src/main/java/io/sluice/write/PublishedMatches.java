@@ -22,15 +22,14 @@ public sealed interface PublishedMatches {
     /**
      * Chooses all that a search shows, through an alias's filter if there is one. Both are JSON.
      *
-     * @param numbered whether to give the {@link SeqNos} of them all too
-     * @param evenIfNewer whether those that were written since the request began count too
+     * @param forDeletion whether to spare what was written since the request began, and give the {@link SeqNos} of the rest too
      */
     record OfQuery(
-            Paging paging, String query, @Nullable String filter, long nowMillis, boolean numbered, boolean evenIfNewer)
+            Paging paging, String query, @Nullable String filter, long nowMillis, boolean forDeletion)
             implements PublishedMatches {
         /** Asks for their numbers, and as many of them as a page can have. */
         public OfQuery(String query, @Nullable String filter, long nowMillis) {
-            this(new Paging(0, Integer.MAX_VALUE), query, filter, nowMillis, true, false);
+            this(new Paging(0, Integer.MAX_VALUE), query, filter, nowMillis, true);
         }
     }
 
@@ -43,7 +42,7 @@ public sealed interface PublishedMatches {
     static PublishedMatches readFrom(Decoder in) {
         Paging paging = new Paging(in.fixedLong(), in.count());
         return switch (in.count()) {
-            case 0 -> new OfQuery(paging, in.string(), in.optionalString(), in.number(), in.flag(), in.flag());
+            case 0 -> new OfQuery(paging, in.string(), in.optionalString(), in.number(), in.flag());
             case 1 -> new Numbered(paging, SeqNos.readFrom(in));
             case 2 -> new Further(paging, in.count());
             default -> throw new CorruptDataException("unknown kind of matches");
@@ -58,8 +57,7 @@ public sealed interface PublishedMatches {
                         .string(of.query())
                         .optionalString(of.filter())
                         .number(of.nowMillis())
-                        .flag(of.numbered())
-                        .flag(of.evenIfNewer());
+                        .flag(of.forDeletion());
             case Numbered numbered -> numbered.seqNos().writeTo(out.number(1));
             case Further further -> out.number(2).number(further.from());
         }

@@ -35,9 +35,7 @@ final class MatchListing {
         // The first page is short, since the request waits for it.
         var paging = new PublishedMatches.Paging(
                 id, Math.min(QueryJob.FEW_MATCHES, Math.ceilDiv(PART_MATCHES, Math.max(1, sources.size()))));
-        boolean numbered = order.verb() == QueryOrder.Verb.DELETE;
-        // A reindex must not lack a document just because that has been written again.
-        boolean copies = order.copy() != null;
+        boolean deletes = order.verb() == QueryOrder.Verb.DELETE;
         SortedMap<Integer, PublishedMatches> questions = new TreeMap<>();
         for (MatchSource source : sources)
             questions.put(
@@ -45,7 +43,7 @@ final class MatchListing {
                     source.chosen() != null
                             ? new PublishedMatches.Numbered(paging, source.chosen())
                             : new PublishedMatches.OfQuery(
-                                    paging, order.query(), source.filter(), order.startMillis(), numbered, copies));
+                                    paging, order.query(), source.filter(), order.startMillis(), deletes));
         pages = ask(questions, age);
         total = pages.values().stream()
                 .mapToLong(chosen -> chosen.page().total())

@@ -70,7 +70,7 @@ final class MatchChooser {
         SeqNos chosen;
         try {
             Weight weight = RequestWork.reportingTo(this::hold, () -> weigh(matches, schema));
-            boolean numbered = matches instanceof PublishedMatches.OfQuery query && query.numbered();
+            boolean numbered = matches instanceof PublishedMatches.OfQuery query && query.forDeletion();
             for (LeafReaderContext segment : searcher.getLeafContexts()) collect(weight, segment, numbered);
             Arrays.sort(found, 0, count);
             chosen = SeqNos.of(found, count);

@@ -65,7 +65,7 @@ record PrimaryRequests(
             PublishedMatches matches, Schema schema, long begunMillis, MemoryClaim memory) throws IOException {
         ShardView published = storage.acquire();
         if (published == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
-        boolean evenIfNewer = matches instanceof PublishedMatches.OfQuery query && query.evenIfNewer();
+        boolean evenIfNewer = matches instanceof PublishedMatches.OfQuery query && !query.forDeletion();
         MatchChooser.Picked picked = null;
         try {
             long lastSeqNo = primary.writeTimes().lastPublishedAt(begunMillis);

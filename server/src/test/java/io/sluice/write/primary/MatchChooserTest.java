@@ -74,7 +74,7 @@ class MatchChooserTest {
     @Test
     void laterPagesAreOfTheSameCheckpointUntilThePrimaryChanges() throws IOException {
         var paging = new PublishedMatches.Paging(1, 100);
-        MatchPage first = page(new PublishedMatches.OfQuery(paging, "{\"match_all\":{}}", null, 0, false, false));
+        MatchPage first = page(new PublishedMatches.OfQuery(paging, "{\"match_all\":{}}", null, 0, false));
         rig.write(update("150", "{'n':1000}"), delete("151", WriteCondition.NONE));
         rig.publish();
         MatchPage second = page(new PublishedMatches.Further(paging, first.next()));
@@ -87,18 +87,18 @@ class MatchChooserTest {
     }
 
     @Test
-    void aReindexAlsoChoosesWhatWasWrittenAgainWhileItsQueryWasOnTheWay() throws IOException {
+    void onlyADeletionPassesOverWhatWasWrittenAgainWhileItsQueryWasOnTheWay() throws IOException {
         rig.pass(2_000);
         rig.write(update("7", "{'n':1000}"));
         rig.publish();
-        for (boolean evenIfNewer : List.of(false, true)) {
+        for (boolean forDeletion : List.of(false, true)) {
             var all = new PublishedMatches.OfQuery(
-                    new PublishedMatches.Paging(1, 300), "{\"match_all\":{}}", null, 0, false, evenIfNewer);
+                    new PublishedMatches.Paging(1, 300), "{\"match_all\":{}}", null, 0, forDeletion);
             var chosen = (ShardReply.Chosen) rig.primary
                     .requests()
                     .find(new ShardRequest.Find(1, all), 1_000, MemoryClaim.uncounted())
                     .join();
-            assertThat(chosen.page().documents()).hasSize(evenIfNewer ? 300 : 299);
+            assertThat(chosen.page().documents()).hasSize(forDeletion ? 299 : 300);
             assertThat(chosen.isOlderThan(1_000)).isTrue();
         }
     }
