@@ -90,3 +90,26 @@ Each shard got just under the 5 MB a second that counted as a load, so its listi
 A load meets the store's cap, and after a burst of 503s the requests of merges over 64 MB are spaced out for minutes. We had blamed the merges' CPU. Piles now stay under that size until a load is three times as large.
 
 That run loaded in 50 s against the release's 36, on 24 cores. We think that the limit on the log is why: it has each writer publish five times a second, which takes the whole cap. The release had no such limit, and no bound on a takeover.
+
+## Short listings
+
+The search box's listings are a few hundred bytes, and the target for them is 1.5 times OpenSearch's rate for no more CPU. We expected idle cores, as above. But a node that was told of six processors used about 5.5,
+at 163 µs a listing where OpenSearch took 153. On equal, full cores the target therefore needs about 100 µs.
+
+`bench/search-box -- --shards 2 --load-only`, one profile each on a busy machine: 2M listings before, and 3M after.
+
+| Share of the node's CPU, % | Before | After | Change |
+|---|---|---|---|
+| Parsing | 11.7 | 8.5 | The usual timestamp is read by the places of its digits. The JDK's parser copies a map at each optional part |
+| Looking for the id | 6.7 | 3.2 | Merged segments get a Bloom filter too, made by their merge |
+| Inverting | 21 | 24 | |
+| Flushing | 17 | 20 | |
+| Merging | 12 | 11 | |
+| Compressing the log | 5.5 | 7.0 | |
+| CPU for a listing, µs | 163 | 142 | Part of this is the longer run, which spreads the compilers' work |
+
+What is left is flat, and mostly Lucene's. Not tried:
+
+- **A lower level for the log** might save 3%, and would add bytes where the target of 2.5 times the index is already missed.
+- **Flushes without the index's sort** would save about 5%. Lucene needs every segment in the writer's order.
+- **Cutting a full log slot early.** Twelve bulks of 1,000 in flight, each waiting about 280 ms for its slot, would explain why 13 cores gave only 42,000 a second. It costs requests.

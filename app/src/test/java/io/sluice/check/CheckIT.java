@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 /** A short run of the whole checker, and the one test on real processes that has the optimizing compiler. */
 final class CheckIT {
     @Test
-    void promisesHoldThroughFailovers(@TempDir Path directory) {
+    void promisesHoldThroughFailovers(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         int exitCode = new CommandLine(new CheckCommand())
                 .registerConverter(Duration.class, text -> Duration.parse("PT" + text))
                 .setCaseInsensitiveEnumValuesAllowed(true)

@@ -24,8 +24,7 @@ public sealed interface PublishedMatches {
      *
      * @param forDeletion whether to spare what was written since the request began, and give the {@link SeqNos} of the rest too
      */
-    record OfQuery(
-            Paging paging, String query, @Nullable String filter, long nowMillis, boolean forDeletion)
+    record OfQuery(Paging paging, String query, @Nullable String filter, long nowMillis, boolean forDeletion)
             implements PublishedMatches {
         /** Asks for their numbers, and as many of them as a page can have. */
         public OfQuery(String query, @Nullable String filter, long nowMillis) {
