@@ -223,6 +223,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A refresh waited 10 s for a node that had stopped as planned](bugs/refresh-waits-for-stopped-node.md)
 - [A merge waited for ever after its replica moved](bugs/shared-dictionary-stops-merge.md)
 - [A forced merge reported success and had merged nothing](bugs/forced-merge-joins-dropped-one.md)
+- [In an outage, searches could be refused before their proofs ended](bugs/vouching-ends-before-proofs.md)
 - [A deletion that the store held up stalled requests for other indices](bugs/stuck-deletion-stalls-others.md)
 - [Deleting an index whose `begun/` marks were stuck sealed a healthy writer](bugs/stuck-mark-seals-writer.md)
 - [One shard whose upload kept failing stopped every index on its writer](bugs/stuck-upload-stopped-its-writer.md)

@@ -1,6 +1,7 @@
 package io.sluice.membership;
 
 import io.sluice.catalog.CatalogService;
+import io.sluice.shard.Freshness;
 import io.sluice.transport.FailureTimers;
 
 /** The times of membership, in milliseconds. */
@@ -29,7 +30,7 @@ final class Timing {
     // Safety rests on the rest.
 
     /** A controller may vouch for so long after a read of the roll. An outage of the store ends the copies' proofs first. */
-    static final long ROLL_LEASE = 12_000;
+    static final long ROLL_LEASE = ROLL_CHECK_EVERY + Freshness.LIMIT_MILLIS;
 
     /** It must also have been answered by most nodes within this time. */
     static final long ANSWER_LEASE = 1_500;
