@@ -99,6 +99,18 @@ class MigrationIT {
     }
 
     @Test
+    void anExportHasTheFieldsThatAMappingHides() throws IOException {
+        CLUSTER.createIndex("hiding", "{\"mappings\": {\"_source\": {\"excludes\": [\"cost\"]}}}");
+        String source = "{\"price\": 9.90, \"cost\": 4.50}";
+        send("hiding", ("{\"index\": {}}\n" + source + "\n").repeat(3));
+        Path file = folder.resolve("out");
+        Script.run("export", "hiding", file.toString(), "--batch=2", "--url", CLUSTER.url())
+                .succeeded();
+        assertThat(Files.readAllLines(file)).hasSize(3).allMatch(hit -> hit.contains(source));
+        assertThat(contents("hiding")).hasSize(3).noneMatch(hit -> hit.contains("\"cost\""));
+    }
+
+    @Test
     void anExportThatFailsLeavesNoFile() throws IOException {
         assertThat(Script.run("export", "absent", folder.resolve("out").toString(), "--url", CLUSTER.url())
                         .failure())

@@ -4,6 +4,8 @@ import static io.sluice.option.Arguments.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.client.NodeOptions;
+import io.sluice.client.Reply;
+import io.sluice.client.Request;
 import io.sluice.json.RawJson;
 import io.sluice.tool.Connection;
 import io.sluice.tool.Progress;
@@ -79,8 +81,9 @@ public final class ExportCommand implements Callable<Integer> {
 
     /** A scroll cannot change the size of its pages, so it starts again if one is too large. */
     private long writeAll(Connection connection, Path path) throws IOException, InterruptedException {
+        boolean hiddenSource = hasHiddenSource(connection);
         for (int pageSize = batchSize; ; pageSize = Math.ceilDiv(pageSize, 4)) {
-            try (Scroll scroll = new Scroll(connection.client(), index, pageSize);
+            try (Scroll scroll = new Scroll(connection.client(), index, pageSize, hiddenSource);
                     OutputStream out = open(path);
                     Progress progress = new Progress()) {
                 for (var page = scroll.next(); !page.isEmpty(); page = scroll.next()) {
@@ -94,6 +97,19 @@ public final class ExportCommand implements Callable<Integer> {
                         "--batch " + pageSize + " is too large for these documents. Starting again with less.");
             }
         }
+    }
+
+    /** Sluice keeps what a mapping hides from {@code _source}. OpenSearch drops it, and would refuse a search that asks for it. */
+    private boolean hasHiddenSource(Connection connection) throws IOException, InterruptedException {
+        Reply server = connection.client().callPatiently(Request.of("GET", "/", ""));
+        // Only OpenSearch keeps this from a user who may search.
+        if (server.status() == 403) return false;
+        if (!server.ok()) throw new IOException(Connection.explain(server));
+        return server.json().at("/version/build_type").asText().equals("sluice")
+                && connection
+                        .call("GET", "/" + Connection.segment(index) + "/_mapping")
+                        .valueStream()
+                        .anyMatch(definition -> definition.path("mappings").has("_source"));
     }
 
     private OutputStream open(Path path) throws IOException {

@@ -63,7 +63,8 @@ final class HitRenderer {
         this.schema = schema;
         this.contents = request.contents();
         SourceFilter.Compiled asked = contents.source().compiled();
-        this.sourceFilter = schema.shownSource().compiled().andThen(asked);
+        SourceFilter shown = contents.hiddenSource() ? SourceFilter.ALL : schema.shownSource();
+        this.sourceFilter = shown.compiled().andThen(asked);
         this.indexName = new SerializedString(index.name());
         this.fields = new HitFields(contents, schema, collapse);
         this.neededTexts = fields.needsSource() || !contents.highlights().isEmpty() ? MemberChoice.ALL : asked;

@@ -24,7 +24,7 @@ public final class SearchBody {
 
     /** The options that say what a hit shows, and need no query for it. */
     private static final List<String> OF_HITS =
-            List.of("_source", "stored_fields", "fields", "docvalue_fields", "version", "seq_no_primary_term");
+            List.of("_source", "hidden_source", "stored_fields", "fields", "docvalue_fields", "version", "seq_no_primary_term");
 
     private final byte[] bytes;
     private final JsonNode json;

@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
  * What each hit shows.
  *
  * @param stored false for {@code "stored_fields": "_none_"}, which leaves out even the id
+ * @param hiddenSource whether the source includes what the mapping hides, as an export needs
  */
 public record HitContents(
         boolean stored,
         SourceFilter source,
+        boolean hiddenSource,
         boolean version,
         boolean seqNoAndTerm,
         boolean explain,
@@ -60,6 +62,7 @@ public record HitContents(
         return new HitContents(
                 !none,
                 source,
+                body.flag("hidden_source", false),
                 body.flag("version", false),
                 body.flag("seq_no_primary_term", false),
                 body.flag("explain", false),
