@@ -151,6 +151,31 @@ final class HistoryIT {
                 .isEmpty());
     }
 
+    @Test
+    void nothingIsKeptOfARebuiltIndexUntilItIsWhole() {
+        String schedule = "'snapshot.interval': '1d', 'snapshot.retention': '1s'";
+        CLUSTER.createIndex("worn", json("{'settings': {'history.retention': '1h', " + schedule + "}}"));
+        bulk("worn", 0, 10, "{'index': {'_id': '%d'}}\n{'price': 1}\n");
+        call("POST", "/worn/_rebuild/fresh", "{}").ok();
+        eventually(() -> assertThat(CLUSTER.get("/fresh/_count").ok().path("count").asInt()).isPositive());
+        String meanwhile = passingInstant();
+        // The round of the schedule that takes this index has also looked at the target.
+        CLUSTER.createIndex("younger", json("{'settings': {" + schedule + "}}"));
+        eventually(() -> assertThat(snapshotStates("younger-*")).contains("SUCCESS"));
+        List<String> early = snapshotStates("fresh-*");
+
+        call("POST", "/worn/_rebuild/fresh/_switch?timeout=2m&max_wait=10s", "").ok();
+        assertRefused("POST", "/fresh/_rewind/part", "{'to': '" + meanwhile + "'}", 400, "its history begins at");
+        assertThat(early).isEmpty();
+        eventually(() -> assertThat(snapshotStates("fresh-*")).contains("SUCCESS"));
+        call("PUT", "/worn,fresh,younger/_settings", "{'snapshot.interval': null}").ok();
+        eventually(() -> assertThat(snapshotStates("_all")).isEmpty());
+    }
+
+    private static List<String> snapshotStates(String pattern) {
+        return CLUSTER.get("/_snapshot/bucket/" + pattern).ok().findValuesAsText("state");
+    }
+
     /** An instant after every write so far, and before the next. */
     private static String passingInstant() {
         long now = System.currentTimeMillis();

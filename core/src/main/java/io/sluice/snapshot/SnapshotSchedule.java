@@ -91,6 +91,8 @@ public final class SnapshotSchedule {
     private void takeIfDue(IndexMetadata index, Catalog catalog, long now) {
         Timetable timetable = Timetable.of(index.settings());
         if (timetable.intervalMillis() == 0) return;
+        // A snapshot of half an index would stand for its whole interval.
+        if (catalog.rebuildInto(index.uuid()) != null) return;
         String name = index.name() + "-" + PERIOD.format(Instant.ofEpochMilli(now - now % timetable.intervalMillis()));
         if (catalog.holds().snapshot(name).isPresent()) return;
         ObjectNode metadata = Json.object();

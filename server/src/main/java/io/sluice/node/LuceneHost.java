@@ -139,10 +139,12 @@ final class LuceneHost implements ShardHost {
 
     @Override
     public @Nullable Keeping keeping(ShardId shard) {
-        IndexMetadata index = catalog.current().byUuid(shard.indexUuid());
+        Catalog known = catalog.current();
+        IndexMetadata index = known.byUuid(shard.indexUuid());
         if (index == null || index.definition().damage() != null) return null;
-        return new Keeping(
-                index.retentionMillis(), Gists.idOf(index.definition().id()));
+        // A rewind to when a rebuild was still filling it would give only a part.
+        long retentionMillis = known.rebuildInto(index.uuid()) == null ? index.retentionMillis() : 0;
+        return new Keeping(retentionMillis, Gists.idOf(index.definition().id()));
     }
 
     @Override

@@ -48,10 +48,14 @@ record BranchJob(
     /** An object that fails its checksum may only have been misread. */
     private static final int TRIES_BEFORE_DAMAGE = 10;
 
-    /** Throws what creating the index now would. */
-    void check(BranchOrder order, IndexMetadata source, Catalog catalog) {
+    static IndexMetadata requireWhole(IndexMetadata source, Catalog catalog) {
         if (catalog.rebuildInto(source.uuid()) != null)
             throw SluiceException.illegalArgument("index [" + source.name() + "] is still being filled by a rebuild");
+        return source;
+    }
+
+    /** Throws what creating the index now would. */
+    void check(BranchOrder order, IndexMetadata source, Catalog catalog) {
         var _ = lifecycle.add(
                 catalog, order.shape(source.copy(order.target(), Uuids.next(RANDOM), 0)), order.aliases());
     }

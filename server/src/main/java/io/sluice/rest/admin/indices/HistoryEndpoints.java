@@ -82,7 +82,7 @@ public final class HistoryEndpoints {
     }
 
     private static IndexMetadata source(RestRequest request, Catalog catalog) {
-        return IndexResolver.single(catalog, request.required("index")).index();
+        return BranchJob.requireWhole(IndexResolver.single(catalog, request.required("index")).index(), catalog);
     }
 
     private CompletableFuture<RestResponse> history(RestRequest request) {

@@ -134,7 +134,8 @@ public record RebuildOrder(
     public static Catalog finish(Catalog catalog, Parties parties, boolean movesAliases) {
         IndexMetadata source = parties.source();
         IndexMetadata target = parties.target();
-        Catalog next = target.closed() ? catalog.with(target.withClosed(false)) : catalog;
+        // A history begins here, and only a new definition makes an idle shard notice.
+        Catalog next = target.closed() || target.retentionMillis() > 0 ? catalog.with(target.withClosed(false)) : catalog;
         ObjectNode aliases = Json.object();
         if (movesAliases && !source.aliases().isEmpty()) {
             aliases.setAll(source.aliases());
