@@ -269,6 +269,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Snapshots and restores
 
+- [A rebuild's target was snapshotted and rewound while half built](bugs/half-built-index-was-kept.md)
 - [A backup bucket took no copy once a cluster had started on it, and had no limit](bugs/backup-refuses-after-a-look.md)
 - [A damaged list of pins was never written again](bugs/damaged-pins-stay.md)
 - [A damaged snapshot record kept every shard's garbage](bugs/damaged-snapshot-keeps-garbage.md)
@@ -552,6 +553,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`copy-snapshot` did not check the manifests that it copied](bugs/copy-leaves-manifest-unchecked.md)
 - [`copy-snapshot` reported success for a backup that could not be restored](bugs/copy-trusts-present-objects.md)
 - [One accepted document failed the export of its index](bugs/export-deep-document.md)
+- [An export lacked the fields that a mapping hides](bugs/export-lacks-hidden-fields.md)
 - [`export` failed on documents of 40 KB](bugs/export-page-too-large.md)
 - [The rest of a gzip input was dropped in silence](bugs/gzip-silent-end.md)
 - [`load` doubled, overwrote or revived an item after it had skipped a line for its id](bugs/load-after-a-skipped-line.md)

@@ -157,7 +157,9 @@ final class HistoryIT {
         CLUSTER.createIndex("worn", json("{'settings': {'history.retention': '1h', " + schedule + "}}"));
         bulk("worn", 0, 10, "{'index': {'_id': '%d'}}\n{'price': 1}\n");
         call("POST", "/worn/_rebuild/fresh", "{}").ok();
-        eventually(() -> assertThat(CLUSTER.get("/fresh/_count").ok().path("count").asInt()).isPositive());
+        eventually(
+                () -> assertThat(CLUSTER.get("/fresh/_count").ok().path("count").asInt())
+                        .isPositive());
         String meanwhile = passingInstant();
         // The round of the schedule that takes this index has also looked at the target.
         CLUSTER.createIndex("younger", json("{'settings': {" + schedule + "}}"));
@@ -168,7 +170,8 @@ final class HistoryIT {
         assertRefused("POST", "/fresh/_rewind/part", "{'to': '" + meanwhile + "'}", 400, "its history begins at");
         assertThat(early).isEmpty();
         eventually(() -> assertThat(snapshotStates("fresh-*")).contains("SUCCESS"));
-        call("PUT", "/worn,fresh,younger/_settings", "{'snapshot.interval': null}").ok();
+        call("PUT", "/worn,fresh,younger/_settings", "{'snapshot.interval': null}")
+                .ok();
         eventually(() -> assertThat(snapshotStates("_all")).isEmpty());
     }
 

@@ -23,8 +23,8 @@ public final class SearchBody {
     private static final int MEMORY_PER_BYTE = 24;
 
     /** The options that say what a hit shows, and need no query for it. */
-    private static final List<String> OF_HITS =
-            List.of("_source", "hidden_source", "stored_fields", "fields", "docvalue_fields", "version", "seq_no_primary_term");
+    private static final List<String> OF_HITS = List.of(
+            "_source", "hidden_source", "stored_fields", "fields", "docvalue_fields", "version", "seq_no_primary_term");
 
     private final byte[] bytes;
     private final JsonNode json;

@@ -82,7 +82,8 @@ public final class HistoryEndpoints {
     }
 
     private static IndexMetadata source(RestRequest request, Catalog catalog) {
-        return BranchJob.requireWhole(IndexResolver.single(catalog, request.required("index")).index(), catalog);
+        return BranchJob.requireWhole(
+                IndexResolver.single(catalog, request.required("index")).index(), catalog);
     }
 
     private CompletableFuture<RestResponse> history(RestRequest request) {

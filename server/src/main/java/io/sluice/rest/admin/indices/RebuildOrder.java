@@ -135,7 +135,8 @@ public record RebuildOrder(
         IndexMetadata source = parties.source();
         IndexMetadata target = parties.target();
         // A history begins here, and only a new definition makes an idle shard notice.
-        Catalog next = target.closed() || target.retentionMillis() > 0 ? catalog.with(target.withClosed(false)) : catalog;
+        Catalog next =
+                target.closed() || target.retentionMillis() > 0 ? catalog.with(target.withClosed(false)) : catalog;
         ObjectNode aliases = Json.object();
         if (movesAliases && !source.aliases().isEmpty()) {
             aliases.setAll(source.aliases());
