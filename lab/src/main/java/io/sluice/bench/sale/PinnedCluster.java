@@ -21,7 +21,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A throwaway local cluster with each node held to some cores. This process and the store keep a sixth of the cores. It needs Linux. */
+/**
+ * A throwaway local cluster with each node held to some cores. This process and the store keep the rest: at least a sixth, and a
+ * third if they must send an overload. It needs Linux.
+ */
 public final class PinnedCluster implements AutoCloseable {
     static final int ZONES = 3;
     private static final int GROUP_SIZE = 4;
@@ -42,12 +45,12 @@ public final class PinnedCluster implements AutoCloseable {
         this.directory = options.directory.toAbsolutePath().normalize();
         this.processes = new LocalCluster(directory);
         List<Integer> cores = AllowedCores.read();
-        int own = Math.max(1, cores.size() / 6);
-        this.nodesCores = cores.size() == 1 ? cores : cores.subList(own, cores.size());
-        this.firstNodes =
-                options.nodes > 0 ? options.nodes : GROUP_SIZE * Math.clamp(nodesCores.size() / GROUP_SIZE, 1, 3);
+        int spare = cores.size() - Math.max(1, cores.size() / (options.rows.contains(Hardship.OVERLOAD) ? 3 : 6));
+        this.firstNodes = options.nodes > 0 ? options.nodes : GROUP_SIZE * Math.clamp(spare / GROUP_SIZE, 1, 3);
         int mostNodes = options.rows.contains(Hardship.SALE) ? 2 * firstNodes - groups() : firstNodes;
-        this.coresPerNode = options.nodeCores > 0 ? options.nodeCores : Math.max(1, nodesCores.size() / mostNodes);
+        this.coresPerNode = options.nodeCores > 0 ? options.nodeCores : Math.max(1, spare / mostNodes);
+        int own = cores.size() - Math.min(spare, mostNodes * coresPerNode);
+        this.nodesCores = cores.size() == 1 ? cores : cores.subList(own, cores.size());
         String self = "" + ProcessHandle.current().pid();
         Process pinning = new ProcessBuilder("taskset", "-apc", listOf(cores.subList(0, own)), self)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)

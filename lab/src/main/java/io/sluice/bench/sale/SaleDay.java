@@ -176,8 +176,10 @@ public final class SaleDay {
                     .mapToDouble(step -> reach.goodput(step.results()))
                     .max()
                     .orElseThrow();
-            card.atLeast(
-                    "overload", reach.label + " goodput, % of peak", 100 * reach.goodput(during.results()) / peak, 90);
+            double goodput = reach.goodput(during.results());
+            card.note("Answers a second, %s: %d in the overload, and %d at the peak"
+                    .formatted(reach.label, Math.round(goodput), Math.round(peak)));
+            card.atLeast("overload", reach.label + " goodput, % of peak", 100 * goodput / peak, 90);
             card.atMost("overload", reach.label + " p99, ms", p99(during, reach), reach == Reach.ROUTED ? 250 : 600);
         }
     }

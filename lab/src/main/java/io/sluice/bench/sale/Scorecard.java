@@ -56,6 +56,7 @@ public final class Scorecard {
         System.out.println();
         verdicts.forEach(System.out::println);
         wrongAnswers.stream().limit(10).forEach(wrong -> System.out.println("WRONG: " + wrong));
+        System.out.println(missed + " targets missed, " + wrongAnswers.size() + " wrong answers");
         System.out.println(json.put("targets_missed", missed).put("wrong_answers", wrongAnswers.size()));
         return wrongAnswers.isEmpty() ? 0 : 1;
     }
