@@ -58,6 +58,7 @@ written. The [manual](../docs/architecture.md) describes the product, and [perfo
 - [Choosing a copy by load](choosing-copies.md): quotes, lots and declines.
 - [Nodes that are slow and not dead](slow-nodes.md): stepping aside, and hedges that made an overload worse.
 - [Gathering in two levels](two-levels.md): relays, and what grows with the cluster.
+- [What a sale day still misses](sale-day.md): refusing searches where they enter, which gained only in the simulator.
 - [Losing a zone](lost-zone.md): how two nodes carry a group of four.
 - [Measuring large shards](measuring-large-shards.md): the rig, what misled us, and why 4M listings gain less than 31M.
 - [The best hits of a large shard](best-hits.md): finding the first page without visiting most matches.

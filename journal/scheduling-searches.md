@@ -53,6 +53,8 @@ In the last row the routed median fell from 2,658 to 2 ms.
 
 ## Still open
 
+[A later attempt](sale-day.md) measured an overload on eight nodes, and did not mend these.
+
 - At 3.6 times the rate that fills the node, goodput was 79% and 85% of the best seen. The target is 90%.
 - **At 3,000 and 1,100 the lanes answered more of both kinds.** Keeping the mix refused over half the routed searches, and the wide ones gained nothing. The node used only 86% of its cores with a full queue, against 95%. Either other work took them, or threads sleep as turns change hands. If a routed search costs little more than its refusal, `KindMeter.displaces` should spare it.
 - The scheduler's own cost for a search of 0.2 ms, writes and freshness in an overload, and nodes of many cores were not measured.
