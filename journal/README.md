@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records a design decision: the problem, the options with their numbers, what failed, and why one was chosen. Entries tell of the code as it was when they were
-written. The [manual](../docs/architecture.md) describes the product, and [performance.md](../docs/performance.md) has its figures. Start with the first entry below.
+written. The [manual](../docs/understand/architecture.md) describes the product, and [performance.md](../docs/performance.md) has its figures. Start with the first entry below.
 
 ## The protocol
 

@@ -1,7 +1,7 @@
 # Counting every match of a large shard
 
 A fifth of whole-catalog searches have facets. On 31M listings they took 375 ms of CPU with words and 86 without, which was over half of
-what the whole mix cost and nine times its target. [docs/counting.md](../docs/counting.md) describes the result.
+what the whole mix cost and nine times its target. [docs/internals/counting.md](../docs/internals/counting.md) describes the result.
 
 Figures are thread CPU from `bench/thin`, on 32 virtual EPYC cores with AVX-512 and two or three runnable threads for each. Variants ran side by side.
 The same code differs by about 10% between such runs. One run on an idle machine of the same kind was no faster.

@@ -1,7 +1,7 @@
 # Facets for the search box: rows, and the cold start
 
 [The first design](counting.md) was tuned on searches with millions of matches and 2,000 brands. Shoppers' searches have a median of a few dozen matches, a mean of thousands, tens of
-thousands of brands, and five or six facets. [docs/counting.md](../docs/counting.md) describes the result.
+thousands of brands, and five or six facets. [docs/internals/counting.md](../docs/internals/counting.md) describes the result.
 
 Figures are CPU time from `bench/search-box-rig --kinds text_facets,browse_facets`, on a virtual Ice Lake with 32 cores and 35 to 65 runnable threads. Variants ran side by side, **once each**
 unless a row says otherwise. The same code differs by about 5% so, and by up to twice between moments, so compare only within a table. Nothing here was run on a real shard of 31M.

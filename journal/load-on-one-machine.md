@@ -35,7 +35,7 @@ The runs on [300 machines](three-hundred-machines.md) and others left refusals a
 | The same, harder | A recorded first message, replayed for 20 s with 9,000 connections open, against a writer with 384 MB on three shared cores. At 10,000 connections a second on its HTTP port a write through another node waited 4.5 s, and at 3,900 on its transport port 0.3 s. There was no failover, and the process stayed under 1 GB | Did not show. The control lane has its own thread |
 | `ThreadFibers` has an unbounded pool | 1,000 primaries refreshing together on a node of two cores used 373 such threads | Not changed: the shards bound it |
 | Draining the last node gives no reason | By reading: `reason` now says that no other node can take its primary | Fixed earlier |
-| `RELOCATING` marks a move's destination | It still does, as released manuals say. Marking the source would hide a serving copy from programs that look for `STARTED` | Kept, as a [listed difference](../docs/differences.md) |
+| `RELOCATING` marks a move's destination | It still does, as released manuals say. Marking the source would hide a serving copy from programs that look for `STARTED` | Kept, as a [listed difference](../docs/use/differences.md) |
 | A planned restart fails requests | 18 restarts of three nodes, half with TLS: none of 60,000 failed. Writes waited up to 0.9 s in 16, and 1.0 and 1.7 s in the others, with two clusters and a build on the cores | [Fixed](bugs/restart-resets-connections.md), but for those waits |
 
 These showed too: [forgotten orders](bugs/orders-forgotten-in-a-restart.md), [a flush before a move](bugs/move-waited-for-a-flush.md), [a crowd refused whole](bugs/crowd-all-refused.md) and

@@ -91,6 +91,6 @@ We kept our answer in two cases. OpenSearch 3.5 shifts an epoch bound by `time_z
 ## Where release 0.1.0 stood
 
 Against OpenSearch 3.5.0, seeds 7000 to 7101 sent 41,203 requests, and 15 answers differed. By its request, each is a case in the
-[table of differences](../docs/differences.md): 6 totals of `exists`, 3 bad values in clauses that cannot matter, 2 wildcards with synonyms of several words,
+[table of differences](../docs/use/differences.md): 6 totals of `exists`, 3 bad values in clauses that cannot matter, 2 wildcards with synonyms of several words,
 2 overlapping fragments, a fuzzy word and an epoch bound with a time zone. Those seeds found no fault, but most earlier runs found one or more, so some are
 likely to remain.

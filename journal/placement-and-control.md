@@ -35,7 +35,7 @@ Three rules came from thinking through restarts:
 - A copy that had begun to load counted as already on the disk, so a node with room for two shards took eight.
 - Killing the controller and a writer together held writes for 5.0 s, because the dead controller kept the election until its
   session expired. Nodes now remove a leader that refuses connections, once half of a sample of nodes also miss its probes.
-  The current figure is in [the manual](../docs/cluster.md).
+  The current figure is in [the manual](../docs/internals/cluster.md).
 
 ## The coordinator keeps nothing
 

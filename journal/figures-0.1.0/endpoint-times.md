@@ -1,7 +1,7 @@
 # Endpoint times beside OpenSearch
 
 One client sends one request at a time to each engine in turn. A row is the median time of each, and a ratio under 1 means that Sluice
-was quicker. This says nothing of throughput or tails: see [benchmarking](../../docs/benchmarking.md).
+was quicker. This says nothing of throughput or tails: see [benchmarking](../../docs/internals/benchmarking.md).
 
 | Family | Input | Sluice, ms | OpenSearch, ms | Ratio | Turns |
 |---|---|--:|--:|--:|--:|
@@ -46,7 +46,7 @@ was quicker. This says nothing of throughput or tails: see [benchmarking](../../
 
 ## The gaps
 
-- **Get and mget are slower by design.** A [get](../../docs/documents.md) waits for proof from the log that its primary has not been replaced, which
+- **Get and mget are slower by design.** A [get](../../docs/use/documents.md) waits for proof from the log that its primary has not been replaced, which
   takes a write to the blob store. OpenSearch answers from memory. A page that can show an item as of its last checkpoint should use an
   `ids` search. A `terms` lookup reads as a get does, and waits as long.
 - **Sub-aggregations** run only for the terms that an answer keeps. That is not possible when the terms are ordered by a

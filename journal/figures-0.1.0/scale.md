@@ -6,7 +6,7 @@ of the whole-catalog searches got a 429, and most targets for latency were misse
 
 ## What was measured
 
-One run at each size, with **62,500 items a shard** (about 180 MB), TLS everywhere, the standard store and the [standard traffic](../../docs/benchmarking.md).
+One run at each size, with **62,500 items a shard** (about 180 MB), TLS everywhere, the standard store and the [standard traffic](../../docs/internals/benchmarking.md).
 The stores' disks and the time to load kept the shards from being larger. Each node was a virtual machine with 2 cores (AMD EPYC), 8 GB of memory and a 3 GB heap.
 Hosts were shared and may differ in speed by a factor of two. The network was tunnelled, and at 300 nodes the tunnel took 0.5 and 0.8 of a core on the two replicas that we looked at. The store (24 machines at that size),
 the generators (16) and three coordinators had machines of their own. `check record` added 50 requests a second on up to seven more small shards, with forced refreshes and merges,
@@ -48,7 +48,7 @@ are [warming up](failover-times.md#a-node-that-has-just-started). Latencies are 
 
 1. Changes to how a search picks its copies were loaded into the running nodes at seconds 320, 520 and 950. The first was a trial that starved writers, and the second took it out again.
    The acknowledgment p99 was 485 ms in the 70 s after that. [The journal](../many-machines.md#13-whole-catalog-searches-at-300) has each.
-2. The store and the recorder shared one machine of eight cores. The power loss and the destroyed machine came 13 s after their times in [the agenda](../../docs/scale.md#the-run). One steady minute had an acknowledgment p99 of 705 ms, and the others 245 to 293 ms.
+2. The store and the recorder shared one machine of eight cores. The power loss and the destroyed machine came 13 s after their times in [the agenda](../../docs/internals/scale.md#the-run). One steady minute had an acknowledgment p99 of 705 ms, and the others 245 to 293 ms.
 3. That minute was full of merges. The same minute of the rehearsal before it, on a slightly earlier commit, had 1.20 s, 354 ms, and 28 and 171 ms.
 4. The first successor was the held replica, whose downloads were crawling. The controller passed it over for another.
 5. Eight other writers failed over in this step: see the third cause below.
@@ -63,7 +63,7 @@ At 300 nodes the paths from each node to the store's and coordinator's machines 
 - **A successor has no time to spare.** It takes over while it still serves searches. After the kill, the claim took 1.8 s, one shard's replay 4.6 s, and the backlog the rest. Until `adbe479` a writer also
   went on standing in for missing replicas when it was slow with that.
 - **A new controller took live nodes for dead.** The one elected after the coordinator's outage had to connect to 299 nodes while it searched. It convicted 24 of them, and its first layout reached them after 15 s.
-  That is safe, but each writer among them failed over. A controller now [allows for its own slowness](../../docs/cluster.md#failures), which has been tested at that size only in simulation.
+  That is safe, but each writer among them failed over. A controller now [allows for its own slowness](../../docs/internals/cluster.md#failures), which has been tested at that size only in simulation.
 - **Acknowledgments** wait for the slowest of some 17 writers, and behind any seller's feed on their shards. In the runs on 48 and 300 machines they also waited for flushes, which they no longer do.
 
 A bulk that is under way through a node that dies fails, and its client must send it again. A shard whose queue is 5 s long answers 429. At 300 nodes, 17,671 of 35 million updates failed and 31,605 got a 429.
@@ -116,7 +116,7 @@ The run on 48 nodes was a ten-minute rehearsal. On 12, the halved cap was less t
 
 ### Histories
 
-Each was judged with the store's journal, so the rules about the bucket cover every shard. [promises.md](../../docs/promises.md) has the verdicts on 12, 48 and 300 machines. These smaller runs cut the power:
+Each was judged with the store's journal, so the rules about the bucket cover every shard. [promises.md](../../docs/understand/promises.md) has the verdicts on 12, 48 and 300 machines. These smaller runs cut the power:
 
 | Run | Faults | The recorder's acknowledged writes | `check judge` |
 |---|---|---|---|

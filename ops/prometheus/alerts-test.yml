@@ -16,7 +16,7 @@ tests:
           - exp_labels: { job: sluice, index: items, severity: ticket }
             exp_annotations:
               summary: A replica of items is over 3 s behind
-              runbook: docs/runbook.md#a-replica-lags
+              runbook: docs/operate/runbook.md#a-replica-lags
   - name: throttling is judged over the whole cluster
     interval: 1m
     input_series:
@@ -32,7 +32,7 @@ tests:
           - exp_labels: { job: sluice, severity: ticket }
             exp_annotations:
               summary: The blob store throttles over 2% of requests
-              runbook: docs/runbook.md#a-merge-wave
+              runbook: docs/operate/runbook.md#a-merge-wave
   - name: slow searches alert once they are over one in a hundred
     interval: 1m
     input_series:
@@ -48,4 +48,4 @@ tests:
           - exp_labels: { job: sluice, severity: page }
             exp_annotations:
               summary: Over 1% of searches take more than 500 ms
-              runbook: docs/runbook.md#searches-are-slow
+              runbook: docs/operate/runbook.md#searches-are-slow

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The steps of docs/security.md, on a node that keeps running. */
+/** The steps of docs/operate/security.md, on a node that keeps running. */
 final class ReloadedSecretsIT {
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.secured("--nodes=1");

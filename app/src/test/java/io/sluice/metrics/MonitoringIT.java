@@ -149,7 +149,10 @@ class MonitoringIT {
     void dashboardAlertsAndDocsNameOnlyMetricsThatExist() throws IOException {
         List<String> named = new ArrayList<>();
         for (String file : List.of(
-                "ops/grafana/sluice.json", "ops/prometheus/alerts.yml", "docs/operations.md", "docs/runbook.md"))
+                "ops/grafana/sluice.json",
+                "ops/prometheus/alerts.yml",
+                "docs/operate/operations.md",
+                "docs/operate/runbook.md"))
             Pattern.compile("\\b(sluice|process|jvm)_\\w+")
                     .matcher(Files.readString(Path.of(file)))
                     .results()

@@ -33,7 +33,7 @@ class HybridIT {
 
     @Test
     void theManualsExamplesGiveWhatItSays() throws IOException {
-        assertThat(ManualExamples.run("docs/hybrid.md", CLUSTER)).isGreaterThan(6);
+        assertThat(ManualExamples.run("docs/use/hybrid.md", CLUSTER)).isGreaterThan(6);
     }
 
     @Test

@@ -39,7 +39,7 @@ class ScriptsIT {
 
     @Test
     void theManualsExamplesGiveWhatItSays() throws IOException {
-        assertThat(ManualExamples.run("docs/scripts.md", CLUSTER)).isGreaterThan(8);
+        assertThat(ManualExamples.run("docs/use/scripts.md", CLUSTER)).isGreaterThan(8);
     }
 
     @Test

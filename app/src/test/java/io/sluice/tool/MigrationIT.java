@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The recipe of docs/migrating.md, under a feed that never pauses. Each step is a call in {@link #migrate}. */
+/** The recipe of docs/operate/migrating.md, under a feed that never pauses. Each step is a call in {@link #migrate}. */
 class MigrationIT {
     private static final int ITEMS = 3_000;
 

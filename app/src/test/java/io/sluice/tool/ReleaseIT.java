@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The archive, unpacked elsewhere and used as its README and docs/migrating.md use it. It needs the packaged jar. */
+/** The archive, unpacked elsewhere and used as its README and docs/operate/migrating.md use it. It needs the packaged jar. */
 class ReleaseIT {
     @TempDir
     Path folder;
@@ -60,7 +60,8 @@ class ReleaseIT {
 
     @Test
     void runsOutsideTheCheckout() throws Exception {
-        for (String file : List.of("LICENSE", "CHANGELOG.md", "docs/runbook.md", "ops/systemd/sluice-node.service"))
+        for (String file :
+                List.of("LICENSE", "CHANGELOG.md", "docs/operate/runbook.md", "ops/systemd/sluice-node.service"))
             assertThat(folder.resolve("my sluice").resolve(file)).isNotEmptyFile();
         run("./sluice secure --dir keys --hosts localhost").succeeded();
         try (PortBlock ports = PortBlock.reserve()) {

@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The versions of the stored formats, which all rise together. Each <i>feature level</i> has one, and a process writes that of its
- * cluster's level. docs/stored-formats.md says how a cluster moves on. Any thread may call it.
+ * cluster's level. docs/internals/stored-formats.md says how a cluster moves on. Any thread may call it.
  */
 public final class Formats {
     /** Of release 0.1.0, whose buckets still open. */

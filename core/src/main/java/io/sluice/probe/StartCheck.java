@@ -188,6 +188,6 @@ public final class StartCheck {
 
     private static IllegalStateException unfit(String reason) {
         return new IllegalStateException(
-                reason + ". This node will not start; docs/blob-store.md says what a store must do.");
+                reason + ". This node will not start; docs/operate/blob-store.md says what a store must do.");
     }
 }

@@ -1,5 +1,5 @@
 /**
- * The parts of a segment that hold vectors, as docs/index-files.md describes them. Start with {@link
+ * The parts of a segment that hold vectors, as docs/internals/index-files.md describes them. Start with {@link
  * io.sluice.vector.format.SegmentVectors}.
  */
 @NullMarked

@@ -28,7 +28,7 @@ import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the store's journal into events, decoding objects as docs/stored-formats.md and write-formats.md say. */
+/** Turns the store's journal into events, decoding objects as docs/internals/stored-formats.md and write-formats.md say. */
 public final class StoreJournal {
     private static final int ENVELOPE_BYTES = 4;
     private static final int FORMAT = 4;

@@ -8,7 +8,7 @@ import org.apache.lucene.store.DataOutput;
 
 /**
  * What the writer and the readers of one field must agree on: above all the order of each {@linkplain BitWriter#number code},
- * which follows the size that its value is likely to have. docs/index-files.md has the layout.
+ * which follows the size that its value is likely to have. docs/internals/index-files.md has the layout.
  *
  * @param lengthOrder the logarithm of the field's usual length
  */

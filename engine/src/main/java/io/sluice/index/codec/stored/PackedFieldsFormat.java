@@ -13,7 +13,7 @@ import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.MergeInfo;
 
 /**
- * Binary stored fields in one file, which docs/index-files.md describes. An instance serves one shard's writer, so that
+ * Binary stored fields in one file, which docs/internals/index-files.md describes. An instance serves one shard's writer, so that
  * its segments share a dictionary and a merge copies their values without unpacking them.
  */
 public final class PackedFieldsFormat extends StoredFieldsFormat {

@@ -31,7 +31,7 @@ public final class StatsEndpoint {
     private static final List<String> SECTIONS =
             List.of("docs", "store", "segments", "indexing", "get", "search", "merge", "merges");
 
-    /** The Java client refuses a section that lacks any of these. docs/api.md says that they are always 0. */
+    /** The Java client refuses a section that lacks any of these. docs/use/api.md says that they are always 0. */
     private static final Map<String, String> NOT_COUNTED = new TreeMap<>(Map.of(
             "segments", """
                 memory_in_bytes terms_memory_in_bytes stored_fields_memory_in_bytes term_vectors_memory_in_bytes
