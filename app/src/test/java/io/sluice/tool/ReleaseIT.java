@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.launch.PortBlock;
 import io.sluice.launch.Script;
 import io.sluice.security.Security;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,26 +18,18 @@ class ReleaseIT {
     @TempDir
     Path folder;
 
+    private Archive archive;
     private String password = "";
 
     @BeforeEach
     void unpack() throws Exception {
-        String archive = run(Path.of("bin/release").toAbsolutePath() + " --no-build")
-                .succeeded()
-                .output()
-                .strip();
-        run("tar -xzf '" + archive + "' && mv sluice-* 'my sluice' && ln -s 'my sluice/bin/sluice' sluice")
-                .succeeded();
+        archive = Archive.unpackInto(folder);
     }
 
     @Test
     void theCommandsOfItsReadmeWork() throws Exception {
-        String readme = Files.readString(folder.resolve("my sluice/README.md"));
-        String commands = Pattern.compile("(?s)```sh\n(.*?)```")
-                .matcher(readme)
-                .results()
-                .map(block -> block.group(1))
-                .collect(Collectors.joining());
+        String readme = Files.readString(archive.file("README.md"));
+        String commands = String.join("", archive.commandsOf("README.md"));
         try (PortBlock ports = PortBlock.reserve()) {
             try {
                 assertThat(run("set -e; cd 'my sluice'\n" + commands.replace("9200", String.valueOf(ports.first())))
@@ -54,15 +44,14 @@ class ReleaseIT {
         assertThat(readme).containsPattern("(?s)\n## Known issues\n.*\\| How to avoid it \\|");
         assertThat(Pattern.compile("]\\((.*?)[#)]").matcher(readme).results().map(link -> link.group(1)))
                 .isNotEmpty()
-                .allSatisfy(link ->
-                        assertThat(folder.resolve("my sluice").resolve(link)).isNotEmptyFile());
+                .allSatisfy(link -> assertThat(archive.file(link)).isNotEmptyFile());
     }
 
     @Test
     void runsOutsideTheCheckout() throws Exception {
         for (String file :
                 List.of("LICENSE", "CHANGELOG.md", "docs/operate/runbook.md", "ops/systemd/sluice-node.service"))
-            assertThat(folder.resolve("my sluice").resolve(file)).isNotEmptyFile();
+            assertThat(archive.file(file)).isNotEmptyFile();
         run("./sluice secure --dir keys --hosts localhost").succeeded();
         try (PortBlock ports = PortBlock.reserve()) {
             try {
@@ -97,13 +86,6 @@ class ReleaseIT {
     }
 
     private Script run(String command) throws Exception {
-        ProcessBuilder builder = new ProcessBuilder("bash", "-c", command)
-                .directory(folder.toFile())
-                .redirectErrorStream(true);
-        builder.environment().put("SLUICE_PASSWORD", password);
-        builder.environment().remove("SLUICE_CLASSPATH");
-        Process process = builder.start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        return new Script(process.waitFor(), output);
+        return archive.run(command, password);
     }
 }
