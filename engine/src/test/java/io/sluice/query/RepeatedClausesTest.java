@@ -26,6 +26,22 @@ class RepeatedClausesTest {
     }
 
     @Test
+    void soDoBothWhenTheyMayBeMisspelled() throws IOException {
+        String fuzzy = "'operator': 'and', 'fuzziness': 1, 'auto_generate_synonyms_phrase_query': false";
+        var words = titles("lowercase", "lowercase", "oak table", "oak lamp");
+        assertThat(words.search(inBothFields("oak tible ".repeat(400), fuzzy))).containsOnlyKeys("d0");
+
+        // OpenSearch 3.5 answers this shop's text, of whose 3,280 fuzzy words most are repeats.
+        var rules = new WordRules(new RandomShop(238));
+        WordRules.Kind kind = rules.kinds().stream()
+                .filter(each -> each.query().findValue("fuzziness") != null
+                        && each.query().findValue("auto_generate_synonyms_phrase_query") != null)
+                .findFirst()
+                .orElseThrow();
+        assertThat(rules.breaches(kind, rules.index.search(kind.lucene().get()).keySet())).isEmpty();
+    }
+
+    @Test
     void aSloppyPhraseWithRepeatedPathsMayUseBothCopiesOfAWord() throws IOException {
         var index = titles("keyword_repeat", "same keyword_repeat", "red oak wall map of bora", "red oak wall map");
         assertThat(index.search(inBothFields("red oak wall map of atoll", "'type': 'phrase', 'slop': 3")))
@@ -38,7 +54,8 @@ class RepeatedClausesTest {
     @Test
     void aWordInUnequalPathsCountsInEach() {
         var index = titles("grams", "same grams", "oak");
-        assertThatThrownBy(() -> index.compile(inBothFields("oled", "'auto_generate_synonyms_phrase_query': false")))
+        for (String fuzzy : new String[] {"", "'fuzziness': 1, "})
+        assertThatThrownBy(() -> index.compile(inBothFields("oled", fuzzy + "'auto_generate_synonyms_phrase_query': false")))
                 .hasMessageContaining("at most 1024 clauses");
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.query.text;
 
+import java.util.function.Supplier;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.field.MappedField;
@@ -255,14 +256,17 @@ final class FieldQueryBuilder extends QueryBuilder {
         if (group.size() > 1) return acrossFields(List.of(term.bytes()));
         String text = term.text();
         Fuzziness fuzziness = matcher.fuzziness();
-        Query query =
-                fuzziness == null ? termQuery(field, text) : matcher.leaf(() -> Patterns.fuzzy(field, text, fuzziness));
+        Query query = fuzziness == null ? termQuery(field, text) : leaf(() -> Patterns.fuzzy(field, text, fuzziness));
         termsByQuery.put(query, text);
         return query;
     }
 
     private Query termQuery(MappedField member, String text) {
-        Query query = matcher.uncountedLeaf(() -> member.termQuery(text, matcher.scope()::now));
+        return leaf(() -> member.termQuery(text, matcher.scope()::now));
+    }
+
+    private Query leaf(Supplier<Query> builder) {
+        Query query = matcher.uncountedLeaf(builder);
         clauses.add(query);
         return query;
     }

@@ -1,5 +1,11 @@
 package io.sluice.query.text;
 
+import io.sluice.query.pattern.Expansions;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.FuzzyQuery;
+import java.util.HashMap;
+import java.util.Map;
 import io.sluice.query.limit.QueryScope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +27,21 @@ final class TextClauses {
     private final QueryScope scope;
     private final Set<Query> distinct = new HashSet<>();
     private boolean hasRepeats;
+
+    /** A fuzzy word would vanish on an empty index, though it costs at least what one term does. */
+    private static final class Unexpanding extends IndexSearcher implements Expansions {
+        private final Map<Query, Query> asSpelled;
+
+        Unexpanding(IndexReader reader, Map<Query, Query> asSpelled) {
+            super(reader);
+            this.asSpelled = asSpelled;
+        }
+
+        @Override
+        public Map<Query, Query> expansions() {
+            return asSpelled;
+        }
+    }
 
     TextClauses(QueryScope scope) {
         this.scope = scope;
@@ -51,7 +72,11 @@ final class TextClauses {
     }
 
     /** An empty index will do. Terms across fields vanish on it, but Lucene counts only those that a shard has, when it searches. */
-    private static int leavesAfterMerging(Query query) {
+    private int leavesAfterMerging(Query query) {
+        Map<Query, Query> asSpelled = new HashMap<>();
+        for (Query leaf : distinct) {
+            if (leaf instanceof FuzzyQuery word) asSpelled.put(word, new TermQuery(word.getTerm()));
+        }
         var counter = new QueryVisitor() {
             int leaves;
 
@@ -66,7 +91,7 @@ final class TextClauses {
             }
         };
         try (var empty = new MultiReader()) {
-            new IndexSearcher(empty).rewrite(query).visit(counter);
+            new Unexpanding(empty, asSpelled).rewrite(query).visit(counter);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

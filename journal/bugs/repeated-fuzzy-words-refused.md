@@ -1,0 +1,13 @@
+# A fuzzy text was refused for clauses that only repeat
+
+**Found by** `WordRulesTest` with 2,500 seeds. Of nine queries that Sluice refused, OpenSearch 3.5 refused seven, refused the analyzer of one, and answered one.
+
+**How it showed.** With synonyms, `keyword_repeat` and edge n-grams, four fuzzy words got "at most 1024 clauses".
+
+**Cause.** Equal terms and paths counted once, as in Lucene, but each fuzzy word counted every time: 3,280 here.
+
+**Fix.** They are merged like terms. To count what is left, each stands for the one term that it spells.
+
+**What remains.** OpenSearch counts after expansion, so a word that is near no term is free there. Here it counts, since finding that out is the costly part.
+
+**Test.** `RepeatedClausesTest`.
