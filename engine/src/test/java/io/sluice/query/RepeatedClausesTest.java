@@ -38,7 +38,8 @@ class RepeatedClausesTest {
                         && each.query().findValue("auto_generate_synonyms_phrase_query") != null)
                 .findFirst()
                 .orElseThrow();
-        assertThat(rules.breaches(kind, rules.index.search(kind.lucene().get()).keySet())).isEmpty();
+        assertThat(rules.breaches(kind, rules.index.search(kind.lucene().get()).keySet()))
+                .isEmpty();
     }
 
     @Test
@@ -55,8 +56,9 @@ class RepeatedClausesTest {
     void aWordInUnequalPathsCountsInEach() {
         var index = titles("grams", "same grams", "oak");
         for (String fuzzy : new String[] {"", "'fuzziness': 1, "})
-        assertThatThrownBy(() -> index.compile(inBothFields("oled", fuzzy + "'auto_generate_synonyms_phrase_query': false")))
-                .hasMessageContaining("at most 1024 clauses");
+            assertThatThrownBy(() ->
+                            index.compile(inBothFields("oled", fuzzy + "'auto_generate_synonyms_phrase_query': false")))
+                    .hasMessageContaining("at most 1024 clauses");
     }
 
     private static JsonNode inBothFields(String text, String options) {

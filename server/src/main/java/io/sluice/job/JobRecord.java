@@ -67,6 +67,17 @@ public record JobRecord(
 
     public record Ending(long atMillis, ObjectNode result) {}
 
+    /** Takes the place of a record that its node has not stored, so that it never can. */
+    static JobRecord neverBegun(long id, long nowMillis) {
+        return new JobRecord(
+                0,
+                new Label(id, "", "", "", Caller.NONE),
+                new Runner("", 0),
+                new Wishes(Wishes.UNLIMITED, true),
+                new Progress(new byte[0], Json.object(), 0),
+                new Ending(nowMillis, Json.object()));
+    }
+
     JobRecord with(Runner next) {
         return new JobRecord(revision + 1, label, next, wishes, progress, ending);
     }

@@ -120,6 +120,7 @@ public final class JobService implements AutoCloseable {
             JobKind first) {
         if (running.size() >= MAX_STARTED)
             throw SluiceException.rejected("this node runs " + MAX_STARTED + " jobs already");
+        JobStore patient = within(WRITE_PATIENCE);
         while (true) {
             long id = System.currentTimeMillis() * JobRecord.Label.IDS_PER_MILLI
                     + ThreadLocalRandom.current().nextInt(JobRecord.Label.IDS_PER_MILLI);
@@ -135,7 +136,7 @@ public final class JobService implements AutoCloseable {
             Moment before = Moment.now(Clock.SYSTEM);
             Stored<JobRecord> stored = null;
             try {
-                stored = within(WRITE_PATIENCE).create(job, order);
+                stored = patient.create(job, order);
             } catch (CancellationException _) {
                 throw leftOpen(
                         "blob_store_exception", "the blob store has not confirmed the job, which may yet run", label);
@@ -283,9 +284,11 @@ public final class JobService implements AutoCloseable {
     }
 
     private void resume(JobStore patient, long id) {
-        Stored<JobRecord> found = patient.record(id).orElse(null);
-        if (found == null || found.value().ending() != null) {
-            if (found != null || isOlder(id, SWEEP, System.currentTimeMillis())) patient.deleteWork(id, List.of());
+        // Its node may be only cut off, and a record that it stored after the order had gone would never end.
+        Stored<JobRecord> found = patient.record(id)
+                .orElseGet(() -> patient.createRecord(JobRecord.neverBegun(id, System.currentTimeMillis())));
+        if (found.value().ending() != null) {
+            patient.deleteWork(id, List.of());
             return;
         }
         JobKind kind = kinds.get(found.value().label().action());

@@ -51,14 +51,19 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
         return get(key).map(blob -> Stored.of(key, blob, JobPart::decode).value());
     }
 
-    /** Null if another job has its id. The order comes first, since a record without one would never be resumed. */
+    /** Null if its id is taken, or was {@linkplain JobRecord#neverBegun given up}. The order comes first, since a record without one would never be resumed. */
     @Nullable
     Stored<JobRecord> create(JobRecord job, byte[] order) {
         byte[] bytes = JobPart.encode(order);
-        BlobStore.Condition absent = new BlobStore.Condition.Absent();
-        return ask(requests -> requests.write(ORDERS + job.label().id(), bytes, absent)) instanceof Requests.Outcome.Won
-                ? write(job, absent)
-                : null;
+        if (ask(requests -> requests.write(ORDERS + job.label().id(), bytes, BlobStore.Condition.ABSENT))
+                instanceof Requests.Outcome.Lost) return null;
+        Stored<JobRecord> stored = createRecord(job);
+        return stored.value().label().action().equals(job.label().action()) ? stored : null;
+    }
+
+    /** Gives the record that the bucket then has under its id. */
+    Stored<JobRecord> createRecord(JobRecord job) {
+        return write(job, BlobStore.Condition.ABSENT);
     }
 
     /** Gives what the bucket then has, which is that very record if the write has won. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.cluster.FakeView;
 import io.sluice.json.Json;
@@ -12,6 +13,7 @@ import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.sim.InstantStore;
 import io.sluice.transport.Transport;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +23,8 @@ import org.junit.jupiter.api.Test;
 /** Two nodes that share a bucket, and cannot reach each other. */
 class JobServiceTest {
     private final InstantStore store = new InstantStore();
-    private final JobService first = node("first");
-    private final JobService second = node("second");
+    private final JobService first = node("first", store);
+    private final JobService second = node("second", store);
 
     private record CutOff() implements Transport {
         @Override
@@ -34,14 +36,14 @@ class JobServiceTest {
         public void register(Transport.Action action, Transport.Handler handler) {}
     }
 
-    private JobService node(String name) {
+    private static JobService node(String name, BlobStore store) {
         Fibers fibers = new ThreadFibers();
         return new JobService(
                 fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), new CutOff(), new FakeView(name));
     }
 
-    private JobService.Started start(JobKind kind) {
-        return first.start("count", "", Caller.NONE, JobRecord.Wishes.UNLIMITED, new byte[] {5}, Json.object(), kind);
+    private static JobService.Started start(JobService node, JobKind kind) {
+        return node.start("count", "", Caller.NONE, JobRecord.Wishes.UNLIMITED, new byte[] {5}, Json.object(), kind);
     }
 
     @AfterEach
@@ -54,7 +56,7 @@ class JobServiceTest {
     void aSuccessorGoesOnFromWhatWasSavedAndItsPredecessorCanSaveNoMore() {
         CompletableFuture<JobRun> saved = new CompletableFuture<>();
         CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
-        JobService.Started job = start((_, run) -> {
+        JobService.Started job = start(first, (_, run) -> {
             run.putPart("part", new byte[] {6});
             run.save(new JobRecord.Progress(new byte[] {7}, Json.object(), 0));
             saved.complete(run);
@@ -75,8 +77,37 @@ class JobServiceTest {
     }
 
     @Test
+    void anOrderWithNoRecordGoesAtOnceAndANodeThatWasOnlySlowStillRunsItsJob() {
+        CompletableFuture<String> asked = new CompletableFuture<>();
+        CompletableFuture<Boolean> woken = new CompletableFuture<>();
+        BlobStore stalling = (BlobStore) Proxy.newProxyInstance(
+                BlobStore.class.getClassLoader(), new Class<?>[] {BlobStore.class}, (_, method, arguments) -> {
+                    if (!method.getName().equals("put")
+                            || !(arguments[0] instanceof String key && key.startsWith("jobs/records/")))
+                        return method.invoke(store, arguments);
+                    asked.complete(key);
+                    return woken.thenCompose(
+                            _ -> store.put(key, (BlobStore.Body) arguments[1], (BlobStore.Condition) arguments[2]));
+                });
+        try (JobService slow = node("slow", stalling)) {
+            var job = JobService.aside(() -> start(slow, (_, _) -> Json.object().put("ran", true)));
+            String order = asked.join().replace("records", "orders");
+            assertThat(store.keys()).containsExactly(order);
+
+            second.resumeOrphans();
+            assertThat(store.keys()).doesNotContain(order);
+            woken.complete(true);
+            assertThat(job.join().ending().get().result().has("ran")).isTrue();
+
+            second.resumeOrphans();
+            second.sweepResults(Long.MAX_VALUE);
+            assertThat(store.keys()).isEmpty();
+        }
+    }
+
+    @Test
     void aResultIsKeptForItsTimeAndThenNothingIsLeft() {
-        JobService.Started job = start((_, run) -> {
+        JobService.Started job = start(first, (_, run) -> {
             run.putPart("part", new byte[1]);
             return Json.object();
         });

@@ -1,6 +1,5 @@
 package io.sluice.query.text;
 
-import java.util.function.Supplier;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.field.MappedField;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;

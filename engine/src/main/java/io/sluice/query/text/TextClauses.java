@@ -1,22 +1,22 @@
 package io.sluice.query.text;
 
-import io.sluice.query.pattern.Expansions;
-import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.search.TermQuery;
-import org.apache.lucene.search.FuzzyQuery;
-import java.util.HashMap;
-import java.util.Map;
 import io.sluice.query.limit.QueryScope;
+import io.sluice.query.pattern.Expansions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.TermQuery;
 import org.jspecify.annotations.Nullable;
 
 /**
