@@ -51,6 +51,28 @@ OpenSearch schedules snapshots by policies with cron expressions. Two index sett
 
 A backup bucket was refused once any index had been there, though the copy already made sure that no cluster runs. It now refuses only an index that was not restored, which is what tells a backup from a cluster of its own.
 
+## What it costs
+
+These are from one run on a busy machine: two nodes on three cores, the standard store, and a shard of 100,000 standard listings (278 MB) with one replica. `sluice bench --updates 62` gave it what each of 400 shards gets of 25,000 updates a second, for 13 minutes, beside a twin with no retention.
+
+| | Measured | For a day, by arithmetic |
+|---|---|---|
+| Chapters | 180 bytes an update, or 800 for a whole listing | 1 GB a shard |
+| Waypoints' copies of small files | 6.5 MB each | 0.9 GB a shard |
+| Segments that merges replace meanwhile | Too short a run to tell | At most what the shard uploads, which was 12 GB |
+| Requests | Two a minute for each shard that takes writes, and none for a slot | 13 a second for 400 shards |
+| Uploads | 11% more | |
+| CPU, and freshness at p99 | Within 1% | |
+| Writes resume after a kill | In 0.9 to 1.6 s, against 0.8 to 1.25 s | |
+
+| Until both copies serve, in three runs each | Time | Downloaded, of 556 MB |
+|---|---|---|
+| A restore beside its source | 1.1 to 1.4 s | Under 1 MB |
+| A clone | 1.6 to 1.7 s | Under 1 MB |
+| A rewind that replays 20,000 to 30,000 updates | 3.5 to 4.0 s | 27 to 87 MB |
+
+A rewind to the end of a load indexes again what came after the last waypoint: 60,000 listings took 14 s.
+
 ## What the checks found
 
 The simulation passed from its first run, which proved little, so rules were taken out one at a time.

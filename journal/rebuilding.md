@@ -89,3 +89,5 @@ For the switch, three nodes shared four cores of a very busy machine, with the s
 We expected 0.1 s from the last, and it is not in the product ([patch](patches/switch-publishes-early.patch)). A likely reason is that the refresh still waits for a beat of the log, to show that its primary is not deposed.
 What remains is about ten waits for the store in a row, four of them also for a beat. With many writers each is the slowest of many, so holds will run out more often. That is why `max_wait` exists.
 Between 40 and 41 shards, on the same four cores, the slowest writes of four switches took 1.22, 1.07, 0.84 and 0.91 s, and the first switch needed a second hold.
+
+A writer with 12 cores to spare rebuilt 10 million short listings, which is 4.9 GB, in four minutes. At that rate 40 TB on 75 writers would take about 7 hours, or 3.5 at the rate at which such a writer loads standard listings. That is arithmetic: no rebuild has run on many machines, where the store's cap may slow it, and the switch may need a longer `max_wait`. A write that a switch held usually took 0.8 s in all, and 1.2 s on starved nodes.

@@ -24,7 +24,7 @@ The separate recorder counts as failures only what the manual does not allow. Th
 
 | What | Seen |
 |---|---|
-| A new connection is [reset](../../docs/operate/operations.md#load-balancer) as a node closes its port, for a client that ignores `/_ready` | 262 in 11 stops, at 2,000 new connections a second. None of 79,321 requests failed within the stop notice |
+| A new connection is [reset](../../docs/operate/install.md#load-balancer) as a node closes its port, for a client that ignores `/_ready` | 262 in 11 stops, at 2,000 new connections a second. None of 79,321 requests failed within the stop notice |
 | A write that races the deletion of its index gets a 503 `may have been saved` | 1,049 in 599 deletions |
 | A search gets a 503 after waiting 2 s, for its token during a failover or for a new index | 13 and 6 |
 

@@ -1,6 +1,6 @@
 # Merge waves and large transfers
 
-How merged segments travel is in [architecture.md](../../docs/understand/architecture.md#merges-and-the-request-budget). This page has the figures.
+How merged segments travel is in [protocol.md](../../docs/internals/protocol.md#merges). This page has the figures.
 
 Every run used the standard store and part of a shared, busy 32-vCPU AMD EPYC machine for all its processes, over loopback. All gave
 0 wrong answers. Unless stated, that is ten vCPUs and a build close to commit `03a6ed7`.

@@ -24,7 +24,7 @@ Misses are in bold. The run on 12 machines is of commit `46026cf`, and those on 
 | The same with a failover | 99.9% | **99.6 to 99.7%**; **97.8%** with a zone lost | 99.97% or more; **99.81%** with a zone lost | 99.98% or more | 100% if clients avoid the dead node | |
 | Writes resume after a kill | 2 s | **11.0 s** | **6.3 s**, with a crippled successor | 0.7 s | [0.9 to 1.5 s](failover-times.md); [**2.1 to 3.8 s**](failover-times.md#on-busy-cores) on busy cores with five times the updates | |
 | After a pause or a partition | 5 s | **8.7 and 5.5 s** | 4.2 and 4.6 s | 4.1 and 3.8 s | 3.8 to 4.2 s | 4.1 s |
-| Planned move or rolling restart | no failed request, writes wait 1 s | **4,757 updates, 9.0 s**, amid unplanned failovers | none, 0.8 s | none, 0.6 s | none for clients that [follow `/_ready`](../../docs/operate/operations.md#load-balancer), 0.7 to 0.9 s; on busy cores **1.2 to 2.2 s** at worst, and [**two index creations cut off**](checks.md#known-misses) | |
+| Planned move or rolling restart | no failed request, writes wait 1 s | **4,757 updates, 9.0 s**, amid unplanned failovers | none, 0.8 s | none, 0.6 s | none for clients that [follow `/_ready`](../../docs/operate/install.md#load-balancer), 0.7 to 0.9 s; on busy cores **1.2 to 2.2 s** at worst, and [**two index creations cut off**](checks.md#known-misses) | |
 | Restart with its disk | serving in 10 s | 8 to **16 s** | 8 to **11 s** | **11 to 12 s** | 3.7 s; 4.9 to 7.8 s on two cores | |
 | New copy | 80% of disk or network, others within 3 s | | | | [**72** to 84%](merge-waves.md#new-copies-and-restarts), 2.0 s | |
 | A wave of 400 × 6 GB | 15 minutes | 93 s for 400 × 180 MB | | | one such segment only | 167 s at 10 Gbit/s, 360 s at 1 |

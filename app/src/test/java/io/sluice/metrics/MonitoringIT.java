@@ -151,7 +151,8 @@ class MonitoringIT {
         for (String file : List.of(
                 "ops/grafana/sluice.json",
                 "ops/prometheus/alerts.yml",
-                "docs/operate/operations.md",
+                "docs/internals/metrics.md",
+                "docs/operate/monitoring.md",
                 "docs/operate/runbook.md"))
             Pattern.compile("\\b(sluice|process|jvm)_\\w+")
                     .matcher(Files.readString(Path.of(file)))

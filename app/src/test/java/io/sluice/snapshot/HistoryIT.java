@@ -34,7 +34,7 @@ final class HistoryIT {
     @Test
     void theManualsRecipeUndoesABadFeedThatEndedInAFailover() throws IOException {
         Iterator<String> recipe = Pattern.compile("(?s)```sh\n(.*?)```")
-                .matcher(Files.readString(Path.of("docs/operate/history.md")))
+                .matcher(Files.readString(Path.of("docs/recipes/bad-feed.md")))
                 .results()
                 .map(block -> block.group(1))
                 .iterator();

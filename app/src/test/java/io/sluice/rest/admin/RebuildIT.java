@@ -99,7 +99,7 @@ class RebuildIT {
     @Test
     void theManualsRecipeWorks(@TempDir Path folder) throws IOException {
         load("items", 300);
-        String manual = Files.readString(Path.of("docs/operate/rebuilding.md"));
+        String manual = Files.readString(Path.of("docs/recipes/rebuild.md"));
         int start = manual.indexOf("```sh\n") + "```sh\n".length();
         String recipe = manual.substring(start, manual.indexOf("```", start)).replace("localhost:9200", CLUSTER.url());
         Files.createSymbolicLink(folder.resolve("c"), CLUSTER.directory().toAbsolutePath());

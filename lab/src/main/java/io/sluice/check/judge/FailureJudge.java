@@ -5,7 +5,7 @@ import io.sluice.check.history.Event.ServerError;
 import java.util.List;
 import java.util.Set;
 
-/** Which failures a valid request may get. The lists are those of docs/use/api.md and docs/use/documents.md. */
+/** Which failures a valid request may get. docs/use/documents.md and docs/internals/edge-cases.md list them. */
 record FailureJudge(Verdict verdict) {
     private static final String UNAVAILABLE_SHARDS = "unavailable_shards_exception";
     private static final String NODE_NOT_CONNECTED = "node_not_connected_exception";

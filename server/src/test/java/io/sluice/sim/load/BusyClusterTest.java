@@ -65,7 +65,7 @@ final class BusyClusterTest {
         assertThat(lost.catalog.answered())
                 .as("whole-catalog searches answered")
                 .isGreaterThanOrEqualTo(0.77)
-                .as("an expected failure. If it is fixed, require 0.999 and take it off the README's known issues")
+                .as("an expected failure. If it is fixed, require 0.999 and take it off the known issues")
                 .isLessThan(0.999);
     }
 

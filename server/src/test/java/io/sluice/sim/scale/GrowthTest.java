@@ -56,7 +56,7 @@ final class GrowthTest {
         assertThat(Collections.max(waves.stream().map(Step::freshnessMillis).toList()))
                 .as("the worst freshness")
                 .isLessThanOrEqualTo(1_400)
-                .as("an expected failure. If it is fixed, require the target and take it off the README's known issues")
+                .as("an expected failure. If it is fixed, require the target and take it off the known issues")
                 .isGreaterThan(WAVE_TARGET_MILLIS);
     }
 

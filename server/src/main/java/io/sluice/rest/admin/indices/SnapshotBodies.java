@@ -23,7 +23,7 @@ final class SnapshotBodies {
 
     private SnapshotBodies() {}
 
-    /** Nothing but indices has any state, so {@code include_global_state} changes nothing. */
+    /** A snapshot holds only indices, so {@code include_global_state} changes nothing. */
     static ObjectNode check(ObjectNode body, String what, String... moreFields) {
         body.remove(IGNORED);
         DEFAULTS.forEach((field, value) -> {
