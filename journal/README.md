@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records a design decision: the problem, the options with their numbers, what failed, and why one was chosen. Entries tell of the code as it was when they were
-written. The [manual](../docs/understand/architecture.md) describes the product, and [performance.md](../docs/performance.md) has its figures. Start with the first entry below.
+written. The [manual](../docs/README.md) describes the product, and [performance.md](../docs/performance.md) has its figures. Start with the first entry below.
 
 ## The protocol
 
@@ -149,23 +149,37 @@ written. The [manual](../docs/understand/architecture.md) describes the product,
 - [300 and 1,000 nodes, simulated](figures-0.1.0/simulated-scale.md): requests and the controller.
 - [Fault checks of release 0.1.0](figures-0.1.0/checks.md): the runs, and what they allowed.
 
+## Designs that lost
+
+Each patch has the code of a design that was tried and not kept. Its entry says why.
+
+- [eager-hedges.patch](patches/eager-hedges.patch), from [Nodes that are slow and not dead](slow-nodes.md)
+- [fewer-round-trips.patch](patches/fewer-round-trips.patch), from [Arriving warm](arriving-warm.md)
+- [knn-larger-sample.patch](patches/knn-larger-sample.patch), from [Lists and not a graph, for vectors](vector-structure.md)
+- [learned-order.patch](patches/learned-order.patch), from [The layout of a segment in format 4](segment-layout.md)
+- [lend-resident-parts.patch](patches/lend-resident-parts.patch), from [The layout of a segment in format 4](segment-layout.md)
+- [less-than-a-page.patch](patches/less-than-a-page.patch), from [What a search costs besides its matches](fixed-costs.md)
+- [merge-short-documents-more.patch](patches/merge-short-documents-more.patch), from [Facets in one trip to memory, and what did not help a shard of 31M](one-trip-facets.md)
+- [merged-terms.patch](patches/merged-terms.patch), from [Small gains in a shard, timed by lot](switched-by-lot.md)
+- [prefetch-terms.patch](patches/prefetch-terms.patch), from [Small gains in a shard, timed by lot](switched-by-lot.md)
+- [refusing-at-the-entrance.patch](patches/refusing-at-the-entrance.patch), from [What a sale day still misses](sale-day.md)
+- [relieving-last-copies.patch](patches/relieving-last-copies.patch), from [Nodes that are slow and not dead](slow-nodes.md)
+- [scripts-read-packed-columns.patch](patches/scripts-read-packed-columns.patch), from [Scripts](scripts.md)
+- [shorter-wait-in-office.patch](patches/shorter-wait-in-office.patch), from [What a sale day still misses](sale-day.md)
+- [switch-publishes-early.patch](patches/switch-publishes-early.patch), from [Rebuilding a live index](rebuilding.md)
+- [vector-graph.patch](patches/vector-graph.patch), from [Lists and not a graph, for vectors](vector-structure.md)
+
 ## Bugs
 
 Each file says who found the bug, how it showed, its cause, its fix and its test. The finders were models.
 
 ### Writes and bulks
 
-- [A kept count's correction lowered `sum_other_doc_count`](bugs/unwanted-term-corrected.md)
-- [A stopping node had clients repeat an update by query](bugs/stopping-node-repeats-job.md)
-- [A reindex that was only to create deleted documents](bugs/create-only-reindex-deleted.md)
-- [A reindex left out documents that were written as it began](bugs/reindex-skips-rewritten.md)
-- [A filter far from a vector query lost most neighbours](bugs/far-filter-loses-neighbours.md)
 - [Reading a document with a vector failed its primary](bugs/get-of-a-vector-fails-primary.md)
 - [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
 - [Many bad items with new fields failed their whole bulk](bugs/bad-items-stall-bulk.md)
 - [A write that waited for a blocked network thread overwrote a newer one](bugs/blocked-network-thread.md)
 - [A bulk went on after a 429](bugs/bulk-after-a-429.md)
-- [Settings copied from OpenSearch were refused, so elasticdump built the wrong index](bugs/copied-settings-refused.md)
 - [An expired delete marker can return after a failover](bugs/expired-marker-returns.md)
 - [A node's first write to another could be applied after it had been given up](bugs/first-call-dated-by-a-guess.md)
 - [A get through an alias got a 404 after five redirects](bugs/get-404-after-redirects.md)
@@ -173,14 +187,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A later item of a bulk let an earlier bad one in](bugs/later-item-admits-bad-one.md)
 - [A later item of a bulk made an earlier good one fail](bugs/later-item-refuses-good-one.md)
 - [A later item of a bulk had an ignored value indexed](bugs/later-item-indexes-ignored-value.md)
-- [`load` stored a bulk file as documents, and part numbers as dates, and exited with 0](bugs/load-misreads-files.md)
 - [A write with an overlong routing key created its index](bugs/long-routing-creates-index.md)
 - [Hundreds of bad items, each mended by the next, failed their bulk](bugs/mended-bad-items-stall-bulk.md)
 - [An item that followed its alias landed after later items of its id](bugs/redirected-item-overtaken.md)
 - [Bad items whose ids came again with a new field failed their whole bulk](bugs/resent-bad-items-stall-bulk.md)
 - [A retry that was held up for ten minutes could apply twice](bugs/retry-held-for-ten-minutes.md)
-- [Under suspended versioning, a delete could still bring an old version back](bugs/sampled-versions-came-back.md)
-- [A wrong clock stopped a start, and a log write could wait for new credentials](bugs/skewed-clock-stops-start.md)
 - [An alias swap failed an item because another index had its id](bugs/swap-fails-item-with-shared-id.md)
 - [A bad item failed the next update of its id, if a good item had asked for the same field](bugs/unparsed-bad-item-spoils-next.md)
 - [An update dropped a number that was the same double as the old one](bugs/update-drops-close-decimal.md)
@@ -188,7 +199,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A write that waited on a cut link overwrote newer ones](bugs/write-held-on-a-link.md)
 - [Writes landed after a close, block or alias swap was acknowledged](bugs/writes-after-a-close.md)
 
-### Deleting by query
+### Jobs by query
 
 - [`_delete_by_query` answers 409 after it has deleted documents](bugs/delete-by-query-409.md)
 - [A `_delete_by_query` that was held up deleted documents written since it began](bugs/delete-by-query-chose-late.md)
@@ -202,6 +213,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A `_delete_by_query` spared a document that a search had shown](bugs/delete-by-query-spared-shown.md)
 - [A `_delete_by_query` with many clauses on doc values could never finish](bugs/delete-by-query-thrashes.md)
 - [A `_delete_by_query` that failed midway had no `error`](bugs/delete-by-query-without-error.md)
+- [A stopping node had clients repeat an update by query](bugs/stopping-node-repeats-job.md)
+- [A reindex that was only to create deleted documents](bugs/create-only-reindex-deleted.md)
+- [A reindex left out documents that were written as it began](bugs/reindex-skips-rewritten.md)
 
 ### The log, merges and failover
 
@@ -224,7 +238,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A refresh waited 10 s for a node that had stopped as planned](bugs/refresh-waits-for-stopped-node.md)
 - [A merge waited for ever after its replica moved](bugs/shared-dictionary-stops-merge.md)
 - [A forced merge reported success and had merged nothing](bugs/forced-merge-joins-dropped-one.md)
-- [In an outage, searches could be refused before their proofs ended](bugs/vouching-ends-before-proofs.md)
 - [A deletion that the store held up stalled requests for other indices](bugs/stuck-deletion-stalls-others.md)
 - [Deleting an index whose `begun/` marks were stuck sealed a healthy writer](bugs/stuck-mark-seals-writer.md)
 - [One shard whose upload kept failing stopped every index on its writer](bugs/stuck-upload-stopped-its-writer.md)
@@ -244,6 +257,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [One throttled replica all but stopped its writer](bugs/one-replica-stalls-writer.md)
 - [A store that turned unsafe lost writes until its next test](bugs/store-turns-unsafe.md)
 - [One key that got 503 SlowDown stopped every other index](bugs/throttled-key-stops-node.md)
+- [A wrong clock stopped a start, and a log write could wait for new credentials](bugs/skewed-clock-stops-start.md)
 
 ### Cleanup
 
@@ -252,6 +266,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A bucket with versioning suspended kept a marker for every deleted object](bugs/suspended-versioning-keeps-markers.md)
 - [A copy that could not open its folder stopped its writer's cleanup](bugs/unopened-copy-stops-cleanup.md)
 - [Cleanup undid its own deletes in a bucket that had had versioning](bugs/versioned-objects-came-back.md)
+- [Under suspended versioning, a delete could still bring an old version back](bugs/sampled-versions-came-back.md)
 
 ### Damage and local disks
 
@@ -305,6 +320,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Health said nothing of a definition that did not compile](bugs/uncompilable-definition-unreported.md)
 - [A deletion whose node died told nobody, and later writes were lost](bugs/untold-deletion-takes-writes.md)
 - [A woken or cut-off node read by an old alias](bugs/woken-node-old-catalog.md)
+- [Settings copied from OpenSearch were refused, so elasticdump built the wrong index](bugs/copied-settings-refused.md)
+- [A node could go by a catalog that lacked an acknowledged change](bugs/change-missed-a-node.md)
 
 ### Membership and the controller
 
@@ -352,6 +369,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A second cluster started on a bucket in use](bugs/two-clusters-one-bucket.md)
 - [One partition gave two controllers, and each side used old aliases](bugs/two-controllers.md)
 - [A writer that ended while there was no controller stayed down](bugs/writer-ends-without-a-controller.md)
+- [A process that had lost its name could confirm a refresh](bugs/replaced-process-confirms-a-refresh.md)
+- [In an outage, searches could be refused before their proofs ended](bugs/vouching-ends-before-proofs.md)
 
 ### Orders, drains and moves
 
@@ -438,6 +457,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Beside an operator, a query string counted several words as one](bugs/query-string-minimum-counts-runs.md)
 - [A script in a nested query matched nothing](bugs/script-misses-nested-objects.md)
 - [`truncate` cut regular expressions short](bugs/truncate-cuts-regexp.md)
+- [A filter far from a vector query lost most neighbours](bugs/far-filter-loses-neighbours.md)
 
 ### Searching
 
@@ -465,6 +485,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`extended_stats` drifted over many values](bugs/extended-stats-drifts.md)
 - [A filter aggregation on `now` kept its first answer](bugs/filter-aggregation-froze-now.md)
 - [`terms` and `cardinality` merged -0.0 with 0.0](bugs/negative-zero.md)
+- [A kept count's correction lowered `sum_other_doc_count`](bugs/unwanted-term-corrected.md)
 
 ### Scrolls, points in time and paging
 
@@ -569,6 +590,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [`sluice user` commands that overlapped lost each other's changes](bugs/user-commands-race.md)
 - [`verify` called a sound bucket damaged when the store refused its keys](bugs/verify-calls-refusal-damage.md)
 - [`verify` passed a damaged definition or list of borrowed objects](bugs/verify-misses-needed-objects.md)
+- [`load` stored a bulk file as documents, and part numbers as dates, and exited with 0](bugs/load-misreads-files.md)
 
 ### Upgrades
 
@@ -586,7 +608,5 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 ### Tests and checks
 
 - [An expected failure stopped a build by chance](bugs/busy-cluster-test-varies.md)
-- [A node could go by a catalog that lacked an acknowledged change](bugs/change-missed-a-node.md)
-- [A process that had lost its name could confirm a refresh](bugs/replaced-process-confirms-a-refresh.md)
 - [Checks were weaker than their promises](bugs/checks-weaker-than-promises.md)
 - [A test of idle cores failed now and then](bugs/idle-cores-test-races.md)
