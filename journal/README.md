@@ -122,6 +122,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [The second run on 300 machines](three-hundred-machines.md): every steady search answered, and the cause of each miss that is left.
 - [A million listings a shard](large-shards-on-machines.md): twelve machines with memory for half the index, and the faults that only they showed.
 - [The misses of many machines, tried on one](load-on-one-machine.md): what showed, and what did not.
+- [Real machines, with no coordinator](machines-without-a-coordinator.md): what only separate machines can show.
 
 ## Checking and measuring
 
@@ -216,6 +217,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A stopping node had clients repeat an update by query](bugs/stopping-node-repeats-job.md)
 - [A reindex that was only to create deleted documents](bugs/create-only-reindex-deleted.md)
 - [A reindex left out documents that were written as it began](bugs/reindex-skips-rewritten.md)
+- [A job's order outlived its node by an hour](bugs/order-without-record.md)
 
 ### The log, merges and failover
 
@@ -458,6 +460,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A script in a nested query matched nothing](bugs/script-misses-nested-objects.md)
 - [`truncate` cut regular expressions short](bugs/truncate-cuts-regexp.md)
 - [A filter far from a vector query lost most neighbours](bugs/far-filter-loses-neighbours.md)
+- [A fuzzy text was refused for clauses that only repeat](bugs/repeated-fuzzy-words-refused.md)
 
 ### Searching
 
