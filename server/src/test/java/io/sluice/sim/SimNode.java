@@ -40,6 +40,7 @@ final class SimNode implements Machine {
     private long diskFullUntil;
     boolean foldersFail;
     private long refreshMillis;
+    private double requestShare = 30;
     private Run run;
 
     SimNode(
@@ -96,6 +97,11 @@ final class SimNode implements Machine {
 
     void setRefreshMillis(long millis) {
         refreshMillis = millis;
+    }
+
+    void setRequestShare(double perSecond) {
+        requestShare = perSecond;
+        run.context.bucket().budget().setShare(perSecond);
     }
 
     void fillDisk(long millis) {
@@ -156,7 +162,7 @@ final class SimNode implements Machine {
         private final Map<ShardId, ModelStorage> storages = new HashMap<>();
 
         Run() {
-            context.bucket().budget().setShare(30);
+            context.bucket().budget().setShare(requestShare);
             fibers.start(replication::start);
         }
 

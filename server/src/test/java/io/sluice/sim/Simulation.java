@@ -66,6 +66,12 @@ final class Simulation {
                 List.of(this::fillDisk, _ -> controller.deleteShard(), SimNode::damageFile));
     }
 
+    /** Busy shards' log slots then leave ahead of the beat. */
+    Simulation withRequestsToSpare() {
+        nodes.forEach(node -> node.setRequestShare(400));
+        return this;
+    }
+
     private void fillDisk(SimNode node) {
         node.fillDisk(nemesis.duration());
     }

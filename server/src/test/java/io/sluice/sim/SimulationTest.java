@@ -1,5 +1,6 @@
 package io.sluice.sim;
 
+import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -16,9 +17,18 @@ final class SimulationTest {
 
     @Test
     void promisesHoldUnderFaultsAndTheClusterThenRecovers() {
-        List<AssertionError> failures = LongStream.range(FIRST, FIRST + COUNT)
+        requireNoFailure(COUNT, Simulation::new);
+    }
+
+    @Test
+    void theyAlsoHoldWhenLogSlotsLeaveEarly() {
+        requireNoFailure(Math.ceilDiv(COUNT, 5), seed -> new Simulation(seed).withRequestsToSpare());
+    }
+
+    private static void requireNoFailure(long count, LongFunction<Simulation> schedules) {
+        List<AssertionError> failures = LongStream.range(FIRST, FIRST + count)
                 .parallel()
-                .mapToObj(SimulationTest::failureOf)
+                .mapToObj(seed -> failureOf(seed, schedules))
                 .flatMap(Optional::stream)
                 .toList();
         if (failures.isEmpty()) return;
@@ -26,7 +36,7 @@ final class SimulationTest {
                 .limit(FAILURES_SHOWN)
                 .map(Throwable::getMessage)
                 .collect(Collectors.joining("\n"));
-        throw new AssertionError(failures.size() + " of " + COUNT + " schedules failed:\n" + some, failures.getFirst());
+        throw new AssertionError(failures.size() + " of " + count + " schedules failed:\n" + some, failures.getFirst());
     }
 
     @Test
@@ -36,9 +46,9 @@ final class SimulationTest {
                 .isNotEqualTo(new Simulation(FIRST + 1).run());
     }
 
-    private static Optional<AssertionError> failureOf(long seed) {
+    private static Optional<AssertionError> failureOf(long seed, LongFunction<Simulation> schedules) {
         try {
-            new Simulation(seed).run();
+            schedules.apply(seed).run();
             return Optional.empty();
         } catch (AssertionError | RuntimeException e) {
             return Optional.of(new AssertionError(

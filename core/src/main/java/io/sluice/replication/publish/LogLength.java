@@ -71,6 +71,11 @@ final class LogLength {
         return limitBytes / 16;
     }
 
+    /** With this much, which is 48 to 96 KB, a busy shard's slot is worth a request ahead of the beat (journal/early-slots.md). */
+    long earlySlotBytes() {
+        return limitBytes / 768;
+    }
+
     /** Whether it is time to publish what was appended from there on, so that the rest of the limit covers the publishing. */
     boolean isLongSince(long bytesBefore) {
         return appendedBytes - bytesBefore > limitBytes / 2;

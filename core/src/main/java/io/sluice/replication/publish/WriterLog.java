@@ -1,5 +1,6 @@
 package io.sluice.replication.publish;
 
+import io.sluice.blob.RequestBudget;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Hedging;
@@ -41,6 +42,12 @@ final class WriterLog {
 
     /** A slot has left within about this long of its beat, and no longer competes for the cores. */
     private static final long SENDING_MILLIS = 5;
+
+    /** Closer than this, slots would only wait for one of {@link #MAX_UPLOADS}. */
+    private static final long LEAST_GAP_MILLIS = 10;
+
+    /** Of the node's share of requests. Deleting those slots takes as much again. */
+    private static final double SHARE_FOR_SLOTS = 0.25;
 
     /** While the store is slow, slots grow in place of multiplying. */
     private static final int MAX_UPLOADS = LogSlot.MAX_IN_FLIGHT;
@@ -88,6 +95,7 @@ final class WriterLog {
     private final Map<ShardId, Mark> marks = new HashMap<>();
     private final LogLength length;
     private Slot open = new Slot(0);
+    private CompletableFuture<Boolean> worthSendingEarly = new CompletableFuture<>();
     private long confirmedSlots;
     private long lastHadRoomAt;
     private boolean ended;
@@ -139,7 +147,7 @@ final class WriterLog {
         String refusal = length.refusalOf(bytes, busy);
         if (refusal == null) {
             length.onAdmitted(bytes);
-            return new Admission.Granted(() -> release(bytes));
+            return new Admission.Granted(() -> release(bytes, busy));
         }
         long patience = lastHadRoomAt + ROOM_PATIENCE_MILLIS - node.now();
         if (!mayWait || patience <= 0 || ended) throw backOff(refusal);
@@ -154,7 +162,8 @@ final class WriterLog {
         return SluiceException.rejected(refusal + "; retry with back-off");
     }
 
-    private synchronized void release(long bytes) {
+    private synchronized void release(long bytes, boolean busy) {
+        if (busy && (open.bytes >= length.earlySlotBytes() || !closed.isEmpty())) worthSendingEarly.complete(true);
         boolean wasFull = length.refusal(true) != null;
         length.onAdmissionEnded(bytes);
         if (wasFull) node.fibers().start(shrunk::announce);
@@ -230,6 +239,8 @@ final class WriterLog {
 
     /** The fiber that cuts slots. A quiet log sends its next record at once. */
     void run() {
+        long beatAt = 0;
+        boolean early = false;
         while (!isEnded()) {
             List<Slot> due = cut(mostUploads() - uploading.size());
             if (due.isEmpty()) {
@@ -238,8 +249,30 @@ final class WriterLog {
             }
             uploading.addAll(due);
             due.forEach(slot -> node.fibers().start(() -> send(slot)));
-            node.fibers().sleep(millisToNextBeat());
+            if (!early) beatAt = node.now() + millisToNextBeat();
+            early = awaitNextCut(beatAt);
         }
+    }
+
+    /**
+     * Returns whether that comes ahead of the beat. A loader sends its next bulk only once one is acknowledged, so a wait for the
+     * beat leaves cores idle.
+     */
+    private boolean awaitNextCut(long beatAt) {
+        RequestBudget budget = node.bucket().budget();
+        double gapMillis = Math.max(LEAST_GAP_MILLIS, 1_000 / (budget.share() * SHARE_FOR_SLOTS));
+        long sentAt = node.now();
+        if (budget.underPressure() || gapMillis >= beatAt - sentAt) {
+            node.fibers().sleep(Math.max(0, beatAt - sentAt));
+            return false;
+        }
+        if (!node.fibers().waitFor(worthSendingEarly(), beatAt - sentAt)) return false;
+        node.fibers().sleep(Math.max(0, sentAt + (long) gapMillis - node.now()));
+        return true;
+    }
+
+    private synchronized CompletableFuture<Boolean> worthSendingEarly() {
+        return worthSendingEarly;
     }
 
     private int mostUploads() {
@@ -271,6 +304,7 @@ final class WriterLog {
     }
 
     private synchronized List<Slot> cut(int most) {
+        worthSendingEarly = new CompletableFuture<>();
         if (open.needed && closed.size() < most) closeSlot();
         List<Slot> due = new ArrayList<>();
         while (due.size() < most && !closed.isEmpty()) due.add(closed.remove());
