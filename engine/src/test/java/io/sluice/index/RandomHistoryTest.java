@@ -79,6 +79,8 @@ class RandomHistoryTest {
             ShardWriter writer = promote(primary);
             write(writer, random, IDS);
             for (int step = 0; step < STEPS; step++) {
+                // A load keeps its documents in drafts.
+                writer.setLoading(step % 30 >= 18);
                 write(writer, random, random.nextInt(80));
                 Node node = nodes.get(random.nextInt(nodes.size()));
                 int action = random.nextInt(100);

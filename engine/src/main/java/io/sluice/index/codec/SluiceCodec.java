@@ -1,5 +1,6 @@
 package io.sluice.index.codec;
 
+import org.apache.lucene.codecs.PointsFormat;
 import io.sluice.index.codec.postings.SizedPostingsFormat;
 import io.sluice.index.codec.stored.PackedFieldsFormat;
 import io.sluice.vector.format.VectorFormat;
@@ -25,7 +26,8 @@ public final class SluiceCodec extends FilterCodec {
     private final KnnVectorsFormat vectors;
     private final FieldInfosFormat fields = new SharedFieldInfos(delegate.fieldInfosFormat());
     private final CompoundFormat compound = new OneFileFormat();
-    private final DocValuesFormat docValues = EarlierSegments.withParents(delegate.docValuesFormat());
+    private final DocValuesFormat docValues = PresortedFormats.of(EarlierSegments.withParents(delegate.docValuesFormat()));
+    private final PointsFormat points = PresortedFormats.of(delegate.pointsFormat());
     private final NormsFormat norms = new PassingNorms(delegate.normsFormat());
     private final PostingsFormat postings = new SizedPostingsFormat(delegate.postingsFormat());
 
@@ -69,6 +71,11 @@ public final class SluiceCodec extends FilterCodec {
     @Override
     public DocValuesFormat docValuesFormat() {
         return docValues;
+    }
+
+    @Override
+    public PointsFormat pointsFormat() {
+        return points;
     }
 
     @Override

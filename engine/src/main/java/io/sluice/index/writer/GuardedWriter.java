@@ -114,6 +114,10 @@ final class GuardedWriter implements Closeable {
         });
     }
 
+    boolean isLoading() {
+        return loading;
+    }
+
     void setLoading(boolean now) throws IOException {
         boolean ends = loading && !now;
         loading = now;

@@ -90,7 +90,8 @@ final class LoadMergePolicy extends FilterMergePolicy {
 
     /** Only the writer that made a segment knows. */
     private static boolean isFlush(SegmentCommitInfo segment) {
-        return IndexWriter.SOURCE_FLUSH.equals(segment.info.getDiagnostics().get(IndexWriter.SOURCE));
+        String source = segment.info.getDiagnostics().get(IndexWriter.SOURCE);
+        return IndexWriter.SOURCE_FLUSH.equals(source) || IndexWriter.SOURCE_ADDINDEXES_READERS.equals(source);
     }
 
     private static long bytesOf(SegmentInfos segments) throws IOException {

@@ -67,9 +67,11 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     }
 
     @Override
-    public void merge(MergeSource source, MergeTrigger trigger) {
+    public void merge(MergeSource source, MergeTrigger trigger) throws IOException {
         for (MergePolicy.OneMerge merge = source.getNextMerge(); merge != null; merge = source.getNextMerge()) {
-            submit(source, (WatchedMerge) merge);
+            // To Lucene, adding a draft is a merge. It is part of a flush, and is published with it.
+            if (trigger == MergeTrigger.ADD_INDEXES) source.merge(merge);
+            else submit(source, (WatchedMerge) merge);
         }
     }
 

@@ -24,7 +24,6 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,9 @@ public final class ShardWriter implements Closeable {
     private final GuardedWriter lucene;
     private final IndexWriter writer;
     private final IdLookups lookups;
+    private final Drafts drafts;
     private DirectoryReader reader;
+    private volatile Crew crew = Crew.ALONE;
     private volatile SegmentMemory.Unflushed unflushed;
 
     private boolean closed;
@@ -56,6 +57,17 @@ public final class ShardWriter implements Closeable {
             MergeLanes mergeLanes,
             DiskRoom room,
             long maxSegmentBytes) {}
+
+    /** The threads that write out a load's buffers. */
+    @FunctionalInterface
+    public interface Crew {
+        Crew ALONE = (times, work) -> {
+            for (int done = 0; done < times; done++) work.run();
+        };
+
+        /** Runs the work that many times, and returns when all are over. */
+        void runSideBySide(int times, IORunnable work) throws IOException;
+    }
 
     /** Everything written before it was taken. Its files stay readable until it is released. */
     public record Capture(List<IndexFile> files, byte[] readerState, Runnable release) {}
@@ -84,6 +96,7 @@ public final class ShardWriter implements Closeable {
             opened = new GuardedWriter(directory, analyzer, amender, filters, link, home);
             this.lucene = opened;
             this.writer = opened.writer;
+            this.drafts = new Drafts(opened, analyzer);
             // Only now, or Lucene would delete them as files that it has lost track of.
             for (LiveSegment segment : base.segments())
                 segment.state().sideFiles().forEach(directory::adopt);
@@ -113,12 +126,15 @@ public final class ShardWriter implements Closeable {
      */
     public void put(StoredDocument document, List<? extends IndexableField> fields, boolean knownNew)
             throws IOException {
-        Term replaced = knownNew ? null : new Term(MetadataFields.ID, document.id());
+        lucene.ensureOpen();
         List<List<IndexableField>> block = MetadataFields.blockOf(document, fields);
-        lucene.change(() -> {
-            if (block.size() == 1) writer.updateDocument(replaced, block.getFirst());
-            else writer.updateDocuments(replaced, block);
-        });
+        if (!drafts.add(document.id(), block, knownNew)) {
+            Term replaced = knownNew ? null : new Term(MetadataFields.ID, document.id());
+            drafts.changeInLucene(document.id(), () -> {
+                if (block.size() == 1) writer.updateDocument(replaced, block.getFirst());
+                else writer.updateDocuments(replaced, block);
+            });
+        }
         unflushed.add(fields);
     }
 
@@ -134,7 +150,7 @@ public final class ShardWriter implements Closeable {
     }
 
     public void delete(String id) throws IOException {
-        lucene.change(() -> writer.deleteDocuments(new Term(MetadataFields.ID, id)));
+        drafts.changeInLucene(id, () -> writer.deleteDocuments(new Term(MetadataFields.ID, id)));
     }
 
     /**
@@ -149,14 +165,17 @@ public final class ShardWriter implements Closeable {
     /**
      * Writes out the buffers that several threads have filled, ahead of a flush, which would take them one after another.
      * It must not overlap a capture, or it could bring in documents from after the cut.
-     *
-     * @param sideBySide runs its argument once for each buffer, on as many threads
      */
-    public synchronized void flushBuffers(IOConsumer<IORunnable> sideBySide) throws IOException {
-        lucene.runOrFail(() -> sideBySide.accept(() -> lucene.change(writer::flushNextBuffer)));
+    public synchronized void flushBuffers(int count) throws IOException {
+        lucene.runOrFail(() -> crew.runSideBySide(count, () -> lucene.change(writer::flushNextBuffer)));
     }
 
-    /** While a shard is being loaded its small segments are left to pile up, and are then merged many at once. */
+    /** Until then, a flush has only the thread that asks for it. */
+    public void flushWith(Crew threads) {
+        crew = threads;
+    }
+
+    /** While a shard is being loaded its documents go to {@link Drafts}, and its small segments pile up, to be merged many at once. */
     public void setLoading(boolean now) throws IOException {
         lucene.setLoading(now);
     }
@@ -170,16 +189,21 @@ public final class ShardWriter implements Closeable {
         lucene.ensureOpen();
         lucene.runOrFail(() -> {
             List<Amender.Waiting> amended = amender.takeWaiting();
-            DirectoryReader next = openFlushed();
-            onCut.run();
-            if (next == null && amended.isEmpty()) return;
-            DirectoryReader old = reader;
-            if (next != null) reader = next;
-            try (DirectoryReader _ = next == null ? null : old) {
-                amender.flushed(segmentsOf(old), segmentsOf(reader), amended);
-                lookups.show(segmentsOf(reader), amender.bySegment());
-            }
+            drafts.flush(crew, onCut, () -> flushLucene(amended, onCut));
+            drafts.learnFrom(segmentsOf(reader));
         });
+    }
+
+    private void flushLucene(List<Amender.Waiting> amended, Runnable onCut) throws IOException {
+        DirectoryReader next = openFlushed();
+        onCut.run();
+        if (next == null && amended.isEmpty()) return;
+        DirectoryReader old = reader;
+        if (next != null) reader = next;
+        try (DirectoryReader _ = next == null ? null : old) {
+            amender.flushed(segmentsOf(old), segmentsOf(reader), amended);
+            lookups.show(segmentsOf(reader), amender.bySegment());
+        }
     }
 
     private @Nullable DirectoryReader openFlushed() throws IOException {
@@ -225,7 +249,7 @@ public final class ShardWriter implements Closeable {
 
     /** The heap that unflushed documents, deletes and amendments take. */
     public long ramBytesUsed() {
-        return writer.ramBytesUsed() + amender.waitingBytes();
+        return writer.ramBytesUsed() + drafts.heapBytes() + amender.waitingBytes();
     }
 
     /** The heap that flushed amendments take. */

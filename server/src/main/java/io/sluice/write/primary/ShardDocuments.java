@@ -35,6 +35,7 @@ final class ShardDocuments {
     ShardDocuments(ShardWriter writer, HelperPool helpers) {
         this.helpers = helpers;
         this.writer = writer;
+        writer.flushWith((times, work) -> helpers.forEach(times, helpers.size(), _ -> work.run()));
     }
 
     /** Null if there is none. Without {@code withSource}, the source of one that exists may be empty. */
@@ -189,7 +190,7 @@ final class ShardDocuments {
     void flushBuffers() throws IOException {
         writer.setLoading(pace.isLoading(writer.docsInShard()));
         int count = buffers.getAndSet(0);
-        if (count > 1) writer.flushBuffers(flushOne -> helpers.forEach(count, count, _ -> flushOne.run()));
+        if (count > 1) writer.flushBuffers(count);
     }
 
     /** Only after the reader shows them, so that {@link #find} always has one or the other. */

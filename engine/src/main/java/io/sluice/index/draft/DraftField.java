@@ -1,0 +1,203 @@
+package io.sluice.index.draft;
+
+import java.io.IOException;
+import java.util.HashMap;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.PayloadAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermFrequencyAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.document.InvertableType;
+import org.apache.lucene.index.DocValuesSkipIndexType;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.index.IndexableFieldType;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.SmallFloat;
+
+/** What a draft's documents have in one field. */
+final class DraftField {
+    static final int STORED = 1;
+    static final int POSTINGS = 2;
+    static final int DOC_VALUES = 4;
+    static final int POINTS = 8;
+
+    /** A part that drafts lack, or that Lucene would refuse in this field. */
+    static final int OTHER = 16;
+
+    final FieldInfo info;
+    final DraftTerms terms = new DraftTerms();
+
+    /** Each is a term's number, with its position in the upper half. */
+    final ValueRuns postings = new ValueRuns();
+
+    /** The values, or their numbers if they are terms. */
+    final ValueRuns docValues = new ValueRuns();
+
+    final ValueRuns points = new ValueRuns();
+    final ValueRuns norms = new ValueRuns();
+    private int wantedParts;
+    private int partsSeen;
+    private int lastTextDoc = -1;
+    private int position;
+    private int length;
+    private int offset;
+    private int lastStart;
+
+    /** @param known the field as a segment of the same writer has it */
+    DraftField(FieldInfo known, int number) {
+        this.info = new FieldInfo(
+                known.name,
+                number,
+                known.hasTermVectors(),
+                known.omitsNorms(),
+                known.hasPayloads(),
+                known.getIndexOptions(),
+                known.getDocValuesType(),
+                known.docValuesSkipIndexType(),
+                -1,
+                new HashMap<>(),
+                known.getPointDimensionCount(),
+                known.getPointIndexDimensionCount(),
+                known.getPointNumBytes(),
+                known.getVectorDimension(),
+                known.getVectorEncoding(),
+                known.getVectorSimilarityFunction(),
+                known.isSoftDeletesField(),
+                known.isParentField());
+        this.wantedParts = (known.getIndexOptions() == IndexOptions.NONE ? 0 : POSTINGS)
+                | (known.getDocValuesType() == DocValuesType.NONE ? 0 : DOC_VALUES)
+                | (known.getPointDimensionCount() == 0 ? 0 : POINTS)
+                | (isPlain(known) ? 0 : OTHER);
+    }
+
+    private static boolean isPlain(FieldInfo field) {
+        boolean plainPostings = switch (field.getIndexOptions()) {
+            case NONE, DOCS_AND_FREQS, DOCS_AND_FREQS_AND_POSITIONS -> true;
+            case DOCS -> field.omitsNorms();
+            default -> false;
+        };
+        return plainPostings
+                && !field.hasTermVectors()
+                && !field.hasPayloads()
+                && !field.hasVectorValues()
+                && field.getDocValuesType() != DocValuesType.BINARY
+                && field.docValuesSkipIndexType() == DocValuesSkipIndexType.NONE
+                && (field.getPointDimensionCount() == 0
+                        || (field.getPointDimensionCount() == 1 && field.getPointNumBytes() == Long.BYTES));
+    }
+
+    /** The parts that a value of this field has. They count toward {@link #isWhole}. */
+    int notePartsOf(IndexableField value) {
+        IndexableFieldType type = value.fieldType();
+        int parts = 0;
+        if (type.indexOptions() != IndexOptions.NONE) {
+            boolean same = type.indexOptions() == info.getIndexOptions() && type.omitNorms() == info.omitsNorms();
+            parts |= same ? POSTINGS : OTHER;
+        }
+        if (type.docValuesType() != DocValuesType.NONE)
+            parts |= type.docValuesType() == info.getDocValuesType() ? DOC_VALUES : OTHER;
+        if (type.pointDimensionCount() != 0)
+            parts |= type.pointDimensionCount() == 1 && type.pointNumBytes() == Long.BYTES ? POINTS : OTHER;
+        if (type.vectorDimension() != 0
+                || type.storeTermVectors()
+                || type.docValuesSkipIndexType() != DocValuesSkipIndexType.NONE
+                || type.getAttributes() != null
+                || info.isParentField()) parts |= OTHER;
+        partsSeen |= parts;
+        return type.stored() ? parts | STORED : parts;
+    }
+
+    /** Lucene wants a field to have the same parts in every document that has it. */
+    boolean isWhole() {
+        return partsSeen == wantedParts && (partsSeen & OTHER) == 0;
+    }
+
+    void forgetParts() {
+        partsSeen = 0;
+    }
+
+    long heapBytes() {
+        return terms.heapBytes() + postings.heapBytes() + docValues.heapBytes() + points.heapBytes() + norms.heapBytes();
+    }
+
+    /** It throws for whatever Lucene might refuse. */
+    void add(int doc, IndexableField value, int parts, Analyzer analyzer) throws IOException {
+        int term = -1;
+        if ((parts & POSTINGS) != 0 && value.invertableType() == InvertableType.BINARY) {
+            require(info.getIndexOptions() == IndexOptions.DOCS && !value.fieldType().tokenized());
+            term = terms.numberOf(value.binaryValue());
+            postings.add(doc, term);
+        } else if ((parts & POSTINGS) != 0) {
+            addText(doc, value, analyzer);
+        }
+        if ((parts & DOC_VALUES) != 0) {
+            DocValuesType kind = info.getDocValuesType();
+            require(kind == DocValuesType.SORTED_SET
+                    || kind == DocValuesType.SORTED_NUMERIC
+                    || !docValues.endsWith(doc));
+            if (!hasTermsAsDocValues()) docValues.add(doc, value.numericValue().longValue());
+            else docValues.add(doc, term >= 0 ? term : terms.numberOf(value.binaryValue()));
+        }
+        if ((parts & POINTS) != 0) {
+            BytesRef point = value.binaryValue();
+            require(point.length == Long.BYTES);
+            points.add(doc, NumericUtils.sortableBytesToLong(point.bytes, point.offset));
+        }
+    }
+
+    boolean hasTermsAsDocValues() {
+        return info.getDocValuesType() == DocValuesType.SORTED || info.getDocValuesType() == DocValuesType.SORTED_SET;
+    }
+
+    private void addText(int doc, IndexableField text, Analyzer analyzer) throws IOException {
+        if (doc != lastTextDoc) {
+            lastTextDoc = doc;
+            position = -1;
+            length = 0;
+            offset = 0;
+            lastStart = 0;
+        }
+        try (TokenStream tokens = text.tokenStream(analyzer, null)) {
+            TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
+            PositionIncrementAttribute increment = tokens.addAttribute(PositionIncrementAttribute.class);
+            TermFrequencyAttribute frequency = tokens.addAttribute(TermFrequencyAttribute.class);
+            OffsetAttribute offsets = tokens.addAttribute(OffsetAttribute.class);
+            requireOfField(!tokens.hasAttribute(PayloadAttribute.class));
+            tokens.reset();
+            while (tokens.incrementToken()) {
+                requireOfField(frequency.getTermFrequency() == 1);
+                // Offsets are not kept, but Lucene refuses those that go backward.
+                require(offset + offsets.startOffset() >= lastStart && offset + offsets.endOffset() >= lastStart);
+                lastStart = offset + offsets.startOffset();
+                int step = increment.getPositionIncrement();
+                position = Math.addExact(position, step);
+                require(position >= 0 && position <= IndexWriter.MAX_POSITION && (step > 0 || length > 0));
+                if (step > 0) length++;
+                postings.add(doc, ((long) position << Integer.SIZE) | terms.numberOf(term.getBytesRef()));
+            }
+            tokens.end();
+            boolean analyzed = text.fieldType().tokenized();
+            offset += offsets.endOffset() + (analyzed ? analyzer.getOffsetGap(info.name) : 0);
+            int gap = analyzed ? analyzer.getPositionIncrementGap(info.name) : 0;
+            position = Math.toIntExact((long) position + increment.getPositionIncrement() + gap);
+        }
+        if (info.hasNorms()) norms.set(doc, SmallFloat.intToByte4(length));
+    }
+
+    /** The field's other values will be no different, so they are not tried. */
+    private void requireOfField(boolean condition) {
+        if (!condition) wantedParts |= OTHER;
+        require(condition);
+    }
+
+    private void require(boolean condition) {
+        if (!condition) throw new IllegalArgumentException("a draft cannot take this value of " + info.name);
+    }
+}

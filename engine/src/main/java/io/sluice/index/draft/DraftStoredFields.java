@@ -1,0 +1,69 @@
+package io.sluice.index.draft;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.codecs.StoredFieldsReader;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.StoredFieldVisitor;
+import org.apache.lucene.util.BytesRef;
+
+/** A draft's stored values. It keeps the caller's arrays, which must not change. */
+final class DraftStoredFields extends StoredFieldsReader {
+    private final List<FieldInfo> fields;
+    private final List<byte[]> values;
+
+    /** Each document's places in the two lists. */
+    private final ValueRuns places;
+
+    /** Documents are read in their order. */
+    private int run;
+
+    DraftStoredFields() {
+        this(new ArrayList<>(), new ArrayList<>(), new ValueRuns());
+    }
+
+    private DraftStoredFields(List<FieldInfo> fields, List<byte[]> values, ValueRuns places) {
+        this.fields = fields;
+        this.values = values;
+        this.places = places;
+    }
+
+    void add(int doc, FieldInfo field, BytesRef value) {
+        places.add(doc, values.size());
+        fields.add(field);
+        values.add(value.length == value.bytes.length ? value.bytes : BytesRef.deepCopyOf(value).bytes);
+    }
+
+    DraftStoredFields renumbered(int[] newDocs) {
+        return new DraftStoredFields(fields, values, places.renumbered(newDocs));
+    }
+
+    void addFieldsTo(Set<FieldInfo> inUse) {
+        for (int at = 0; at < places.size(); at++) inUse.add(fields.get((int) places.valueAt(at)));
+    }
+
+    @Override
+    public void document(int doc, StoredFieldVisitor visitor) throws IOException {
+        if (run > 0 && places.docOf(run - 1) >= doc) throw DraftReader.onlyForWriting();
+        while (run < places.runs() && places.docOf(run) < doc) run++;
+        if (run == places.runs() || places.docOf(run) > doc) return;
+        for (int at = places.startOf(run); at < places.endOf(run); at++) {
+            int place = (int) places.valueAt(at);
+            if (visitor.needsField(fields.get(place)) == StoredFieldVisitor.Status.YES)
+                visitor.binaryField(fields.get(place), values.get(place));
+        }
+    }
+
+    @Override
+    public StoredFieldsReader clone() {
+        return new DraftStoredFields(fields, values, places);
+    }
+
+    @Override
+    public void checkIntegrity() {}
+
+    @Override
+    public void close() {}
+}
