@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
         subcommands = {
             SearchBoxCommand.class,
             VectorsCommand.class,
+            OffersCommand.class,
             SaleDayCommand.class,
             MergeCommand.class,
             PhasesCommand.class,

@@ -1,5 +1,6 @@
 package io.sluice.bench;
 
+import java.util.function.BiConsumer;
 import io.sluice.client.BulkAnswer;
 import io.sluice.client.Client;
 import io.sluice.client.Reply;
@@ -36,6 +37,12 @@ final class PatientBulks<W> {
 
     /** @param repeated whether they may have been sent before, so that an update may come after its item's deletion */
     void send(List<W> writes, boolean repeated) throws IOException, InterruptedException {
+        send(writes, repeated, (_, _) -> {});
+    }
+
+    /** The same, and it shows the listener each write that succeeds, with its answer. */
+    void send(List<W> writes, boolean repeated, BiConsumer<W, BulkAnswer.Item> onTaken)
+            throws IOException, InterruptedException {
         Instant deadline = Instant.now().plus(PATIENCE);
         boolean doubt = repeated;
         if (repeated) doubled.add(writes.size());
@@ -51,6 +58,7 @@ final class PatientBulks<W> {
             List<W> again = new ArrayList<>();
             for (int i = 0; i < items.size(); i++) {
                 BulkAnswer.Item item = items.get(i);
+                if (item.error() == null) onTaken.accept(left.get(i), item);
                 if (item.error() == null || (doubt && item.status() == 404)) continue;
                 if (!Reply.mayPass(item.status()) || !patient) throw new IOException("a write failed: " + item.error());
                 doubt |= noteDoubt(item.status(), 1);

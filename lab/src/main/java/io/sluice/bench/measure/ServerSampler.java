@@ -59,6 +59,11 @@ public final class ServerSampler {
         return growth.getOrDefault(CPU_MILLIS + role, 0L);
     }
 
+    /** The store's {@code requests} or {@code bytes_up}, in some {@link #growth}. */
+    public static long ofStore(Map<String, Long> growth, String total) {
+        return growth.getOrDefault(BLOB + total, 0L);
+    }
+
     private void readCpu(Map<String, Long> growth) {
         readProcess("generator", ProcessHandle.current(), growth);
         if (cluster != null) {

@@ -23,7 +23,7 @@ public final class Zipf {
     }
 
     /** The distribution in which the first {@code top} ranks have the given share. */
-    static Zipf withTopShare(int size, double offset, double top, double share) {
+    public static Zipf withTopShare(int size, double offset, double top, double share) {
         double lower = 0;
         double upper = 3;
         for (int i = 0; i < 40; i++) {
