@@ -42,6 +42,14 @@ public final class JsonMembers {
         return true;
     }
 
+    /** The same in an array, for which this was made at its opening bracket. */
+    boolean nextElement() {
+        if (skipSeparators() == ']') return false;
+        valueStart = at;
+        skipValue();
+        return true;
+    }
+
     /** Just after the name's opening quote. */
     public int nameStart() {
         return nameStart;
@@ -87,7 +95,7 @@ public final class JsonMembers {
             if (b == '"') skipRestOfString();
             else if (b == '{' || b == '[') depth++;
             else if (b == '}' || b == ']') depth--;
-        } while (depth > 0 || !(isSeparator(text[at]) || text[at] == '}'));
+        } while (depth > 0 || !(isSeparator(text[at]) || text[at] == '}' || text[at] == ']'));
     }
 
     private void skipRestOfString() {

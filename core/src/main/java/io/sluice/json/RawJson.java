@@ -27,7 +27,11 @@ public final class RawJson {
     private final int start;
     private final int end;
 
-    private RawJson(byte[] bytes, int start, int end) {
+    /** If so, it is taken apart without parsing, which is several times quicker. */
+    private final boolean knownValid;
+
+    private RawJson(byte[] bytes, int start, int end, boolean knownValid) {
+        this.knownValid = knownValid;
         this.bytes = bytes;
         this.start = start;
         this.end = end;
@@ -51,7 +55,13 @@ public final class RawJson {
         int end = to;
         while (start < end && isSpace(bytes[start])) start++;
         while (start < end && isSpace(bytes[end - 1])) end--;
-        return new RawJson(bytes, start, end);
+        return new RawJson(bytes, start, end, false);
+    }
+
+    /** For what has been parsed before, such as a stored source. */
+    public static RawJson ofValid(byte[] bytes) {
+        RawJson trimmed = of(bytes);
+        return new RawJson(bytes, trimmed.start, trimmed.end, true);
     }
 
     public static RawJson object(Map<String, RawJson> members) {
@@ -91,7 +101,12 @@ public final class RawJson {
     public Map<String, RawJson> members(ObjectMapper limits) {
         if (!isObject()) throw SluiceException.parsing("expected a JSON object");
         Map<String, RawJson> members = new LinkedHashMap<>();
-        split(limits, members::put);
+        if (knownValid) {
+            for (JsonMembers each = new JsonMembers(bytes, start); each.next(); )
+                members.put(each.name(), partAt(each));
+        } else {
+            split(limits, members::put);
+        }
         return members;
     }
 
@@ -116,7 +131,7 @@ public final class RawJson {
                 copied = from;
             }
             lastEnd = member.valueEnd();
-            RawJson value = replace.apply(name, new RawJson(bytes, from, lastEnd));
+            RawJson value = replace.apply(name, partAt(member));
             if (value != null) {
                 out.write(bytes, copied, from - copied);
                 out.write(value.bytes, value.start, value.length());
@@ -146,9 +161,20 @@ public final class RawJson {
 
     private static void writeName(String name, ByteArrayOutputStream out) {
         out.write('"');
-        out.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(name));
+        out.writeBytes(
+                isPlain(name)
+                        ? name.getBytes(StandardCharsets.US_ASCII)
+                        : JsonStringEncoder.getInstance().quoteAsUTF8(name));
         out.write('"');
         out.write(':');
+    }
+
+    private static boolean isPlain(String name) {
+        for (int i = 0; i < name.length(); i++) {
+            char next = name.charAt(i);
+            if (next < ' ' || next > '~' || next == '"' || next == '\\') return false;
+        }
+        return true;
     }
 
     public List<RawJson> elements() {
@@ -158,12 +184,23 @@ public final class RawJson {
     public List<RawJson> elements(ObjectMapper limits) {
         if (!isArray()) throw SluiceException.parsing("expected a JSON array");
         List<RawJson> elements = new ArrayList<>();
-        split(limits, (_, value) -> elements.add(value));
+        if (knownValid) {
+            for (JsonMembers each = new JsonMembers(bytes, start); each.nextElement(); ) elements.add(partAt(each));
+        } else {
+            split(limits, (_, value) -> elements.add(value));
+        }
         return elements;
     }
 
     /** Whether two arrays are as long, and each pair of elements passes the test. It holds one pair at a time. */
     boolean elementsMatch(RawJson other, BiPredicate<RawJson, RawJson> test) {
+        if (knownValid && other.knownValid) {
+            JsonMembers others = new JsonMembers(other.bytes, other.start);
+            for (JsonMembers own = new JsonMembers(bytes, start); own.nextElement(); ) {
+                if (!others.nextElement() || !test.test(partAt(own), other.partAt(others))) return false;
+            }
+            return !others.nextElement();
+        }
         try (JsonParser own = Json.MAPPER.createParser(bytes, start, length());
                 JsonParser others = Json.MAPPER.createParser(other.bytes, other.start, other.length())) {
             own.nextToken();
@@ -211,7 +248,15 @@ public final class RawJson {
     private RawJson partAt(JsonParser parser) throws IOException {
         int from = start + (int) parser.currentTokenLocation().getByteOffset();
         parser.skipChildren().finishToken();
-        return new RawJson(bytes, from, start + (int) parser.currentLocation().getByteOffset());
+        return new RawJson(
+                bytes,
+                from,
+                start + (int) parser.currentLocation().getByteOffset(),
+                parser.getCodec().equals(Json.MAPPER));
+    }
+
+    private RawJson partAt(JsonMembers member) {
+        return new RawJson(bytes, member.valueStart(), member.valueEnd(), true);
     }
 
     private static boolean isSpace(byte b) {
@@ -231,7 +276,7 @@ public final class RawJson {
 
         RawJson end(char close) {
             write(close);
-            return new RawJson(buf, 0, count);
+            return new RawJson(buf, 0, count, false);
         }
     }
 }

@@ -40,20 +40,20 @@ public final class SourceEdits {
         this.compacts = compacts;
     }
 
-    /** Each source is given as its members. Null if they differ in any other way, bar order and white space. */
+    /** Each source is given as its members, which are valid JSON. Null if they differ in any other way, bar order and white space. */
     public static @Nullable List<Edit> between(
             Map<String, RawJson> old, Map<String, RawJson> next, Schema schema, boolean compacts) {
         SourceEdits pass = new SourceEdits(schema, compacts);
         return pass.compare(schema.root(), old, next) ? pass.edits : null;
     }
 
-    /** Null unless a partial update has some changes, and each gives a top-level field a value that can be amended. */
+    /** Null unless a partial update, which is valid JSON, has some changes, and each gives a top-level field a value that can be amended. */
     public static @Nullable List<Edit> ofTopLevel(byte[] changes, Schema schema) {
         if (changes.length > MAX_CHANGES_BYTES) return null;
         SourceEdits pass = new SourceEdits(schema, true);
         try {
             for (Map.Entry<String, RawJson> change :
-                    RawJson.of(changes).members().entrySet()) {
+                    RawJson.ofValid(changes).members().entrySet()) {
                 if (!(schema.root().children().get(change.getKey()) instanceof MappedField field
                         && pass.edit(field, change.getValue()))) return null;
             }
@@ -93,7 +93,7 @@ public final class SourceEdits {
         if (child != Edit.OF_THE_ROOT || !new MappedObject.Nesting(false, false).equals(object.nesting())) return false;
         if (was.isArray() != is.isArray()) return false;
         List<RawJson> old = was.isArray() ? was.elements() : List.of(was);
-        List<RawJson> next = is.isArray() ? is.elements() : List.of(is);
+        List<RawJson> next = is.isArray() ? RawJson.ofValid(is.toBytes()).elements() : List.of(is);
         if (old.size() != next.size()) return false;
         for (child = 0; child < old.size(); child++) {
             RawJson before = old.get(child);

@@ -109,7 +109,8 @@ final class OfferCatalog {
 
     String changeBulk(List<Change> changes) {
         StringBuilder body = new StringBuilder();
-        for (Change change : changes) body.append("{\"update\":" + address(change.listing) + "}\n" + bodyOf(change) + "\n");
+        for (Change change : changes)
+            body.append("{\"update\":" + address(change.listing) + "}\n" + bodyOf(change) + "\n");
         return body.toString();
     }
 
@@ -139,7 +140,8 @@ final class OfferCatalog {
         for (int offer = 0; offer < values.length / VALUES; offer++) {
             list.add("{\"sku\":\"" + sku(listing, offer) + "\",\"size\":\"" + SIZES.get(offer % SIZES.size())
                     + "\",\"color\":\"" + COLORS.get((listing + offer / SIZES.size()) % COLORS.size())
-                    + "\",\"price\":" + values[offer * VALUES] / 100.0 + ",\"stock\":" + values[offer * VALUES + 1] + "}");
+                    + "\",\"price\":" + values[offer * VALUES] / 100.0 + ",\"stock\":" + values[offer * VALUES + 1]
+                    + "}");
         }
         return list.toString();
     }

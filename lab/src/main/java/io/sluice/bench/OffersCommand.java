@@ -1,6 +1,5 @@
 package io.sluice.bench;
 
-import io.sluice.http.Vertxes;
 import static io.sluice.option.Arguments.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +12,7 @@ import io.sluice.bench.shop.ShopOptions;
 import io.sluice.bench.traffic.Seeds;
 import io.sluice.client.Client;
 import io.sluice.client.Request;
+import io.sluice.http.Vertxes;
 import io.sluice.json.Json;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -36,7 +36,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "offers",
-        description = "Changes the price or stock of single nested offers at full speed, and checks the index against a model.",
+        description =
+                "Changes the price or stock of single nested offers at full speed, and checks the index against a model.",
         sortOptions = false)
 final class OffersCommand implements Callable<Integer> {
     private static final int BULK_SIZE = 1_000;
@@ -74,7 +75,10 @@ final class OffersCommand implements Callable<Integer> {
     @Option(names = "--senders", description = "Bulks of 1,000 changes in flight.")
     private int senders = 12;
 
-    @Option(names = "--merge-wait", defaultValue = "15s", description = "A load has ended once no merge has run for this long.")
+    @Option(
+            names = "--merge-wait",
+            defaultValue = "15s",
+            description = "A load has ended once no merge has run for this long.")
     private Duration mergeWait = Duration.ZERO;
 
     @Option(names = "--warm-up", defaultValue = "20s", description = "Changes before each measured stretch.")
@@ -131,7 +135,10 @@ final class OffersCommand implements Callable<Integer> {
         ShopOptions shop = new ShopOptions();
         shop.shards = shards;
         ObjectNode definition = shop.definition();
-        definition.withObjectProperty("settings").put("number_of_replicas", replicas).put("refresh_interval", "1s");
+        definition
+                .withObjectProperty("settings")
+                .put("number_of_replicas", replicas)
+                .put("refresh_interval", "1s");
         definition.withObject("/mappings/properties").set("offers", Json.MAPPER.readTree(OfferCatalog.MAPPING));
         BenchIndex.requireNodes(index.client(), replicas);
         index.create(definition, new ShopIndex.Making("offers", seed, items, shards, -1, -1, 0));
@@ -150,9 +157,12 @@ final class OffersCommand implements Callable<Integer> {
                 long sent = 0;
                 for (; sent == 0 || System.nanoTime() - start < length.toNanos(); sent += BULK_SIZE) {
                     bulks.send(
-                            Stream.generate(() -> catalog.drawChange(way, random)).limit(BULK_SIZE).toList(),
+                            Stream.generate(() -> catalog.drawChange(way, random))
+                                    .limit(BULK_SIZE)
+                                    .toList(),
                             false,
-                            (change, item) -> catalog.onAcknowledged(change, Objects.requireNonNull(item.sequenceNumber())));
+                            (change, item) ->
+                                    catalog.onAcknowledged(change, Objects.requireNonNull(item.sequenceNumber())));
                 }
                 return sent;
             });
@@ -210,8 +220,13 @@ final class OffersCommand implements Callable<Integer> {
     private void checkSources(OfferCatalog catalog, Client client, List<String> mistakes)
             throws IOException, InterruptedException {
         RandomGenerator random = Seeds.random(seed, ++streams);
-        List<Integer> listings = Stream.generate(() -> catalog.drawListing(random)).limit(LISTINGS_READ_BACK).toList();
-        JsonNode docs = post(client, "/_mget", "{\"docs\":" + listings.stream().map(catalog::address).toList() + "}")
+        List<Integer> listings = Stream.generate(() -> catalog.drawListing(random))
+                .limit(LISTINGS_READ_BACK)
+                .toList();
+        JsonNode docs = post(
+                        client,
+                        "/_mget",
+                        "{\"docs\":" + listings.stream().map(catalog::address).toList() + "}")
                 .path("docs");
         for (int i = 0; i < listings.size(); i++) {
             if (!docs.path(i).path("_source").equals(Json.MAPPER.readTree(catalog.source(listings.get(i)))))

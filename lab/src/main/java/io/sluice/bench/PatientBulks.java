@@ -1,6 +1,5 @@
 package io.sluice.bench;
 
-import java.util.function.BiConsumer;
 import io.sluice.client.BulkAnswer;
 import io.sluice.client.Client;
 import io.sluice.client.Reply;
@@ -11,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Sends bulks until every operation is taken. Each must be safe to repeat. Any thread may call it. */

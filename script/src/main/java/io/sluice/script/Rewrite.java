@@ -24,12 +24,13 @@ public record Rewrite(Map<String, @Nullable Object> ctx, Map<String, RawJson> be
      * Runs the script. It changes nothing but what it returns, and the same clock and seed give the same result.
      *
      * @param ctx has {@code op} and the metadata that the script may read, such as {@code _id}. It becomes the result's
+     * @param source known to be valid JSON
      */
     public static Rewrite of(Script script, Map<String, @Nullable Object> ctx, byte[] source, Run run, long seed) {
         Runner runner = new Runner(script.compile(Purpose.WRITE), run);
         run.params = JsonValues.params(script, false);
         run.ctx = ctx;
-        SourceMap given = runner.within(() -> new SourceMap(RawJson.of(source), run));
+        SourceMap given = runner.within(() -> new SourceMap(RawJson.ofValid(source), run));
         ctx.put("_source", given);
         ctx.put("_now", run.nowMillis());
         return runner.value(seed, _ -> {

@@ -26,7 +26,7 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
         boolean returnSource();
     }
 
-    /** Merges {@code changes} into the document. */
+    /** Merges {@code changes}, which must be a valid JSON object, into the document. */
     public record Update(byte[] changes, byte @Nullable [] upsert, boolean detectNoop, boolean returnSource)
             implements Change {}
 

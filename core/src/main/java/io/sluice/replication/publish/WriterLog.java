@@ -1,9 +1,9 @@
 package io.sluice.replication.publish;
 
-import io.sluice.blob.RequestBudget;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Hedging;
+import io.sluice.blob.RequestBudget;
 import io.sluice.blob.Requests;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Keys;

@@ -1,6 +1,5 @@
 package io.sluice.index.codec;
 
-import org.apache.lucene.codecs.PointsFormat;
 import io.sluice.index.codec.postings.SizedPostingsFormat;
 import io.sluice.index.codec.stored.PackedFieldsFormat;
 import io.sluice.vector.format.VectorFormat;
@@ -12,6 +11,7 @@ import org.apache.lucene.codecs.FieldInfosFormat;
 import org.apache.lucene.codecs.FilterCodec;
 import org.apache.lucene.codecs.KnnVectorsFormat;
 import org.apache.lucene.codecs.NormsFormat;
+import org.apache.lucene.codecs.PointsFormat;
 import org.apache.lucene.codecs.PostingsFormat;
 import org.apache.lucene.codecs.SegmentInfoFormat;
 import org.apache.lucene.codecs.StoredFieldsFormat;
@@ -26,7 +26,8 @@ public final class SluiceCodec extends FilterCodec {
     private final KnnVectorsFormat vectors;
     private final FieldInfosFormat fields = new SharedFieldInfos(delegate.fieldInfosFormat());
     private final CompoundFormat compound = new OneFileFormat();
-    private final DocValuesFormat docValues = PresortedFormats.of(EarlierSegments.withParents(delegate.docValuesFormat()));
+    private final DocValuesFormat docValues =
+            PresortedFormats.of(EarlierSegments.withParents(delegate.docValuesFormat()));
     private final PointsFormat points = PresortedFormats.of(delegate.pointsFormat());
     private final NormsFormat norms = new PassingNorms(delegate.normsFormat());
     private final PostingsFormat postings = new SizedPostingsFormat(delegate.postingsFormat());

@@ -2,7 +2,9 @@ package io.sluice.index.document;
 
 import io.sluice.json.RawJson;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,12 +108,12 @@ public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> e
 
     /** An update replaces a list whole, so nothing in it loses its white space. */
     private static RawJson editedList(RawJson list, String prefix, List<Edit> edits) {
+        Map<Integer, List<Edit>> byPlace = HashMap.newHashMap(edits.size());
+        for (Edit edit : edits)
+            byPlace.computeIfAbsent(edit.child, _ -> new ArrayList<>(2)).add(edit.compacting(false));
         return list.withElements((old, place) -> {
-            List<Edit> own = new ArrayList<>(0);
-            for (Edit edit : edits) {
-                if (edit.child == place) own.add(edit.compacting(false));
-            }
-            return own.isEmpty() ? null : edited(old, prefix, own);
+            List<Edit> own = byPlace.get(place);
+            return own == null ? null : edited(old, prefix, own);
         });
     }
 }

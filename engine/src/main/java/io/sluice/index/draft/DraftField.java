@@ -124,14 +124,19 @@ final class DraftField {
     }
 
     long heapBytes() {
-        return terms.heapBytes() + postings.heapBytes() + docValues.heapBytes() + points.heapBytes() + norms.heapBytes();
+        return terms.heapBytes()
+                + postings.heapBytes()
+                + docValues.heapBytes()
+                + points.heapBytes()
+                + norms.heapBytes();
     }
 
     /** It throws for whatever Lucene might refuse. */
     void add(int doc, IndexableField value, int parts, Analyzer analyzer) throws IOException {
         int term = -1;
         if ((parts & POSTINGS) != 0 && value.invertableType() == InvertableType.BINARY) {
-            require(info.getIndexOptions() == IndexOptions.DOCS && !value.fieldType().tokenized());
+            require(info.getIndexOptions() == IndexOptions.DOCS
+                    && !value.fieldType().tokenized());
             term = terms.numberOf(value.binaryValue());
             postings.add(doc, term);
         } else if ((parts & POSTINGS) != 0) {

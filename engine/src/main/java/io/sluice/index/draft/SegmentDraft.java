@@ -12,7 +12,6 @@ import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +128,8 @@ public final class SegmentDraft {
         int next = firstTarget;
         for (IndexableField value : document) {
             DraftField field = targets.get(next);
-            if ((parts[next] & DraftField.STORED) != 0) stored.add(doc, field.info, value.storedValue().getBinaryValue());
+            if ((parts[next] & DraftField.STORED) != 0)
+                stored.add(doc, field.info, value.storedValue().getBinaryValue());
             long before = field.heapBytes();
             try {
                 field.add(doc, value, parts[next++], analyzer);

@@ -1,6 +1,5 @@
 package io.sluice.index.writer;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.draft.SegmentDraft;
 import java.io.IOException;
@@ -21,6 +20,7 @@ import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.util.IORunnable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The documents of a load that wait in {@link SegmentDraft}s. Lucene hears of them, and of what they replace, only at the next flush.
@@ -79,7 +79,8 @@ final class Drafts {
             heapBytes.add(draft.heapBytes() - before);
             generation.idle.addFirst(draft);
             if (number == SegmentDraft.NOT_TAKEN) return false;
-            if (!knownNew || generation.rewritten.containsKey(id)) generation.rewritten.put(id, new Latest(draft, number));
+            if (!knownNew || generation.rewritten.containsKey(id))
+                generation.rewritten.put(id, new Latest(draft, number));
             if (!generation.hasDocuments) generation.hasDocuments = true;
             return true;
         } finally {

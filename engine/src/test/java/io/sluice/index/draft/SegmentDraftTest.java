@@ -7,12 +7,12 @@ import io.sluice.index.codec.SluiceCodec;
 import io.sluice.index.document.MetadataFields;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.BitSet;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -84,8 +84,8 @@ final class SegmentDraftTest {
     @MethodSource("seeds")
     void aDraftBecomesLucenesOwnSegment(long seed) throws IOException {
         Random random = new Random(seed);
-        SegmentDraft draft = draftAfter(
-                Stream.generate(() -> root(random)).limit(200).toList());
+        SegmentDraft draft =
+                draftAfter(Stream.generate(() -> root(random)).limit(200).toList());
         try (IndexWriter plain = writer();
                 IndexWriter drafted = writer()) {
             BitSet dropped = new BitSet();
@@ -109,7 +109,8 @@ final class SegmentDraftTest {
             Map<String, List<String>> expected = contentOf(plain);
             Map<String, List<String>> actual = contentOf(drafted);
             assertThat(actual.keySet()).isEqualTo(expected.keySet());
-            expected.forEach((part, lines) -> assertThat(actual.get(part)).as(part).isEqualTo(lines));
+            expected.forEach(
+                    (part, lines) -> assertThat(actual.get(part)).as(part).isEqualTo(lines));
         }
     }
 
@@ -152,8 +153,11 @@ final class SegmentDraftTest {
                 text("distinct", "a word", IndexOptions.DOCS, true));
         SegmentDraft draft = draftAfter(List.of(unusual));
         for (IndexableField field : unusual)
-            assertThat(draft.add("id", List.of(List.of(field)))).as(field.name()).isEqualTo(SegmentDraft.NOT_TAKEN);
-        assertThat(draft.add("id", List.of(List.of(new StringField("new", "n", NO))))).isEqualTo(SegmentDraft.NOT_TAKEN);
+            assertThat(draft.add("id", List.of(List.of(field))))
+                    .as(field.name())
+                    .isEqualTo(SegmentDraft.NOT_TAKEN);
+        assertThat(draft.add("id", List.of(List.of(new StringField("new", "n", NO)))))
+                .isEqualTo(SegmentDraft.NOT_TAKEN);
     }
 
     private IndexWriter writer() throws IOException {

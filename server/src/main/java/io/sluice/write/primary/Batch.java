@@ -82,7 +82,7 @@ final class Batch {
      *
      * @return the writes to take through the catalog before the batch can be applied, by position; none if no field is new
      */
-    Map<Integer, Mappings.Need> prepare(long term) throws IOException {
+    Map<Integer, Mappings.Need> prepare(long term, int deciders) throws IOException {
         Set<String> ids = new HashSet<>();
         int[] firsts = IntStream.range(0, prepared.length)
                 .filter(i -> !failed.containsKey(i) && ids.add(operations.get(i).id()))
@@ -92,8 +92,9 @@ final class Batch {
                 .helpers()
                 .forEach(
                         firsts.length,
-                        Math.min(threads, firsts.length / IndexedAhead.DOCUMENTS_FOR_A_THREAD),
+                        Math.min(deciders, firsts.length / IndexedAhead.DOCUMENTS_FOR_A_THREAD),
                         piece -> prepared[firsts[piece]] = decide(operations.get(firsts[piece])));
+        documents.pace().onRead(loadedBytes.get());
         Map<Integer, Mappings.Need> needs = new LinkedHashMap<>();
         for (int i = 0; i < prepared.length && !endsBatch(prepared[i]); i++) {
             Decision decision = prepared[i] != null ? prepared[i] : newFieldsOf(operations.get(i));

@@ -115,7 +115,7 @@ record Decider(
         if (Arrays.equals(old, source)) return List.of();
         try {
             List<Edit> edits = SourceEdits.between(
-                    RawJson.of(old).members(), RawJson.of(source).members(), schema, false);
+                    RawJson.ofValid(old).members(), RawJson.of(source).members(), schema, false);
             return edits != null && Arrays.equals(Amendment.edited(old, edits), source) ? edits : null;
         } catch (SluiceException malformed) {
             // Indexing it gives the error that clients expect.
@@ -132,9 +132,9 @@ record Decider(
         }
         if (!operation.condition().allows(current))
             return new Decision.Answer(operation.condition().conflictWith(current));
-        Map<String, RawJson> members = RawJson.of(old).members();
+        Map<String, RawJson> members = RawJson.ofValid(old).members();
         Map<String, RawJson> merged = new LinkedHashMap<>(members);
-        PartialUpdate.Change change = PartialUpdate.mergeInto(merged, RawJson.of(update.changes()));
+        PartialUpdate.Change change = PartialUpdate.mergeInto(merged, RawJson.ofValid(update.changes()));
         if (change != PartialUpdate.Change.MEANING && update.detectNoop()) {
             return new Decision.Answer(
                     new Outcome.Written(Result.NOOP, current.revision(), update.returnSource() ? old : null));

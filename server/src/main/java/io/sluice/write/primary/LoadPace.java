@@ -25,7 +25,15 @@ final class LoadPace {
     /** Since the last period with less than {@link #FILLING_BYTES}. */
     private final AtomicLong documentsInARow = new AtomicLong();
 
+    /** The sources that updates have had to read. Deciding those takes threads too, but makes no segments. */
+    private final AtomicLong readThisPeriod = new AtomicLong();
+
     private volatile long lastPeriod;
+    private volatile long readLastPeriod;
+
+    void onRead(long sourceBytes) {
+        readThisPeriod.addAndGet(sourceBytes);
+    }
 
     void onIndexed(int sourceBytes) {
         thisPeriod.addAndGet(BYTES_FOR_A_DOCUMENT + sourceBytes);
@@ -33,12 +41,21 @@ final class LoadPace {
     }
 
     void tick() {
+        readLastPeriod = readThisPeriod.getAndSet(0);
         lastPeriod = thisPeriod.getAndSet(0);
         if (lastPeriod < FILLING_BYTES) documentsInARow.set(0);
     }
 
     int threads() {
-        return (int) Math.min(Short.MAX_VALUE, 1 + recentBytes() / BYTES_FOR_A_THREAD);
+        return threadsFor(recentBytes());
+    }
+
+    int deciders() {
+        return threadsFor(recentBytes() + Math.max(readThisPeriod.get(), readLastPeriod));
+    }
+
+    private static int threadsFor(long bytes) {
+        return (int) Math.min(Short.MAX_VALUE, 1 + bytes / BYTES_FOR_A_THREAD);
     }
 
     /** A load slows searches, so a slow one counts only while it has brought most of the shard. */

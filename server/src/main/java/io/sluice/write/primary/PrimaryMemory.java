@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,12 +37,23 @@ final class PrimaryMemory {
         amended.set(amendedBytes());
     }
 
-    /** How many threads may work on a batch. Shards that want more than one share the cores. */
+    /** How many threads may index a batch. */
     int threadsFor(ShardDocuments documents) {
-        int wanted = documents.pace().threads();
+        return shareOf(documents, LoadPace::threads);
+    }
+
+    /** How many may decide its writes. */
+    int decidersFor(ShardDocuments documents) {
+        return shareOf(documents, LoadPace::deciders);
+    }
+
+    /** Shards that want more than one thread share the cores. */
+    private int shareOf(ShardDocuments documents, ToIntFunction<LoadPace> wish) {
+        int wanted = wish.applyAsInt(documents.pace());
         if (wanted == 1) return 1;
-        long rivals =
-                shards.stream().filter(shard -> shard.pace().threads() > 1).count();
+        long rivals = shards.stream()
+                .filter(shard -> wish.applyAsInt(shard.pace()) > 1)
+                .count();
         return Math.clamp(documents.helpers().size() / Math.max(1, rivals), 1, wanted);
     }
 

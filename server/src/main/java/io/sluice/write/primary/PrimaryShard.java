@@ -284,7 +284,8 @@ final class PrimaryShard implements Primary {
 
     private Turn prepareAndApply(Batch batch, ShardRequest.Writes request, boolean inDoubt, Definition.Id definition)
             throws IOException {
-        Map<Integer, Mappings.Need> additions = batch.prepare(term);
+        Map<Integer, Mappings.Need> additions =
+                batch.prepare(term, host.memory().decidersFor(documents));
         if (!additions.isEmpty()) return new Turn.NeedsMapping(additions);
         lock.lock();
         try {

@@ -61,7 +61,9 @@ public final class SizedPostingsFormat extends PostingsFormat {
 
             @Override
             public void merge(MergeState merge, NormsProducer norms) throws IOException {
-                write(Presorted.isAlone(merge.fieldsProducers) ? merge.fieldsProducers[0] : MergedFields.of(merge), norms);
+                write(
+                        Presorted.isAlone(merge.fieldsProducers) ? merge.fieldsProducers[0] : MergedFields.of(merge),
+                        norms);
             }
 
             @Override
