@@ -15,8 +15,6 @@ final class DraftTerms {
     /** A round of sorting packs this many bytes of a term, their count and its number in a long. */
     private static final int BYTES_A_ROUND = 5;
 
-    private static final int COUNT_BITS = 3;
-
     /** Its slots in a table that is a quarter full, and its start. */
     private static final int BYTES_FOR_A_TERM = 56;
 
