@@ -185,7 +185,7 @@ final class SegmentDraftTest {
         List<IndexableField> fields = fields(random);
         if (random.nextInt(4) > 0) fields.add(new SortedDocValuesField(MetadataFields.ORDER_KEY, term(random, 2)));
         if (random.nextInt(4) > 0)
-            fields.add(new NumericDocValuesField(MetadataFields.ROUTING, random.nextInt(8) * (1 << 29)));
+            fields.add(new NumericDocValuesField(MetadataFields.ROUTING, random.nextLong(-4, 4) << 29));
         fields.add(new StoredField("header", term(random, 9)));
         fields.add(new StoredField(MetadataFields.SOURCE, new BytesRef("{\"n\":" + random.nextInt() + "}")));
         return fields;
