@@ -169,7 +169,8 @@ final class Mappings {
                         return current;
                     }
                     Schema schema = extend(schemas.of(index), needs, dependents, outcome);
-                    return outcome.added().isEmpty() ? current : current.with(index.withMappings(schema.mappings()));
+                    if (outcome.added().isEmpty()) return current;
+                    return new PassedMappings(schemas).guessed(current, current.with(index.withMappings(schema.mappings())), indexUuid);
                 })
                 .thenApply(_ -> outcome);
     }

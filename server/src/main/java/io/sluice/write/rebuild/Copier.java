@@ -178,13 +178,15 @@ final class Copier {
     }
 
     private List<ShardRequest.Writes> stepsOf(Collection<Operation> operations, Addressing addressing) {
+        // The fields that the source has gained for these documents are in the target's latest mapping.
+        long mappingVersion = Objects.requireNonNullElse(means.catalog().current().byUuid(target.uuid()), target).mappingVersion();
         List<ShardRequest.Writes> steps = new ArrayList<>();
         for (Iterator<Operation> rest = operations.iterator(); rest.hasNext(); ) {
             List<Operation> step = new ArrayList<>();
             for (long bytes = 0;
                     bytes < STEP_BYTES && rest.hasNext();
                     bytes += step.getLast().costBytes()) step.add(rest.next());
-            steps.add(new ShardRequest.Writes(BatchStamp.NONE, target.mappingVersion(), addressing, step));
+            steps.add(new ShardRequest.Writes(BatchStamp.NONE, mappingVersion, addressing, step));
         }
         return steps;
     }

@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import io.sluice.write.primary.PassedMappings;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -183,12 +184,13 @@ public final class IndexEndpoints {
                             .map(name -> IndexResolver.forWrite(catalog, name).index())
                             .toList()
                     : expression.indices(catalog);
-            return CatalogEditor.changeEach(catalog, indices, index -> {
+            Catalog changed = CatalogEditor.changeEach(catalog, indices, index -> {
                 ObjectNode merged = schemas.of(CatalogEditor.changeable(index))
                         .merge(addition)
                         .mappings();
                 return merged.equals(index.mappings()) ? index : index.withMappings(merged);
             });
+            return new PassedMappings(schemas).declared(catalog, changed);
         });
     }
 

@@ -92,7 +92,7 @@ public record RebuildOrder(
         return new Blueprint(asked.settings().with(Setting.SHARDS, "1"), asked.mappings(), asked.aliases());
     }
 
-    /** What is not asked for is as in the source: each setting, each part of the analysis as a whole, and the mapping as a whole. */
+    /** What is not asked for is as in the source: each setting, each part of the analysis as a whole, and each field, unless the body has a mapping. */
     private Blueprint over(IndexMetadata from, Blueprint asked) {
         SortedMap<String, JsonNode> values =
                 new TreeMap<>(IndexSettings.of(from).values());
@@ -103,9 +103,8 @@ public record RebuildOrder(
                 .removeIf(name ->
                         replaced.contains(unitOf(name)) || (kind == Kind.REBUILD && name.startsWith("blocks.")));
         values.putAll(asked.settings().values());
-        boolean hasMapping = body.has("mappings") || !asked.mappings().isEmpty();
         return new Blueprint(
-                new IndexSettings(values), hasMapping ? asked.mappings() : from.mappings(), asked.aliases());
+                new IndexSettings(values), body.has("mappings") ? asked.mappings() : MappingLayers.overlay(from.mappings(), asked.mappings()), asked.aliases());
     }
 
     /** Settings of one unit make sense only together. */
