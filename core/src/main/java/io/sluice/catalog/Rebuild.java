@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import io.sluice.error.SluiceException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 
@@ -47,6 +48,14 @@ public record Rebuild(
     public static Catalog released(Catalog catalog, long job) {
         Rebuild rebuild = catalog.rebuild(job);
         return rebuild != null && rebuild.stage == Stage.HOLDING ? catalog.with(rebuild.at(Stage.BUILDING)) : catalog;
+    }
+
+    public static SluiceException takesNoWrites(IndexMetadata target) {
+        return new SluiceException(
+                403,
+                "cluster_block_exception",
+                "index [" + target.name()
+                        + "] is being built from another, and takes no writes before the switch. Write to its source");
     }
 
     static Rebuild readFrom(Decoder in) {

@@ -1,5 +1,7 @@
 package io.sluice.rest;
 
+import io.sluice.catalog.Rebuild;
+import io.sluice.catalog.Catalog;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -71,6 +73,12 @@ public record IndexTarget(IndexMetadata index, List<String> aliases) {
     /** Throws a 400 if it is closed, and a 403 if a setting blocks writes. */
     public IndexTarget requireWritable() {
         return unless(index.writeRefusal());
+    }
+
+    /** The same, and a 403 for a rebuild's target. A job would otherwise learn of that only once it had written elsewhere. */
+    public IndexTarget requireWritableIn(Catalog catalog) {
+        if (catalog.rebuildInto(index.uuid()) != null) throw Rebuild.takesNoWrites(index);
+        return requireWritable();
     }
 
     private IndexTarget unless(@Nullable SluiceException refusal) {

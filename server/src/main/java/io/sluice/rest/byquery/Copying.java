@@ -55,7 +55,7 @@ final class Copying implements Treatment {
     static void requireFit(String name, Catalog catalog, List<MatchSource> sources) {
         if (!exists(name, catalog)) return;
         IndexMetadata index =
-                IndexResolver.forWrite(catalog, name).requireWritable().index();
+                IndexResolver.forWrite(catalog, name).requireWritableIn(catalog).index();
         if (sources.stream().anyMatch(source -> source.shard().indexUuid().equals(index.uuid())))
             throw SluiceException.invalid("reindex cannot write into an index its reading from [" + index.name() + "]");
     }

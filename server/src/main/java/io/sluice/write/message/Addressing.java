@@ -92,13 +92,7 @@ public record Addressing(
         for (View view : views) {
             if (!view.shows(index)) return changed(view.name());
         }
-        return rebuild == null
-                ? index.writeRefusal()
-                : new SluiceException(
-                        403,
-                        "cluster_block_exception",
-                        "index [" + index.name()
-                                + "] is being built from another, and takes no writes before the switch. Write to its source");
+        return rebuild == null ? index.writeRefusal() : Rebuild.takesNoWrites(index);
     }
 
     /** Why gets must look their name up again, or null. Since a switch, the index that an alias has left may be out of date. */

@@ -105,7 +105,7 @@ public record SnapshotEndpoints(
             throw SluiceException.illegalArgument("[metadata] may have at most " + MAX_METADATA_BYTES + " bytes");
         boolean waits = request.flag("wait_for_completion", false);
         IndexExpression indices = SnapshotBodies.indices(body);
-        Snapshots.Taking taking = snapshots.take(name, indices::indices, metadata.toString());
+        Snapshots.Taking taking = snapshots.take(name, catalog -> wholeAmong(indices, catalog), metadata.toString());
         if (!waits) return taking.listed().thenApply(_ -> accepted());
         return LongWait.unlessHeldUp(health, indices, "the snapshot", taking.ended())
                 .thenApply(entry -> {
@@ -115,6 +115,16 @@ public record SnapshotEndpoints(
                                 503, "snapshot_exception", "the snapshot [" + name + "] failed: " + entry.failure());
                     return RestResponse.ok(Json.object().set("snapshot", describe(entry)));
                 });
+    }
+
+    /** Half an index would be restored as if it were all. So a pattern passes over a rebuild's target, if it finds anything else. */
+    private static List<IndexMetadata> wholeAmong(IndexExpression asked, Catalog catalog) {
+        List<IndexMetadata> all = asked.indices(catalog);
+        List<IndexMetadata> whole = all.stream().filter(index -> catalog.rebuildInto(index.uuid()) == null).toList();
+        for (IndexMetadata index : all) {
+            if (whole.isEmpty() || asked.parts().contains(index.name())) BranchJob.requireWhole(index, catalog);
+        }
+        return whole;
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {
