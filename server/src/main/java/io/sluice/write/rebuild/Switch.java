@@ -32,6 +32,9 @@ public record Switch(
         Duration maxWait) {
     public static final Duration DEFAULT_MAX_WAIT = Duration.ofSeconds(1);
 
+    /** Well below the time after which a write fails. */
+    public static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
+
     private static final long POLL_MILLIS = 2;
     private static final long REFRESH_MILLIS = 5_000;
 

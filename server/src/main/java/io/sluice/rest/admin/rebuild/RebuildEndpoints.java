@@ -43,8 +43,6 @@ public final class RebuildEndpoints {
     private static final String ACTION = "indices:admin/rebuild";
     private static final long POLL_MILLIS = 100;
 
-    /** Well below the time after which a write fails. */
-    private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
 
     /** For a task to record that it has ended. Its runner may be dead. */
     private static final Duration END_PATIENCE = Duration.ofSeconds(5);
@@ -209,8 +207,8 @@ public final class RebuildEndpoints {
         boolean acceptsLoss = request.flag("accept_data_loss", false);
         Duration timeout = CatalogEditor.timeout(request);
         Duration maxWait = request.duration("max_wait", Switch.DEFAULT_MAX_WAIT);
-        if (maxWait.compareTo(Switch.DEFAULT_MAX_WAIT) < 0 || maxWait.compareTo(LONGEST_WAIT) > 0)
-            throw SluiceException.illegalArgument("[max_wait] must be from 1s to " + LONGEST_WAIT.toSeconds() + "s");
+        if (maxWait.compareTo(Switch.DEFAULT_MAX_WAIT) < 0 || maxWait.compareTo(Switch.LONGEST_WAIT) > 0)
+            throw SluiceException.illegalArgument("[max_wait] must be from 1s to " + Switch.LONGEST_WAIT.toSeconds() + "s");
         String source = request.required("index");
         String target = request.required("target");
         Catalog catalog = Failures.await(resolver.latest());

@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.rebuild;
 
+import java.time.Duration;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -46,7 +47,9 @@ final class RebuildJob {
     private final JobRun run;
     private RebuildProgress progress;
     private @Nullable String shortage;
+    private @Nullable String reportedObstacle;
     private @Nullable Moment disksChecked;
+    private Duration maxWait = Switch.DEFAULT_MAX_WAIT;
 
     RebuildJob(Feeds.Means means, IndexLifecycle lifecycle, HealthWatch health, RebuildOrder order, JobRun run) {
         this.means = means;
@@ -131,7 +134,6 @@ final class RebuildJob {
                 Failures.await(means.catalog().retire(parties.target().shardIds()));
             return;
         }
-        String before = shortage;
         if (disksChecked == null || disksChecked.ageMillis() > DISK_CHECK_MILLIS) {
             shortage = shortageIn(Failures.await(
                     health.now(IndexExpression.lenient(List.of(order.target())).andClosed())));
@@ -143,20 +145,30 @@ final class RebuildJob {
                         progress.feeds(),
                         shortage == null ? run.wishes().rate() : 0),
                 false);
-        if (!next.equals(progress) || !Objects.equals(before, shortage)) run.report(next.toSave(shortage));
+        String obstacle = obstacle(parties);
+        if (!next.equals(progress) || !Objects.equals(obstacle, reportedObstacle)) run.report(next.toSave(obstacle));
+        reportedObstacle = obstacle;
         progress = next;
         if (order.kind() != RebuildOrder.Kind.REBUILD
                 && next.feeds().stream()
-                        .allMatch(feed -> feed.following() && feed.refused().isEmpty())) {
-            Switch.Attempt attempt = new Switch(
-                            means,
-                            run.id(),
-                            (catalog, now) -> RebuildOrder.finish(catalog, now, false),
-                            false,
-                            Switch.DEFAULT_MAX_WAIT)
-                    .attempt();
-            if (attempt.result() == Switch.Result.TOO_SLOW) JobRun.sleep(SwitchRequest.REST_MILLIS);
-        }
+                        .allMatch(feed -> feed.following() && feed.refused().isEmpty())) finishResize();
+    }
+
+    /** No operator is there to raise {@code max_wait}, and a hold that is too short for this cluster would be tried for ever. */
+    private void finishResize() {
+        var change = new Switch(means, run.id(), (catalog, now) -> RebuildOrder.finish(catalog, now, false), false, maxWait);
+        if (change.attempt().result() != Switch.Result.TOO_SLOW) return;
+        maxWait = Collections.min(List.of(maxWait.multipliedBy(2), Switch.LONGEST_WAIT));
+        JobRun.sleep(SwitchRequest.REST_MILLIS);
+    }
+
+    private @Nullable String obstacle(Parties parties) {
+        if (shortage != null) return shortage;
+        if (parties.source().closed()) return "[" + order.source() + "] is closed";
+        return maxWait.equals(Switch.DEFAULT_MAX_WAIT)
+                ? null
+                : "the target did not show the last writes in time. The next try may hold writes for "
+                        + maxWait.toSeconds() + " s";
     }
 
     /** A node must keep a fifth of its disk, or if that is less, room to merge its largest copy of the target. */

@@ -1,0 +1,117 @@
+package io.sluice.rest.admin;
+
+import static io.sluice.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.launch.TestCluster;
+import io.sluice.launch.TestCluster.Response;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What else may happen while NAME-1 is rebuilt into NAME-2. Single quotes stand for double ones. */
+class DuringRebuildIT {
+    @RegisterExtension
+    static final TestCluster CLUSTER = new TestCluster("--nodes", "1");
+
+    private static final String FIELDS = "{'properties':{'price':{'type':'double'},'offers':{'type':'nested'}}}";
+
+    private static Response call(String method, String path, String body) {
+        return CLUSTER.call(method, path, body.replace('\'', '"'));
+    }
+
+    private static void create(String alias, String mapping) {
+        call("PUT", "/" + alias + "-1", "{'settings':{'number_of_replicas':0},'aliases':{'%s':{}},'mappings':%s}".formatted(alias, mapping)).ok();
+    }
+
+    private static void rebuild(String alias, String body) {
+        call("POST", "/" + alias + "-1/_rebuild/" + alias + "-2", body).ok();
+    }
+
+    private static void switchOver(String alias) {
+        call("POST", "/" + alias + "-1/_rebuild/" + alias + "-2/_switch?timeout=50s", "").ok();
+    }
+
+    private static void writePrices(String alias) {
+        call("PUT", "/" + alias + "/_doc/1", "{'price':1,'offers':[{'n':1},{'n':2}]}").ok();
+        call("PUT", "/" + alias + "/_doc/2?refresh", "{'price':1.5}").ok();
+    }
+
+    private static void assertFindsPrices(String alias) {
+        for (String query : new String[] {"{'range':{'price':{'gt':1.2}}}", "{'nested':{'path':'offers','query':{'match_all':{}}}}"})
+            assertThat(call("POST", "/" + alias + "/_count", "{'query':" + query + "}").ok().path("count").asInt()).as(query).isOne();
+    }
+
+    private static JsonNode mappingOf(String index) {
+        return CLUSTER.get("/" + index + "/_mapping").ok().findValue("mappings");
+    }
+
+    @Test
+    void theTargetGainsWhatTheSourceDoesUnlessItHasItsOwn() {
+        create("late", "{'properties':{'size':{'type':'keyword'}}}");
+        rebuild("late", "{'mappings':{'dynamic':false,'properties':{'size':{'type':'long'},'code':{'type':'text'}}}}");
+        call("PUT", "/late/_mapping", FIELDS).ok();
+        call("PUT", "/late/_mapping", "{'properties':{'size':{'type':'keyword','ignore_above':9},'code':{'type':'ip'}}}").ok();
+        writePrices("late");
+        switchOver("late");
+        assertFindsPrices("late");
+        assertThat(mappingOf("late").findValuesAsText("type")).containsExactlyInAnyOrder("long", "text", "double", "nested");
+    }
+
+    @Test
+    void aFieldKeepsTheTypeThatTheSourceGuessed() {
+        create("guessed", "{}");
+        rebuild("guessed", "{}");
+        call("POST", "/guessed/_bulk", "{'index':{'_id':1}}\n{'price':0.5}\n{'index':{'_id':1}}\n{'price':1}\n").ok();
+        switchOver("guessed");
+        assertThat(mappingOf("guessed").findValuesAsText("type")).containsExactly("float");
+    }
+
+    @Test
+    void aTemplateAddsToTheSourcesFields() {
+        create("shaped", FIELDS);
+        call("PUT", "/_index_template/shaped", "{'index_patterns':['shaped-*'],'template':{'mappings':{'properties':{'code':{'type':'ip'}}}}}").ok();
+        writePrices("shaped");
+        rebuild("shaped", "{}");
+        switchOver("shaped");
+        assertFindsPrices("shaped");
+        assertThat(mappingOf("shaped").findValuesAsText("type")).contains("ip");
+    }
+
+    @Test
+    void whatTheTargetCannotTakePartInChangesNothing() {
+        create("half", FIELDS);
+        writePrices("half");
+        rebuild("half", "{'settings':{'mapping.total_fields.limit':3}}");
+        Response tooMany = call("PUT", "/half/_mapping", "{'properties':{'code':{'type':'ip'}}}");
+        assertThat(tooMany.status()).isEqualTo(400);
+        assertThat(tooMany.body()).contains("[half-2]");
+        assertThat(mappingOf("half-1")).isEqualTo(mappingOf("half-2"));
+
+        assertThat(call("POST", "/half-*/_delete_by_query?q=*", "").status()).isEqualTo(403);
+        CLUSTER.get("/half/_doc/1").ok();
+
+        String snapshot = "/_snapshot/bucket/meanwhile?wait_for_completion=true";
+        for (String indices : new String[] {"half-1,half-2", "half-2*"})
+            assertThat(call("PUT", snapshot, "{'indices':'" + indices + "'}").body()).contains("still being filled");
+        assertThat(call("PUT", snapshot, "{'indices':'half-*'}").ok().findValue("indices")).hasToString("[\"half-1\"]");
+    }
+
+    @Test
+    void aSplitEndsThoughItsTargetCannotCatchUpWithinASecond() {
+        create("slow", FIELDS);
+        writePrices("slow");
+        CLUSTER.storeFaults("{\"latencyMs\": 800, \"methods\": [\"PUT\"], \"keyPattern\": \"/packs/\"}");
+        try {
+            String task = call("PUT", "/slow-1/_split/slow-2?wait_for_completion=false", "{'settings':{'number_of_shards':2}}")
+                    .ok().path("task").asText();
+            eventually(() -> {
+                call("POST", "/slow/_doc", "{}").ok();
+                assertThat(CLUSTER.get("/_tasks/" + task).ok().at("/response/phase").asText()).isEqualTo("switched");
+            });
+        } finally {
+            CLUSTER.storeFaults("{}");
+        }
+        assertFindsPrices("slow-2");
+    }
+}
