@@ -195,6 +195,36 @@ final class SnapshotsIT {
         eventually(() -> assertThat(CLUSTER.get(REPOSITORY + "stuck").body()).contains("FAILED", "node-2"));
     }
 
+    @Test
+    void aStuckSnapshotHoldsUpNoScheduleAndACopyOfAnIndexHasNone() {
+        CLUSTER.createIndex("items", "{}");
+        put("items", 1);
+        String uuid = CLUSTER.get("/items").ok().findValue("uuid").asText();
+        CLUSTER.createIndex("saved", "{}");
+        CLUSTER.storeFaults("{\"hold\": true, \"methods\": [\"PUT\"], \"keyPattern\": \"%s.*/segments/\"}".formatted(uuid));
+        try {
+            CLUSTER.call("PUT", REPOSITORY + "stuck", "").ok();
+            CLUSTER.call("PUT", "/saved/_settings", "{\"snapshot.interval\": \"365d\"}").ok();
+            eventually(() -> assertThat(stateOf("saved-*")).containsExactly("SUCCESS"));
+            assertThat(stateOf("stuck")).containsExactly("IN_PROGRESS");
+        } finally {
+            CLUSTER.storeFaults("{}");
+        }
+
+        String scheduled = CLUSTER.get(REPOSITORY + "saved-*").ok().findValue("snapshot").asText();
+        CLUSTER.call("PUT", "/saved/_clone/cloned?timeout=2m", "").ok();
+        restore(CLUSTER, scheduled, "{\"rename_pattern\": \".+\", \"rename_replacement\": \"renamed\"}");
+        assertThat(CLUSTER.get("/cloned,renamed/_settings").ok().findValues("interval")).isEmpty();
+        CLUSTER.call("DELETE", "/saved", "").ok();
+        restore(CLUSTER, scheduled, "");
+        assertThat(CLUSTER.get("/saved/_settings").ok().findValuesAsText("interval")).containsExactly("365d");
+        CLUSTER.call("DELETE", "/saved", "").ok();
+    }
+
+    private static List<String> stateOf(String pattern) {
+        return CLUSTER.get(REPOSITORY + pattern).ok().findValuesAsText("state");
+    }
+
     @Nested
     final class ToAnotherBucket {
         @RegisterExtension
@@ -252,7 +282,9 @@ final class SnapshotsIT {
             put("items", 25);
             CLUSTER.call("PUT", REPOSITORY + "two" + WAIT, "").ok();
             other.kill("node-1");
+            assertThat(copy().succeeded().output()).contains(": 0 objects");
             copy("two").succeeded();
+            assertThat(copy("two").succeeded().output()).contains(": 0 objects");
             other.start("node-1");
             restore(
                     other,

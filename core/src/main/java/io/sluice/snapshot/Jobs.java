@@ -29,7 +29,7 @@ final class Jobs {
     /** The reply lists the ids of the node's jobs. */
     private static final Transport.Action RUNNING = new Transport.Action("snapshot.jobs", Transport.Lane.CONTROL);
     /** A job holds up cleanup, so it must end even if a shard cannot publish or the store refuses one of its requests. */
-    private static final long LONGEST_MILLIS = 600_000;
+    static final long LONGEST_MILLIS = 600_000;
 
     private final Fibers fibers;
     private final CatalogService catalogs;

@@ -1,5 +1,6 @@
 package io.sluice.snapshot;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
@@ -26,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the snapshots that indices' settings ask for, and deletes them when their time is up. It has no state but the catalog: each
+ * Takes the snapshots that indices' settings ask for, and deletes them when their time is up. Each
  * period's snapshot has a name of its own, so any number of nodes may run this. For fibers only.
  */
 public final class SnapshotSchedule {
@@ -42,6 +43,10 @@ public final class SnapshotSchedule {
     private final CatalogService catalogs;
     private final Snapshots snapshots;
     private final long retryMillis;
+    private final CleanupBreaks breaks;
+
+    /** The names of those that are due and wait, which the log has told of. */
+    private Set<String> postponed = Set.of();
 
     /** An index's settings. The interval is 0 if it asks for none. */
     public record Timetable(long intervalMillis, long retentionMillis) {
@@ -67,6 +72,7 @@ public final class SnapshotSchedule {
         this.catalogs = catalogs;
         this.snapshots = snapshots;
         this.retryMillis = retryMillis;
+        this.breaks = new CleanupBreaks(2 * retryMillis);
     }
 
     /** It waits for no snapshot to end. */
@@ -81,25 +87,42 @@ public final class SnapshotSchedule {
                     }),
                     Fibers.FOREVER);
         Catalog catalog = catalogs.current();
-        // Cleanup waits while any job runs, so they must not follow each other without a break.
-        if (!catalog.holds().jobs().isEmpty()) return;
+        boolean onBreak = breaks.isOn(fibers.millis(), !catalog.holds().jobs().isEmpty());
+        Set<String> toldOf = postponed;
+        postponed = new HashSet<>();
         for (IndexMetadata index : catalog.indices().values()) {
-            if (index.definition().damage() == null) takeIfDue(index, catalog, now);
+            String name = dueName(index, catalog, now);
+            if (name == null) continue;
+            if (!onBreak && !isBeingTaken(index, catalog)) take(name, index, catalog, now);
+            else if (postponed.add(name) && !toldOf.contains(name))
+                LOG.warn(
+                        "the scheduled snapshot [{}] waits for {}",
+                        name,
+                        onBreak ? "cleanup, which snapshots and restores have long held up" : "the one before it");
         }
     }
 
-    private void takeIfDue(IndexMetadata index, Catalog catalog, long now) {
+    private static boolean isBeingTaken(IndexMetadata index, Catalog catalog) {
+        return catalog.holds().snapshots().stream()
+                .anyMatch(entry -> entry.state() == SnapshotEntry.State.IN_PROGRESS && entry.metadata().contains(index.uuid()));
+    }
+
+    private static @Nullable String dueName(IndexMetadata index, Catalog catalog, long now) {
+        if (index.definition().damage() != null) return null;
         Timetable timetable = Timetable.of(index.settings());
-        if (timetable.intervalMillis() == 0) return;
+        if (timetable.intervalMillis() == 0) return null;
         // A snapshot of half an index would stand for its whole interval.
-        if (catalog.rebuildInto(index.uuid()) != null) return;
+        if (catalog.rebuildInto(index.uuid()) != null) return null;
         String name = index.name() + "-" + PERIOD.format(Instant.ofEpochMilli(now - now % timetable.intervalMillis()));
-        if (catalog.holds().snapshot(name).isPresent()) return;
+        return catalog.holds().snapshot(name).isPresent() ? null : name;
+    }
+
+    private void take(String name, IndexMetadata index, Catalog catalog, long now) {
         ObjectNode metadata = Json.object();
         metadata.putObject("schedule")
                 .put("cluster_uuid", catalog.clusterUuid())
                 .put("index_uuid", index.uuid())
-                .put("expiry_time_in_millis", now + timetable.retentionMillis());
+                .put("expiry_time_in_millis", now + Timetable.of(index.settings()).retentionMillis());
         Function<Catalog, List<IndexMetadata>> choice = latest -> {
             IndexMetadata found = latest.byUuid(index.uuid());
             if (found == null) throw SluiceException.indexNotFound(index.name());

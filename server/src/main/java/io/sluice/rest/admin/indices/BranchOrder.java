@@ -31,6 +31,7 @@ record BranchOrder(
                     + ") must be the same as the number of source shards (" + shards + ")");
         IndexMetadata index = (copy.closed() ? copy.withClosed(false) : copy).withAliases(Json.object());
         return asked.filter(name -> !name.equals("index." + Setting.SHARDS))
+                .andNoSchedule(index)
                 .update(IndexSettings.reapplied(index), false);
     }
 

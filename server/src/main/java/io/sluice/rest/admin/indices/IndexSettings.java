@@ -76,6 +76,11 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
         return new IndexSettings(kept);
     }
 
+    /** For a copy under another name. Its scheduled snapshots would outlive it, and take the room of the original's. */
+    IndexSettings andNoSchedule(IndexMetadata copy) {
+        return andDefaultsFor(copy, List.of(SnapshotSchedule.INTERVAL));
+    }
+
     /** Requests the default for each setting that matches a pattern, unless this gives it a value. */
     IndexSettings andDefaultsFor(IndexMetadata index, List<String> patterns) {
         SortedMap<String, JsonNode> next = new TreeMap<>(values);
