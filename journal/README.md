@@ -202,6 +202,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Jobs by query
 
+- [A split never ended on a slow cluster that took writes](bugs/split-never-ends.md)
 - [`_delete_by_query` answers 409 after it has deleted documents](bugs/delete-by-query-409.md)
 - [A `_delete_by_query` that was held up deleted documents written since it began](bugs/delete-by-query-chose-late.md)
 - [`_delete_by_query` deleted 13 documents where a search showed 5](bugs/delete-by-query-drops-boost.md)
@@ -287,6 +288,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Snapshots and restores
 
+- [One stuck snapshot or restore stopped every schedule](bugs/stuck-snapshot-stops-schedules.md)
 - [A rebuild's target was snapshotted and rewound while half built](bugs/half-built-index-was-kept.md)
 - [A backup bucket took no copy once a cluster had started on it, and had no limit](bugs/backup-refuses-after-a-look.md)
 - [A damaged list of pins was never written again](bugs/damaged-pins-stay.md)
@@ -398,6 +400,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Mappings
 
+- [A rebuild guessed the types of fields that its source had mapped](bugs/rebuild-forgets-fields.md)
 - [A number for a date was read as milliseconds, whatever the field's format](bugs/date-number-read-as-millis.md)
 - [`YYYY-MM-DD` read 5 March as 5 January, and `yyyy-QQ` every quarter as the first](bugs/date-pattern-slips.md)
 - [A `copy_to` target that could not be a field held up its bulks](bugs/long-copy-to-stalls.md)

@@ -1,8 +1,8 @@
 package io.sluice.catalog;
 
-import io.sluice.error.SluiceException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.error.SluiceException;
 
 /**
  * An index that is being built from another. While the catalog lists it, the source's primaries keep their delete markers, and the target

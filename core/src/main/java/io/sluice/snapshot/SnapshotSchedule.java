@@ -1,6 +1,5 @@
 package io.sluice.snapshot;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -104,7 +104,8 @@ public final class SnapshotSchedule {
 
     private static boolean isBeingTaken(IndexMetadata index, Catalog catalog) {
         return catalog.holds().snapshots().stream()
-                .anyMatch(entry -> entry.state() == SnapshotEntry.State.IN_PROGRESS && entry.metadata().contains(index.uuid()));
+                .anyMatch(entry -> entry.state() == SnapshotEntry.State.IN_PROGRESS
+                        && entry.metadata().contains(index.uuid()));
     }
 
     private static @Nullable String dueName(IndexMetadata index, Catalog catalog, long now) {
@@ -122,7 +123,9 @@ public final class SnapshotSchedule {
         metadata.putObject("schedule")
                 .put("cluster_uuid", catalog.clusterUuid())
                 .put("index_uuid", index.uuid())
-                .put("expiry_time_in_millis", now + Timetable.of(index.settings()).retentionMillis());
+                .put(
+                        "expiry_time_in_millis",
+                        now + Timetable.of(index.settings()).retentionMillis());
         Function<Catalog, List<IndexMetadata>> choice = latest -> {
             IndexMetadata found = latest.byUuid(index.uuid());
             if (found == null) throw SluiceException.indexNotFound(index.name());

@@ -1,11 +1,11 @@
 package io.sluice.rest;
 
-import io.sluice.catalog.Rebuild;
-import io.sluice.catalog.Catalog;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import java.util.List;

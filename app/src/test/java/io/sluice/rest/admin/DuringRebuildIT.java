@@ -21,7 +21,12 @@ class DuringRebuildIT {
     }
 
     private static void create(String alias, String mapping) {
-        call("PUT", "/" + alias + "-1", "{'settings':{'number_of_replicas':0},'aliases':{'%s':{}},'mappings':%s}".formatted(alias, mapping)).ok();
+        call(
+                        "PUT",
+                        "/" + alias + "-1",
+                        "{'settings':{'number_of_replicas':0},'aliases':{'%s':{}},'mappings':%s}"
+                                .formatted(alias, mapping))
+                .ok();
     }
 
     private static void rebuild(String alias, String body) {
@@ -29,17 +34,26 @@ class DuringRebuildIT {
     }
 
     private static void switchOver(String alias) {
-        call("POST", "/" + alias + "-1/_rebuild/" + alias + "-2/_switch?timeout=50s", "").ok();
+        call("POST", "/" + alias + "-1/_rebuild/" + alias + "-2/_switch?timeout=50s", "")
+                .ok();
     }
 
     private static void writePrices(String alias) {
-        call("PUT", "/" + alias + "/_doc/1", "{'price':1,'offers':[{'n':1},{'n':2}]}").ok();
+        call("PUT", "/" + alias + "/_doc/1", "{'price':1,'offers':[{'n':1},{'n':2}]}")
+                .ok();
         call("PUT", "/" + alias + "/_doc/2?refresh", "{'price':1.5}").ok();
     }
 
     private static void assertFindsPrices(String alias) {
-        for (String query : new String[] {"{'range':{'price':{'gt':1.2}}}", "{'nested':{'path':'offers','query':{'match_all':{}}}}"})
-            assertThat(call("POST", "/" + alias + "/_count", "{'query':" + query + "}").ok().path("count").asInt()).as(query).isOne();
+        for (String query :
+                new String[] {"{'range':{'price':{'gt':1.2}}}", "{'nested':{'path':'offers','query':{'match_all':{}}}}"
+                })
+            assertThat(call("POST", "/" + alias + "/_count", "{'query':" + query + "}")
+                            .ok()
+                            .path("count")
+                            .asInt())
+                    .as(query)
+                    .isOne();
     }
 
     private static JsonNode mappingOf(String index) {
@@ -51,18 +65,24 @@ class DuringRebuildIT {
         create("late", "{'properties':{'size':{'type':'keyword'}}}");
         rebuild("late", "{'mappings':{'dynamic':false,'properties':{'size':{'type':'long'},'code':{'type':'text'}}}}");
         call("PUT", "/late/_mapping", FIELDS).ok();
-        call("PUT", "/late/_mapping", "{'properties':{'size':{'type':'keyword','ignore_above':9},'code':{'type':'ip'}}}").ok();
+        call(
+                        "PUT",
+                        "/late/_mapping",
+                        "{'properties':{'size':{'type':'keyword','ignore_above':9},'code':{'type':'ip'}}}")
+                .ok();
         writePrices("late");
         switchOver("late");
         assertFindsPrices("late");
-        assertThat(mappingOf("late").findValuesAsText("type")).containsExactlyInAnyOrder("long", "text", "double", "nested");
+        assertThat(mappingOf("late").findValuesAsText("type"))
+                .containsExactlyInAnyOrder("long", "text", "double", "nested");
     }
 
     @Test
     void aFieldKeepsTheTypeThatTheSourceGuessed() {
         create("guessed", "{}");
         rebuild("guessed", "{}");
-        call("POST", "/guessed/_bulk", "{'index':{'_id':1}}\n{'price':0.5}\n{'index':{'_id':1}}\n{'price':1}\n").ok();
+        call("POST", "/guessed/_bulk", "{'index':{'_id':1}}\n{'price':0.5}\n{'index':{'_id':1}}\n{'price':1}\n")
+                .ok();
         switchOver("guessed");
         assertThat(mappingOf("guessed").findValuesAsText("type")).containsExactly("float");
     }
@@ -70,7 +90,11 @@ class DuringRebuildIT {
     @Test
     void aTemplateAddsToTheSourcesFields() {
         create("shaped", FIELDS);
-        call("PUT", "/_index_template/shaped", "{'index_patterns':['shaped-*'],'template':{'mappings':{'properties':{'code':{'type':'ip'}}}}}").ok();
+        call(
+                        "PUT",
+                        "/_index_template/shaped",
+                        "{'index_patterns':['shaped-*'],'template':{'mappings':{'properties':{'code':{'type':'ip'}}}}}")
+                .ok();
         writePrices("shaped");
         rebuild("shaped", "{}");
         switchOver("shaped");
@@ -93,8 +117,10 @@ class DuringRebuildIT {
 
         String snapshot = "/_snapshot/bucket/meanwhile?wait_for_completion=true";
         for (String indices : new String[] {"half-1,half-2", "half-2*"})
-            assertThat(call("PUT", snapshot, "{'indices':'" + indices + "'}").body()).contains("still being filled");
-        assertThat(call("PUT", snapshot, "{'indices':'half-*'}").ok().findValue("indices")).hasToString("[\"half-1\"]");
+            assertThat(call("PUT", snapshot, "{'indices':'" + indices + "'}").body())
+                    .contains("still being filled");
+        assertThat(call("PUT", snapshot, "{'indices':'half-*'}").ok().findValue("indices"))
+                .hasToString("[\"half-1\"]");
     }
 
     @Test
@@ -103,11 +129,20 @@ class DuringRebuildIT {
         writePrices("slow");
         CLUSTER.storeFaults("{\"latencyMs\": 800, \"methods\": [\"PUT\"], \"keyPattern\": \"/packs/\"}");
         try {
-            String task = call("PUT", "/slow-1/_split/slow-2?wait_for_completion=false", "{'settings':{'number_of_shards':2}}")
-                    .ok().path("task").asText();
+            String task = call(
+                            "PUT",
+                            "/slow-1/_split/slow-2?wait_for_completion=false",
+                            "{'settings':{'number_of_shards':2}}")
+                    .ok()
+                    .path("task")
+                    .asText();
             eventually(() -> {
                 call("POST", "/slow/_doc", "{}").ok();
-                assertThat(CLUSTER.get("/_tasks/" + task).ok().at("/response/phase").asText()).isEqualTo("switched");
+                assertThat(CLUSTER.get("/_tasks/" + task)
+                                .ok()
+                                .at("/response/phase")
+                                .asText())
+                        .isEqualTo("switched");
             });
         } finally {
             CLUSTER.storeFaults("{}");

@@ -132,7 +132,9 @@ public final class ByQueryEndpoints {
             List<MatchSource> sources = targets.stream()
                     .flatMap(target -> MatchSource.allOf(target, order.routing()))
                     .toList();
-            if (order.copy() == null) targets.forEach(target -> target.requireWritableIn(means.resolver().cached()));
+            if (order.copy() == null)
+                targets.forEach(
+                        target -> target.requireWritableIn(means.resolver().cached()));
             else Copying.requireFit(order.copy().index(), means.resolver().cached(), sources);
             BooleanSupplier whole = () -> sources.stream().allMatch(source -> means.indexOf(source.shard()) != null);
             try {

@@ -170,7 +170,8 @@ final class Mappings {
                     }
                     Schema schema = extend(schemas.of(index), needs, dependents, outcome);
                     if (outcome.added().isEmpty()) return current;
-                    return new PassedMappings(schemas).guessed(current, current.with(index.withMappings(schema.mappings())), indexUuid);
+                    return new PassedMappings(schemas)
+                            .guessed(current, current.with(index.withMappings(schema.mappings())), indexUuid);
                 })
                 .thenApply(_ -> outcome);
     }

@@ -29,7 +29,9 @@ public record PassedMappings(Schemas schemas) {
         Rebuild rebuild = before.rebuildFrom(sourceUuid);
         if (rebuild == null) return after;
         try {
-            return index(before, sourceUuid).mappings().equals(index(before, rebuild.target()).mappings())
+            return index(before, sourceUuid)
+                            .mappings()
+                            .equals(index(before, rebuild.target()).mappings())
                     ? passOn(rebuild, before, after)
                     : after;
         } catch (SluiceException _) {

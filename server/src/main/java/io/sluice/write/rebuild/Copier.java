@@ -179,7 +179,9 @@ final class Copier {
 
     private List<ShardRequest.Writes> stepsOf(Collection<Operation> operations, Addressing addressing) {
         // The fields that the source has gained for these documents are in the target's latest mapping.
-        long mappingVersion = Objects.requireNonNullElse(means.catalog().current().byUuid(target.uuid()), target).mappingVersion();
+        long mappingVersion = Objects.requireNonNullElse(
+                        means.catalog().current().byUuid(target.uuid()), target)
+                .mappingVersion();
         List<ShardRequest.Writes> steps = new ArrayList<>();
         for (Iterator<Operation> rest = operations.iterator(); rest.hasNext(); ) {
             List<Operation> step = new ArrayList<>();

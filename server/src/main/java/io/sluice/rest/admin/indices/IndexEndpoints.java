@@ -1,6 +1,5 @@
 package io.sluice.rest.admin.indices;
 
-import io.sluice.write.primary.PassedMappings;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -16,6 +15,7 @@ import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.security.Role;
 import io.sluice.source.Wildcards;
+import io.sluice.write.primary.PassedMappings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

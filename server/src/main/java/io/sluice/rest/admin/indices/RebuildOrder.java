@@ -104,7 +104,9 @@ public record RebuildOrder(
                         replaced.contains(unitOf(name)) || (kind == Kind.REBUILD && name.startsWith("blocks.")));
         values.putAll(asked.settings().values());
         return new Blueprint(
-                new IndexSettings(values), body.has("mappings") ? asked.mappings() : MappingLayers.overlay(from.mappings(), asked.mappings()), asked.aliases());
+                new IndexSettings(values),
+                body.has("mappings") ? asked.mappings() : MappingLayers.overlay(from.mappings(), asked.mappings()),
+                asked.aliases());
     }
 
     /** Settings of one unit make sense only together. */

@@ -79,7 +79,9 @@ final class RestoreRequest {
         IndexMetadata index = source.copy(indexNames.apply(source.name()), Uuids.next(RANDOM), nowMillis)
                 .withAliases(aliases);
         if (index.closed()) index = index.withClosed(false);
-        return (index.name().equals(source.name()) ? settings : settings.andNoSchedule(index)).andDefaultsFor(index, ignoredSettings).update(index, false);
+        return (index.name().equals(source.name()) ? settings : settings.andNoSchedule(index))
+                .andDefaultsFor(index, ignoredSettings)
+                .update(index, false);
     }
 
     private static UnaryOperator<String> renaming(ObjectNode body, String patternField, String replacementField) {

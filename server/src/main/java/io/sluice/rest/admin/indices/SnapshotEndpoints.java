@@ -120,7 +120,9 @@ public record SnapshotEndpoints(
     /** Half an index would be restored as if it were all. So a pattern passes over a rebuild's target, if it finds anything else. */
     private static List<IndexMetadata> wholeAmong(IndexExpression asked, Catalog catalog) {
         List<IndexMetadata> all = asked.indices(catalog);
-        List<IndexMetadata> whole = all.stream().filter(index -> catalog.rebuildInto(index.uuid()) == null).toList();
+        List<IndexMetadata> whole = all.stream()
+                .filter(index -> catalog.rebuildInto(index.uuid()) == null)
+                .toList();
         for (IndexMetadata index : all) {
             if (whole.isEmpty() || asked.parts().contains(index.name())) BranchJob.requireWhole(index, catalog);
         }

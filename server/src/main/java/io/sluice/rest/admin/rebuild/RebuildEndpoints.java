@@ -43,7 +43,6 @@ public final class RebuildEndpoints {
     private static final String ACTION = "indices:admin/rebuild";
     private static final long POLL_MILLIS = 100;
 
-
     /** For a task to record that it has ended. Its runner may be dead. */
     private static final Duration END_PATIENCE = Duration.ofSeconds(5);
 
@@ -208,7 +207,8 @@ public final class RebuildEndpoints {
         Duration timeout = CatalogEditor.timeout(request);
         Duration maxWait = request.duration("max_wait", Switch.DEFAULT_MAX_WAIT);
         if (maxWait.compareTo(Switch.DEFAULT_MAX_WAIT) < 0 || maxWait.compareTo(Switch.LONGEST_WAIT) > 0)
-            throw SluiceException.illegalArgument("[max_wait] must be from 1s to " + Switch.LONGEST_WAIT.toSeconds() + "s");
+            throw SluiceException.illegalArgument(
+                    "[max_wait] must be from 1s to " + Switch.LONGEST_WAIT.toSeconds() + "s");
         String source = request.required("index");
         String target = request.required("target");
         Catalog catalog = Failures.await(resolver.latest());

@@ -1,6 +1,5 @@
 package io.sluice.rest.admin.rebuild;
 
-import java.time.Duration;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -22,6 +21,7 @@ import io.sluice.write.message.FeedState;
 import io.sluice.write.rebuild.Feeds;
 import io.sluice.write.rebuild.Parties;
 import io.sluice.write.rebuild.Switch;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -156,7 +156,8 @@ final class RebuildJob {
 
     /** No operator is there to raise {@code max_wait}, and a hold that is too short for this cluster would be tried for ever. */
     private void finishResize() {
-        var change = new Switch(means, run.id(), (catalog, now) -> RebuildOrder.finish(catalog, now, false), false, maxWait);
+        var change =
+                new Switch(means, run.id(), (catalog, now) -> RebuildOrder.finish(catalog, now, false), false, maxWait);
         if (change.attempt().result() != Switch.Result.TOO_SLOW) return;
         maxWait = Collections.min(List.of(maxWait.multipliedBy(2), Switch.LONGEST_WAIT));
         JobRun.sleep(SwitchRequest.REST_MILLIS);
