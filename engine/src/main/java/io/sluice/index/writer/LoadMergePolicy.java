@@ -2,6 +2,7 @@ package io.sluice.index.writer;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A pile grows with its load. A short load then slows searches little and has little left to merge at its end, and a
  * long one ends with few segments.
+ *
+ * <p>Piles of short documents are <i>joined</i> in one more merge. That costs each document few bytes, and spares every search a
+ * visit to each pile.
  */
 final class LoadMergePolicy extends FilterMergePolicy {
     /** Just under where {@link MergeLanes} would allow fewer at once. */
@@ -37,6 +41,10 @@ final class LoadMergePolicy extends FilterMergePolicy {
 
     private static final double MOST_DELETED = 0.1;
 
+    /** So the log, the flush and both merges together stay within the 3 KB that an update may upload. */
+    private static final int MOST_BYTES_OF_A_SHORT_DOC = 768;
+
+    private final long maxSegmentBytes;
     private final long largestPile;
     private final BooleanSupplier loading;
     /** Lucene plans one merge at a time. Negative unless a load lasts. */
@@ -44,6 +52,7 @@ final class LoadMergePolicy extends FilterMergePolicy {
 
     LoadMergePolicy(MergePolicy otherwise, long maxSegmentBytes, BooleanSupplier loading) {
         super(otherwise);
+        this.maxSegmentBytes = maxSegmentBytes;
         this.largestPile = Math.min(LARGEST_PILE_BYTES, maxSegmentBytes);
         this.loading = loading;
     }
@@ -53,6 +62,7 @@ final class LoadMergePolicy extends FilterMergePolicy {
             throws IOException {
         long smallestPile = largestPile / LARGEST_OVER_SMALLEST_PILE;
         List<SegmentCommitInfo> small = new ArrayList<>();
+        List<SegmentCommitInfo> joinable = new ArrayList<>();
         Set<SegmentCommitInfo> leftAlone = new HashSet<>();
         long settledBytes = 0;
         long leastLeftAlone = Math.clamp(bytesOf(segments) / 8, smallestPile / 2, largestPile / 6);
@@ -64,12 +74,18 @@ final class LoadMergePolicy extends FilterMergePolicy {
             }
             settledBytes += segment.sizeInBytes();
             if (free && isOfOnePass(segment, leastLeftAlone, context)) leftAlone.add(segment);
+            if (free && isJoinable(segment)) joinable.add(segment);
         }
         if (leftAlone.size() > MOST_LEFT_ALONE) leftAlone.clear();
         boolean goesOn = loading.getAsBoolean();
+        long loadedBytes = settledBeforeLoad < 0 ? 0 : bytesOf(segments) - settledBeforeLoad;
         if (!goesOn || settledBeforeLoad < 0) settledBeforeLoad = goesOn ? settledBytes : -1;
         MergeSpecification merges = new MergeSpecification();
-        if (goesOn || small.size() > LEFT_OVER) {
+        // A load's first piles are small, and go into its last.
+        List<SegmentCommitInfo> first = smallest(joinable, goesOn ? 0 : Math.min(loadedBytes / 3, largestPile / 2));
+        small.addAll(0, first);
+        if (loadedBytes > maxSegmentBytes / 2) leftAlone.addAll(addJoin(joinable, first, merges));
+        if (goesOn || small.size() > LEFT_OVER || !first.isEmpty()) {
             long twiceTheLoad = 2 * (settledBytes - settledBeforeLoad);
             long pile = twiceTheLoad < 5 * smallestPile ? smallestPile : Math.min(twiceTheLoad, largestPile);
             addPiles(small, goesOn ? pile : largestPile, merges);
@@ -94,7 +110,7 @@ final class LoadMergePolicy extends FilterMergePolicy {
         return IndexWriter.SOURCE_FLUSH.equals(source) || IndexWriter.SOURCE_ADDINDEXES_READERS.equals(source);
     }
 
-    private static long bytesOf(SegmentInfos segments) throws IOException {
+    private static long bytesOf(Iterable<SegmentCommitInfo> segments) throws IOException {
         long bytes = 0;
         for (SegmentCommitInfo segment : segments) bytes += segment.sizeInBytes();
         return bytes;
@@ -104,6 +120,31 @@ final class LoadMergePolicy extends FilterMergePolicy {
         return segment.sizeInBytes() > leastBytes
                 && segment.sizeInBytes() <= largestPile
                 && context.numDeletesToMerge(segment) < MOST_DELETED * segment.info.maxDoc();
+    }
+
+    private boolean isJoinable(SegmentCommitInfo segment) throws IOException {
+        return segment.sizeInBytes() <= Math.min(largestPile, maxSegmentBytes / 2)
+                && segment.sizeInBytes() <= (long) MOST_BYTES_OF_A_SHORT_DOC * segment.info.maxDoc();
+    }
+
+    /** Returns the piles that it joins. It waits until they make a segment that is too large for the tiers to merge again. */
+    private List<SegmentCommitInfo> addJoin(
+            List<SegmentCommitInfo> piles, List<SegmentCommitInfo> taken, MergeSpecification merges)
+            throws IOException {
+        List<SegmentCommitInfo> joined = smallest(piles, maxSegmentBytes);
+        joined.removeAll(taken);
+        if (bytesOf(joined) <= maxSegmentBytes / 2) return List.of();
+        merges.add(new OneMerge(joined));
+        return joined;
+    }
+
+    /** As many as fit in so many bytes. */
+    private static List<SegmentCommitInfo> smallest(List<SegmentCommitInfo> piles, long bytes) throws IOException {
+        List<SegmentCommitInfo> chosen = new ArrayList<>(piles);
+        chosen.sort(Comparator.comparingInt(pile -> pile.info.maxDoc()));
+        for (long excess = bytesOf(chosen) - bytes; excess > 0 && !chosen.isEmpty(); )
+            excess -= chosen.removeLast().sizeInBytes();
+        return chosen;
     }
 
     /** Adds the full piles, from the start of the list. */

@@ -25,6 +25,7 @@ final class LoadMergePolicyTest {
 
     private final AtomicBoolean loading = new AtomicBoolean(true);
     private final Random random = new Random(1);
+    private int docsInAFlush = 1;
     private long mergedBytes;
     private long largestMerge;
 
@@ -53,6 +54,36 @@ final class LoadMergePolicyTest {
         }
     }
 
+    @Test
+    void pilesOfShortDocumentsAreJoinedOnce() throws IOException {
+        docsInAFlush = 100;
+        try (IndexWriter writer = writer()) {
+            load(writer, 190);
+
+            assertThat(segments(writer)).isEqualTo(2);
+            assertThat(largestMerge).isBetween(WIDE_BYTES / 2, WIDE_BYTES);
+            assertThat(mergedBytes).isLessThan(2 * 190L * FLUSH_BYTES);
+        }
+    }
+
+    @Test
+    void theFirstPilesOfShortDocumentsGoIntoTheLast() throws IOException {
+        docsInAFlush = 100;
+        try (IndexWriter writer = writer()) {
+            load(writer, 120);
+
+            assertThat(segments(writer)).isEqualTo(2);
+            assertThat(mergedBytes).isLessThan(120L * FLUSH_BYTES * 4 / 3);
+        }
+    }
+
+    private void load(IndexWriter writer, int flushes) throws IOException {
+        assertThat(segments(writer)).isZero();
+        for (int i = 0; i < flushes; i++) flush(writer);
+        loading.set(false);
+        writer.maybeMerge();
+    }
+
     private IndexWriter writer() throws IOException {
         MergePolicy tiers = new TieredMergePolicy().setFloorSegmentMB(0.16).setSegmentsPerTier(8);
         return new IndexWriter(
@@ -70,9 +101,11 @@ final class LoadMergePolicyTest {
     }
 
     private void flush(IndexWriter writer) throws IOException {
-        byte[] noise = new byte[FLUSH_BYTES];
-        random.nextBytes(noise);
-        writer.addDocument(List.of(new BinaryDocValuesField("noise", new BytesRef(noise))));
+        for (int i = 0; i < docsInAFlush; i++) {
+            byte[] noise = new byte[FLUSH_BYTES / docsInAFlush];
+            random.nextBytes(noise);
+            writer.addDocument(List.of(new BinaryDocValuesField("noise", new BytesRef(noise))));
+        }
         writer.flush();
     }
 
