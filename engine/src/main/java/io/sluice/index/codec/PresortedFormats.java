@@ -1,5 +1,6 @@
 package io.sluice.index.codec;
 
+import org.apache.lucene.index.FieldInfos;
 import io.sluice.index.draft.Presorted;
 import java.io.IOException;
 import org.apache.lucene.codecs.DocValuesConsumer;
@@ -13,7 +14,7 @@ import org.apache.lucene.index.MergeState;
 import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.SegmentWriteState;
 
-/** Lucene's formats, which write what is {@link Presorted} as they would a flush. The files are the same. */
+/** Lucene's formats, which write what is {@link Presorted} as they would a flush, and merge each column only once. The files are the same. */
 final class PresortedFormats {
     private PresortedFormats() {}
 
@@ -21,7 +22,7 @@ final class PresortedFormats {
         return new DocValuesFormat(plain.getName()) {
             @Override
             public DocValuesConsumer fieldsConsumer(SegmentWriteState state) throws IOException {
-                return new Columns(plain.fieldsConsumer(state));
+                return new Columns(plain.fieldsConsumer(state), state.segmentInfo.maxDoc());
             }
 
             @Override
@@ -47,19 +48,28 @@ final class PresortedFormats {
 
     private static final class Columns extends DocValuesConsumer {
         private final DocValuesConsumer plain;
+        private final int maxDoc;
+        private boolean recording;
 
-        Columns(DocValuesConsumer plain) {
+        Columns(DocValuesConsumer plain, int maxDoc) {
+            this.maxDoc = maxDoc;
             this.plain = plain;
         }
 
         @Override
         public void merge(MergeState merge) throws IOException {
-            if (!Presorted.isAlone(merge.docValuesProducers)) {
-                plain.merge(merge);
-                return;
-            }
-            DocValuesProducer values = merge.docValuesProducers[0];
-            for (FieldInfo field : merge.mergeFieldInfos) {
+            recording = merge.needsIndexSort;
+            if (Presorted.isAlone(merge.docValuesProducers)) addAll(merge.mergeFieldInfos, merge.docValuesProducers[0]);
+            else if (recording) super.merge(merge);
+            else plain.merge(merge);
+        }
+
+        private DocValuesProducer sourceOf(FieldInfo field, DocValuesProducer values) throws IOException {
+            return recording ? RecordedColumn.of(field, values, maxDoc) : values;
+        }
+
+        private void addAll(FieldInfos fields, DocValuesProducer values) throws IOException {
+            for (FieldInfo field : fields) {
                 switch (field.getDocValuesType()) {
                     case NONE -> {}
                     case NUMERIC -> addNumericField(field, values);
@@ -73,7 +83,7 @@ final class PresortedFormats {
 
         @Override
         public void addNumericField(FieldInfo field, DocValuesProducer values) throws IOException {
-            plain.addNumericField(field, values);
+            plain.addNumericField(field, sourceOf(field, values));
         }
 
         @Override
@@ -88,12 +98,12 @@ final class PresortedFormats {
 
         @Override
         public void addSortedNumericField(FieldInfo field, DocValuesProducer values) throws IOException {
-            plain.addSortedNumericField(field, values);
+            plain.addSortedNumericField(field, sourceOf(field, values));
         }
 
         @Override
         public void addSortedSetField(FieldInfo field, DocValuesProducer values) throws IOException {
-            plain.addSortedSetField(field, values);
+            plain.addSortedSetField(field, sourceOf(field, values));
         }
 
         @Override

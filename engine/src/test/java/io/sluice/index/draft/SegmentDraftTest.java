@@ -1,5 +1,7 @@
 package io.sluice.index.draft;
 
+import org.apache.lucene.codecs.Codec;
+import org.apache.lucene.codecs.lucene104.Lucene104Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -106,12 +108,37 @@ final class SegmentDraftTest {
                 else plain.addDocuments(block);
             }
             drafted.addIndexes(draft.finish((_, block) -> !dropped.get(block)));
-            Map<String, List<String>> expected = contentOf(plain);
-            Map<String, List<String>> actual = contentOf(drafted);
-            assertThat(actual.keySet()).isEqualTo(expected.keySet());
-            expected.forEach(
-                    (part, lines) -> assertThat(actual.get(part)).as(part).isEqualTo(lines));
+            assertSameContent(drafted, plain);
         }
+    }
+
+    @Test
+    void mergedDraftsAreWhatLucenesOwnCodecMakes() throws IOException {
+        Random random = new Random(1);
+        List<List<IndexableField>> earlier = Stream.generate(() -> root(random)).limit(200).toList();
+        try (IndexWriter plain = writer(new Lucene104Codec());
+                IndexWriter drafted = writer()) {
+            for (int segment = 0, root = 0; segment < 5; segment++) {
+                SegmentDraft draft = draftAfter(earlier);
+                for (int i = 0; i < 300; i++) {
+                    // No two tie, since a merge may take its segments in any order.
+                    List<IndexableField> document = fields(random);
+                    document.add(new NumericDocValuesField(MetadataFields.ROUTING, Integer.reverse(root++)));
+                    assertThat(draft.add("id", List.of(document))).isNotNegative();
+                    plain.addDocument(document);
+                }
+                drafted.addIndexes(draft.finish((_, _) -> true));
+            }
+            drafted.forceMerge(1);
+            assertSameContent(drafted, plain);
+        }
+    }
+
+    private static void assertSameContent(IndexWriter drafted, IndexWriter plain) throws IOException {
+        Map<String, List<String>> expected = contentOf(plain);
+        Map<String, List<String>> actual = contentOf(drafted);
+        assertThat(actual.keySet()).isEqualTo(expected.keySet());
+        expected.forEach((part, lines) -> assertThat(actual.get(part)).as(part).isEqualTo(lines));
     }
 
     @Test
@@ -161,10 +188,14 @@ final class SegmentDraftTest {
     }
 
     private IndexWriter writer() throws IOException {
+        return writer(new SluiceCodec());
+    }
+
+    private IndexWriter writer(Codec codec) throws IOException {
         return new IndexWriter(
                 new ByteBuffersDirectory(),
                 new IndexWriterConfig(analyzer)
-                        .setCodec(new SluiceCodec())
+                        .setCodec(codec)
                         .setIndexSort(MetadataFields.ORDER)
                         .setParentField(MetadataFields.PARENT)
                         .setRAMBufferSizeMB(256));
