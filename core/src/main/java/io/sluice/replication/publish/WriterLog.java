@@ -44,7 +44,7 @@ final class WriterLog {
     private static final long SENDING_MILLIS = 5;
 
     /** Closer than this, slots would only wait for one of {@link #MAX_UPLOADS}. */
-    private static final long LEAST_GAP_MILLIS = 10;
+    private static final long LEAST_GAP_MILLIS = 5;
 
     /** Of the node's share of requests. Deleting those slots takes as much again. */
     private static final double SHARE_FOR_SLOTS = 0.25;
