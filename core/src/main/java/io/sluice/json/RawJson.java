@@ -169,9 +169,10 @@ public final class RawJson {
         out.write(':');
     }
 
-    private static boolean isPlain(String name) {
-        for (int i = 0; i < name.length(); i++) {
-            char next = name.charAt(i);
+    /** Whether the text is ASCII that JSON writes as it is. */
+    public static boolean isPlain(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char next = text.charAt(i);
             if (next < ' ' || next > '~' || next == '"' || next == '\\') return false;
         }
         return true;

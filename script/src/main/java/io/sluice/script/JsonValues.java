@@ -11,6 +11,7 @@ import io.sluice.script.runtime.SharedList;
 import io.sluice.script.runtime.SharedMap;
 import io.sluice.script.runtime.Texts;
 import io.sluice.script.runtime.Values;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -84,6 +85,11 @@ public final class JsonValues {
         if (json.length() <= INT_DIGITS) {
             String text = json.toString();
             if (text.chars().allMatch(c -> c >= '0' && c <= '9')) return Integer.valueOf(text);
+        }
+        byte[] bytes = json.toBytes();
+        if (bytes[0] == '"') {
+            String text = new String(bytes, 1, bytes.length - 2, StandardCharsets.ISO_8859_1);
+            if (RawJson.isPlain(text)) return text;
         }
         return of(json.tree(), false);
     }
@@ -168,6 +174,6 @@ public final class JsonValues {
 
     private static RawJson quoted(String text, Run run) {
         run.allocateText(text.length());
-        return RawJson.of(Json.toBytes(text));
+        return RawJson.isPlain(text) ? RawJson.of('"' + text + '"') : RawJson.of(Json.toBytes(text));
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.index.codec;
 
-import org.apache.lucene.index.FieldInfos;
 import io.sluice.index.draft.Presorted;
 import java.io.IOException;
 import org.apache.lucene.codecs.DocValuesConsumer;
@@ -10,6 +9,7 @@ import org.apache.lucene.codecs.PointsFormat;
 import org.apache.lucene.codecs.PointsReader;
 import org.apache.lucene.codecs.PointsWriter;
 import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.MergeState;
 import org.apache.lucene.index.SegmentReadState;
 import org.apache.lucene.index.SegmentWriteState;

@@ -1,7 +1,5 @@
 package io.sluice.index.draft;
 
-import org.apache.lucene.codecs.Codec;
-import org.apache.lucene.codecs.lucene104.Lucene104Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +20,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.custom.CustomAnalyzer;
+import org.apache.lucene.codecs.Codec;
+import org.apache.lucene.codecs.lucene104.Lucene104Codec;
 import org.apache.lucene.document.BinaryDocValuesField;
 import org.apache.lucene.document.FeatureField;
 import org.apache.lucene.document.Field;
@@ -115,7 +115,8 @@ final class SegmentDraftTest {
     @Test
     void mergedDraftsAreWhatLucenesOwnCodecMakes() throws IOException {
         Random random = new Random(1);
-        List<List<IndexableField>> earlier = Stream.generate(() -> root(random)).limit(200).toList();
+        List<List<IndexableField>> earlier =
+                Stream.generate(() -> root(random)).limit(200).toList();
         try (IndexWriter plain = writer(new Lucene104Codec());
                 IndexWriter drafted = writer()) {
             for (int segment = 0, root = 0; segment < 5; segment++) {
