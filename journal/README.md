@@ -302,6 +302,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A restore dropped an alias, or refused a sound snapshot for one](bugs/restore-spoils-aliases.md)
 - [A restore of a damaged snapshot never answered](bugs/restore-waits-for-ever.md)
 - [Deleting `*,-monthly-*` also deleted the snapshots that it excluded](bugs/snapshot-exclusion-ignored.md)
+- [A restore brought back no template](bugs/snapshot-loses-global-state.md)
 
 ### The catalog and aliases
 

@@ -22,7 +22,8 @@ public record SnapshotEntry(
         long startMillis,
         long endMillis,
         State state,
-        String failure) {
+        String failure,
+        boolean hasGlobalState) {
     public enum State {
         IN_PROGRESS,
         SUCCESS,
@@ -41,7 +42,7 @@ public record SnapshotEntry(
 
     SnapshotEntry ended(State outcome, String reason, long nowMillis) {
         return new SnapshotEntry(
-                name, uuid, indices, shards, metadata, startMillis, Math.max(startMillis, nowMillis), outcome, reason);
+                name, uuid, indices, shards, metadata, startMillis, Math.max(startMillis, nowMillis), outcome, reason, hasGlobalState);
     }
 
     static SnapshotEntry readFrom(Decoder in) {
@@ -54,11 +55,12 @@ public record SnapshotEntry(
                 in.number(),
                 in.number(),
                 in.choice(State.values()),
-                in.string());
+                in.string(),
+                in.format() >= 4 && in.flag());
     }
 
     void writeTo(Encoder out) {
         out.string(name).string(uuid).strings(indices).number(shards).string(metadata);
-        out.number(startMillis).number(endMillis).number(state.ordinal()).string(failure);
+        out.number(startMillis).number(endMillis).number(state.ordinal()).string(failure).flag(hasGlobalState);
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import java.util.Map;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
@@ -38,8 +39,12 @@ public record StoredScripts(SortedMap<String, String> sources) {
     }
 
     public StoredScripts with(String id, String source) {
+        return withAll(Map.of(id, source));
+    }
+
+    StoredScripts withAll(Map<String, String> added) {
         SortedMap<String, String> next = new TreeMap<>(sources);
-        next.put(id, source);
+        next.putAll(added);
         long characters = next.entrySet().stream()
                 .mapToLong(script ->
                         (long) script.getKey().length() + script.getValue().length())

@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import java.util.Map;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
@@ -42,8 +43,12 @@ public record StoredTemplates(SortedMap<TemplateName, String> bodies) {
     }
 
     public StoredTemplates with(TemplateName key, String body) {
+        return withAll(Map.of(key, body));
+    }
+
+    StoredTemplates withAll(Map<TemplateName, String> added) {
         SortedMap<TemplateName, String> next = new TreeMap<>(bodies);
-        next.put(key, body);
+        next.putAll(added);
         long characters = next.entrySet().stream()
                 .mapToLong(each ->
                         (long) each.getKey().name().length() + each.getValue().length())

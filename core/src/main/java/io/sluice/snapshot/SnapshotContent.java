@@ -1,5 +1,7 @@
 package io.sluice.snapshot;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.catalog.GlobalState;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.blob.BlobStore;
@@ -12,8 +14,12 @@ import io.sluice.runtime.Fibers;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** What a finished snapshot holds, as one immutable object. It has each index's whole definition, so it needs no other. */
-public record SnapshotContent(List<Index> indices) {
+/**
+ * What a finished snapshot holds, as one immutable object. It has each index's whole definition, so it needs no other.
+ *
+ * @param globalState null if the cluster had some, and it was left out
+ */
+public record SnapshotContent(List<Index> indices, @Nullable GlobalState globalState) {
     /** An index as it was, with its shards in order. */
     public record Index(IndexMetadata metadata, List<PinnedShard> shards) {
         public Index {
@@ -44,11 +50,12 @@ public record SnapshotContent(List<Index> indices) {
         return Envelope.SNAPSHOT.wrap(out -> out.list(indices, (index, _) -> {
             index.metadata().writeTo(out);
             out.list(index.shards(), PinnedShard::writeTo);
-        }));
+        }).optional(globalState, GlobalState::writeTo));
     }
 
     public static SnapshotContent decode(byte[] bytes) {
         Decoder in = Envelope.SNAPSHOT.unwrap(bytes);
-        return new SnapshotContent(in.list(_ -> new Index(IndexMetadata.readFrom(in), in.list(PinnedShard::readFrom))));
+        List<Index> indices = in.list(_ -> new Index(IndexMetadata.readFrom(in), in.list(PinnedShard::readFrom)));
+        return new SnapshotContent(indices, in.format() >= 4 ? in.optional(GlobalState::readFrom) : GlobalState.NONE);
     }
 }

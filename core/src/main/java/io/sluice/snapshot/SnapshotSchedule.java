@@ -131,7 +131,7 @@ public final class SnapshotSchedule {
             if (found == null) throw SluiceException.indexNotFound(index.name());
             return List.of(found);
         };
-        var _ = snapshots.take(name, choice, metadata.toString()).ended().whenComplete((_, failure) -> {
+        var _ = snapshots.take(name, choice, metadata.toString(), true).ended().whenComplete((_, failure) -> {
             if (failure != null)
                 LOG.warn(
                         "could not take the scheduled snapshot [{}]: {}",

@@ -1,5 +1,6 @@
 package io.sluice.snapshot;
 
+import io.sluice.catalog.GlobalState;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
@@ -64,9 +65,9 @@ public final class Snapshots {
     }
 
     /** Takes a snapshot of the indices that the function chooses. It has every write acknowledged before this call. */
-    public Taking take(String name, Function<Catalog, List<IndexMetadata>> choice, String metadata) {
+    public Taking take(String name, Function<Catalog, List<IndexMetadata>> choice, String metadata, boolean withGlobalState) {
         CompletableFuture<Void> listed = new CompletableFuture<>();
-        CompletableFuture<SnapshotEntry> ended = offFiber(() -> take(name, choice, metadata, listed));
+        CompletableFuture<SnapshotEntry> ended = offFiber(() -> take(name, choice, metadata, withGlobalState, listed));
         return new Taking(
                 listed.applyToEitherAsync(ended.thenAccept(_ -> {}), Function.identity(), fibers::offload), ended);
     }
@@ -75,6 +76,7 @@ public final class Snapshots {
             String name,
             Function<Catalog, List<IndexMetadata>> choice,
             String metadata,
+            boolean withGlobalState,
             CompletableFuture<Void> listed) {
         Holds.Job job = jobs.newJob(List.of());
         long now = fibers.wallMillis();
@@ -88,13 +90,13 @@ public final class Snapshots {
             int shards = indices.stream().mapToInt(IndexMetadata::shards).sum();
             return catalog.with(catalog.holds()
                     .with(new SnapshotEntry(
-                            name, job.id(), names, shards, metadata, now, 0, SnapshotEntry.State.IN_PROGRESS, "")));
+                            name, job.id(), names, shards, metadata, now, 0, SnapshotEntry.State.IN_PROGRESS, "", withGlobalState)));
         };
         RuntimeException failure = missing(name);
         try {
             jobs.run(job, start, () -> {
                 listed.complete(null);
-                store(job, indices);
+                store(job, indices, withGlobalState);
                 return UnaryOperator.identity();
             });
         } catch (RuntimeException e) {
@@ -106,16 +108,18 @@ public final class Snapshots {
         throw listed.isDone() && !catalogs.current().holds().lists(job.id()) ? missing(name) : explain(failure);
     }
 
-    private void store(Holds.Job job, List<IndexMetadata> indices) {
+    private void store(Holds.Job job, List<IndexMetadata> indices, boolean withGlobalState) {
         Map<String, List<PinnedShard>> pinned = primariesFor(job).pin(indices);
         // Read after the checkpoints were made, so that each mapping has every field that they use.
         Catalog latest = fibers.await(catalogs.refresh());
         Jobs.requireListed(latest, job);
-        SnapshotContent content = new SnapshotContent(indices.stream()
+        List<SnapshotContent.Index> held = indices.stream()
                 .map(index -> new SnapshotContent.Index(
                         Objects.requireNonNull(latest.byUuid(index.uuid())),
                         Objects.requireNonNull(pinned.get(index.uuid()))))
-                .toList());
+                .toList();
+        GlobalState global = GlobalState.of(latest);
+        SnapshotContent content = new SnapshotContent(held, withGlobalState || global.isEmpty() ? global : null);
         requestsFor(job).putWhole(Keys.snapshot(job.id()), BlobStore.Body.of(fibers.call(content::encode)));
         PinList.store(fibers, requestsFor(job), job.id(), content);
     }

@@ -155,7 +155,7 @@ final class SnapshotSimulation implements SimBucket.Observer {
             acknowledged.forEach((uuid, ids) -> before.put(uuid, Set.copyOf(ids)));
             String name = "s" + names++;
             inSnapshot.put(name, before);
-            run.snapshots.take(name, catalog -> List.copyOf(catalog.indices().values()), "{}");
+            run.snapshots.take(name, catalog -> List.copyOf(catalog.indices().values()), "{}", true);
         } else if (draw < 6) {
             if (known.indices().size() < MOST_INDICES) restore(run, world.pick(taken));
         } else if (draw < 8) {

@@ -1,5 +1,6 @@
 package io.sluice.tool.copy;
 
+import io.sluice.catalog.GlobalState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -125,7 +126,7 @@ final class SnapshotCopyTest {
         Holds full = Holds.NONE;
         for (int n = 0; n < 500; n++)
             full = full.with(new SnapshotEntry(
-                    "s" + n, "uuid" + n, entry.indices(), entry.shards(), "{}", 0, 0, entry.state(), ""));
+                    "s" + n, "uuid" + n, entry.indices(), entry.shards(), "{}", 0, 0, entry.state(), "", true));
         backup.set(Keys.CATALOG, CatalogObject.first(catalog(backup).with(full)).encode());
         assertThatThrownBy(() -> copy(entry.name())).hasMessageContaining("500 snapshots");
     }
@@ -141,9 +142,9 @@ final class SnapshotCopyTest {
         var shards = Collections.nCopies(index.shards().size(), empty);
         source.set(
                 Keys.snapshot("other"),
-                new SnapshotContent(List.of(new SnapshotContent.Index(index.metadata(), shards))).encode());
+                new SnapshotContent(List.of(new SnapshotContent.Index(index.metadata(), shards)), GlobalState.NONE).encode());
         SnapshotEntry tuesday =
-                new SnapshotEntry("tuesday", "other", entry.indices(), entry.shards(), "{}", 0, 0, entry.state(), "");
+                new SnapshotEntry("tuesday", "other", entry.indices(), entry.shards(), "{}", 0, 0, entry.state(), "", true);
         source.set(
                 Keys.CATALOG,
                 CatalogObject.first(catalog(source).with(Holds.NONE.with(tuesday)))

@@ -51,6 +51,8 @@ public final class CatEndpoints {
                 cat("snapshots", "{repository}").params("ignore_unavailable").to(this::snapshots),
                 cat("tasks").params(TaskDirectory.PARAMS).params("detailed").to(this::tasks),
                 cat("nodes").params("full_id").to(this::nodes),
+                cat("cluster_manager").to(this::controller),
+                cat("master").to(this::controller),
                 cat("health")
                         .params("ts")
                         .to(request -> health(request)
@@ -155,6 +157,14 @@ public final class CatEndpoints {
     private CompletableFuture<RestResponse> tasks(RestRequest request) {
         Table<TaskState> table = TaskTable.of(request.flag("detailed", false));
         return tasks.find(request).thenApply(found -> table.render(request, found.tasks()));
+    }
+
+    private CompletableFuture<RestResponse> controller(RestRequest request) {
+        return health(request).thenApply(health -> NodeTable.CONTROLLER.render(
+                request,
+                health.layout().nodes().values().stream()
+                        .filter(member -> member.name().equals(health.layout().controller()))
+                        .toList()));
     }
 
     private CompletableFuture<RestResponse> nodes(RestRequest request) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The table that has a row for each node that answers. */
+/** The table that has a row for each node that answers, and the controller's own. */
 final class NodeTable {
     record Row(Layout.Member member, boolean controller, NodeStatus status, JsonNode process) {
         @Nullable
@@ -87,6 +87,12 @@ final class NodeTable {
                     "blob.share",
                     "the blob store requests a second that it may use",
                     row -> row.status().requestShare());
+
+    static final Table<Layout.Member> CONTROLLER = new Table<Layout.Member>()
+            .show("id", "its id, which is its name", Layout.Member::name)
+            .show("host h", "its address", NodeEndpoints::host)
+            .show("ip", "the same", NodeEndpoints::host)
+            .show("node n", "its name", Layout.Member::name);
 
     private NodeTable() {}
 

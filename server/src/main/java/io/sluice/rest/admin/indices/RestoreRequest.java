@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import io.sluice.catalog.GlobalState;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
@@ -28,6 +29,7 @@ final class RestoreRequest {
     private final UnaryOperator<String> indexNames;
     private final UnaryOperator<String> aliasNames;
     private final boolean withAliases;
+    private final boolean withGlobalState;
     private final IndexSettings settings;
     private final List<String> ignoredSettings;
 
@@ -46,8 +48,17 @@ final class RestoreRequest {
         indexNames = renaming(body, "rename_pattern", "rename_replacement");
         aliasNames = renaming(body, "rename_alias_pattern", "rename_alias_replacement");
         withAliases = SnapshotBodies.flag(body, "include_aliases", true);
+        withGlobalState = SnapshotBodies.flag(body, "include_global_state", false);
         settings = IndexSettings.parse(body.path("index_settings"));
         ignoredSettings = SnapshotBodies.words(body, "ignore_index_settings");
+    }
+
+    /** What is to be restored beside the indices. */
+    GlobalState globalState(SnapshotContent content) {
+        if (!withGlobalState) return GlobalState.NONE;
+        if (content.globalState() != null) return content.globalState();
+        throw new SluiceException(400, "snapshot_restore_exception",
+                "the snapshot was taken without the cluster's templates, scripts and pipelines. Leave out [include_global_state] to restore only its indices.");
     }
 
     /** The new indices. It may compile analyzers. */
@@ -57,7 +68,7 @@ final class RestoreRequest {
         Set<String> chosen = indices.indices(new Catalog("", 0, held, List.of())).stream()
                 .map(IndexMetadata::name)
                 .collect(Collectors.toSet());
-        if (chosen.isEmpty())
+        if (chosen.isEmpty() && globalState(content).isEmpty())
             throw new SluiceException(
                     404, "index_not_found_exception", "the snapshot has no index that matches " + indices.parts());
         return content.indices().stream()

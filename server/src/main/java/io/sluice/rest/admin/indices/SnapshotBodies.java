@@ -21,9 +21,10 @@ final class SnapshotBodies {
     private static final Map<String, String> DEFAULTS =
             Map.of("settings", "{}", "storage_type", "\"local\"", "alias_write_index_policy", "\"preserve\"");
 
+    static final IndexExpression NO_INDEX = IndexExpression.lenient(List.of("*", "-*"));
+
     private SnapshotBodies() {}
 
-    /** A snapshot holds only indices, so {@code include_global_state} changes nothing. */
     static ObjectNode check(ObjectNode body, String what, String... moreFields) {
         body.remove(IGNORED);
         DEFAULTS.forEach((field, value) -> {
@@ -33,7 +34,6 @@ final class SnapshotBodies {
                 body,
                 what,
                 Stream.concat(FIELDS.stream(), Stream.of(moreFields)).toArray(String[]::new));
-        flag(body, "include_global_state", false);
         if (flag(body, "partial", false))
             throw SluiceException.illegalArgument(
                     "[partial] must be false: a snapshot has every shard of its indices, or fails");
@@ -44,6 +44,8 @@ final class SnapshotBodies {
     static IndexExpression indices(ObjectNode body) {
         List<String> parts = words(body, "indices");
         boolean lenient = flag(body, "ignore_unavailable", false);
+        // The usual way to ask for the global state alone.
+        if (parts.equals(List.of("-*"))) return NO_INDEX;
         boolean all = parts.isEmpty() || parts.equals(List.of("*")) || parts.equals(List.of("_all"));
         return new IndexExpression(parts, lenient, lenient || all, true, true);
     }

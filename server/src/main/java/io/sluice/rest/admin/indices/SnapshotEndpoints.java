@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import io.sluice.catalog.GlobalState;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -105,7 +106,8 @@ public record SnapshotEndpoints(
             throw SluiceException.illegalArgument("[metadata] may have at most " + MAX_METADATA_BYTES + " bytes");
         boolean waits = request.flag("wait_for_completion", false);
         IndexExpression indices = SnapshotBodies.indices(body);
-        Snapshots.Taking taking = snapshots.take(name, catalog -> wholeAmong(indices, catalog), metadata.toString());
+        boolean global = SnapshotBodies.flag(body, "include_global_state", true);
+        Snapshots.Taking taking = snapshots.take(name, catalog -> wholeAmong(indices, catalog), metadata.toString(), global);
         if (!waits) return taking.listed().thenApply(_ -> accepted());
         return LongWait.unlessHeldUp(health, indices, "the snapshot", taking.ended())
                 .thenApply(entry -> {
@@ -170,8 +172,10 @@ public record SnapshotEndpoints(
             SnapshotEntry entry, RestoreRequest restore, Duration timeout) {
         return snapshots.read(entry).thenCompose(content -> {
             List<Snapshots.Restored> indices = restore.choose(content, System.currentTimeMillis());
+            GlobalState global = restore.globalState(content);
             Narrowing add = new Narrowing(catalog -> {
-                Catalog next = catalog;
+                Catalog next = global.addTo(catalog);
+                if (!global.isEmpty()) TemplateRules.checkRestored(catalog.templates(), next.templates());
                 for (Snapshots.Restored restored : indices) {
                     String name = restored.index().name();
                     if (next.indices().containsKey(name)) {
@@ -221,7 +225,7 @@ public record SnapshotEndpoints(
         Predicate<ClusterHealth> serving =
                 now -> now.activePrimaries() == now.shards().count();
         Predicate<ClusterHealth> done = allExist.negate().or(ClusterHealth::isLoaded);
-        IndexExpression restored = IndexExpression.lenient(indices);
+        IndexExpression restored = indices.isEmpty() ? SnapshotBodies.NO_INDEX : IndexExpression.lenient(indices);
         CompletableFuture<ClusterHealth> loaded = health.await(restored, done, LongWait.LONGEST);
         return LongWait.unlessHeldUp(health, restored, "the restore", loaded)
                 .whenComplete((_, _) -> loaded.cancel(false))
@@ -263,7 +267,7 @@ public record SnapshotEndpoints(
         ObjectNode json = Json.object().put("snapshot", entry.name()).put("uuid", entry.uuid());
         entry.indices().forEach(json.putArray("indices")::add);
         json.putArray("data_streams");
-        json.put("include_global_state", false);
+        json.put("include_global_state", entry.hasGlobalState());
         JsonNode metadata = Json.parse(entry.metadata().getBytes(StandardCharsets.UTF_8));
         if (!metadata.isEmpty()) json.set("metadata", metadata);
         json.put("state", entry.state().name());

@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import java.util.function.Predicate;
 import io.sluice.catalog.StoredTemplates;
 import io.sluice.catalog.StoredTemplates.TemplateKind;
 import io.sluice.catalog.StoredTemplates.TemplateName;
@@ -59,6 +60,18 @@ final class TemplateRules {
         for (Template user : usersOf(List.of(template.key()), after))
             composed(user, after).check();
         return after;
+    }
+
+    /** Restored templates suited each other, but must also suit those that the cluster has gained since. */
+    static void checkRestored(StoredTemplates before, StoredTemplates after) {
+        Predicate<TemplateName> changed = key -> !Objects.equals(before.bodies().get(key), after.bodies().get(key));
+        List<TemplateName> keys = after.bodies().keySet().stream().filter(changed).toList();
+        for (Template template : Template.allOf(after, TemplateKind.COMPOSABLE)) {
+            if (changed.test(template.key())) refuseRivals(template, after);
+        }
+        for (Template user : usersOf(keys, after)) {
+            if (!changed.test(user.key())) composed(user, after).check();
+        }
     }
 
     private static void refuseRivals(Template template, StoredTemplates stored) {

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SnapshotNamesTest {
     private static final List<SnapshotEntry> ALL = Stream.of("daily-1", "monthly-1", "monthly-2")
-            .map(name -> new SnapshotEntry(name, name, List.of(), 1, "{}", 0, 0, SnapshotEntry.State.SUCCESS, ""))
+            .map(name -> new SnapshotEntry(name, name, List.of(), 1, "{}", 0, 0, SnapshotEntry.State.SUCCESS, "", true))
             .toList();
 
     @ParameterizedTest
