@@ -5,13 +5,10 @@ Each is given as URL=PID. An engine that lacks the index is loaded first. Each s
 """
 
 import argparse
-import json
-import os
 import random
 import time
-import urllib.request
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+
+from side_by_side import Engine, compare, ndjson
 
 CHEAPEST = """
 double price(def doc, def params) {
@@ -89,58 +86,19 @@ SEARCHES = {
 }
 
 
-class Engine:
-    def __init__(self, address):
-        self.url, self.pid = address.split("=")
-
-    def call(self, method, path, body=""):
-        text = body if isinstance(body, str) else json.dumps(body)
-        headers = {"Content-Type": "application/json"}
-        request = urllib.request.Request(
-            self.url + path, text.encode() or None, headers, method=method
-        )
-        with urllib.request.urlopen(request) as response:
-            return json.load(response)
-
-    def cpu_seconds(self):
-        fields = Path(f"/proc/{self.pid}/stat").read_text().rsplit(")", 1)[1].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-    def bulk(self, index, lines):
-        body = "".join(json.dumps(line) + "\n" for line in lines)
-        if self.call("POST", f"/{index}/_bulk", body)["errors"]:
-            raise RuntimeError("a bulk had errors")
-
-    def load(self, index, items):
-        if any(
-            row["index"] == index
-            for row in self.call("GET", "/_cat/indices?format=json")
-        ):
-            return
-        types = {
-            "brand": "keyword",
-            "listed": "date",
-            "price": "double",
-            "sale": "double",
-        }
-        properties = {name: {"type": kind} for name, kind in types.items()}
-        settings = {"number_of_shards": 1, "number_of_replicas": 0}
-        self.call(
-            "PUT",
-            f"/{index}",
-            {"settings": settings, "mappings": {"properties": properties}},
-        )
-        draw = random.Random(1)
-        ids = list(range(items))
-        draw.shuffle(ids)
-        for start in range(0, items, 10_000):
-            lines = []
-            for n in ids[start : start + 10_000]:
-                lines += [{"index": {"_id": str(n)}}, listing(n, draw)]
-            self.bulk(index, lines)
-        self.call("POST", f"/{index}/_refresh")
-        self.call("POST", f"/{index}/_forcemerge?max_num_segments=5")
-        self.call("POST", f"/{index}/_refresh")
+def load(engine, index, items):
+    types = {"brand": "keyword", "listed": "date", "price": "double", "sale": "double"}
+    if not engine.create(index, {name: {"type": kind} for name, kind in types.items()}):
+        return
+    draw = random.Random(1)
+    ids = list(range(items))
+    draw.shuffle(ids)
+    for start in range(0, items, 10_000):
+        lines = []
+        for n in ids[start : start + 10_000]:
+            lines += [{"index": {"_id": str(n)}}, listing(n, draw)]
+        engine.bulk(index, ndjson(lines))
+    engine.settle(index)
 
 
 def listing(n, draw):
@@ -181,29 +139,7 @@ def sell(engine, index, items, seed):
             },
             {"script": script},
         ]
-    engine.bulk(index, lines)
-
-
-def compare(name, engines, count, clients, work):
-    """Prints the CPU for each piece of work in three rounds, after one to warm up."""
-    costs = [[], []]
-    for turn in range(4):
-        answers = []
-        for engine, own in zip(engines, costs):
-            before = engine.cpu_seconds()
-            with ThreadPoolExecutor(clients) as pool:
-                numbers = range(turn * count, (turn + 1) * count)
-                answers.append(list(pool.map(work, [engine] * count, numbers)))
-            own.append(1000 * (engine.cpu_seconds() - before) / count)
-        if answers[0] != answers[1]:
-            raise RuntimeError(
-                f"{name}: {answers[0][0]} is not {answers[1][0]}, or a later answer differs"
-            )
-    ours, theirs = (" ".join(f"{cost:7.2f}" for cost in own[1:]) for own in costs)
-    print(
-        f"{name:22}{ours} |{theirs} | {sum(costs[0][1:]) / sum(costs[1][1:]):.2f}",
-        flush=True,
-    )
+    engine.bulk(index, ndjson(lines))
 
 
 def main():
@@ -217,26 +153,20 @@ def main():
     engines = [Engine(options.sluice), Engine(options.opensearch)]
     index = f"script-cost-{options.items}"
     for engine in engines:
-        engine.load(index, options.items)
+        load(engine, index, options.items)
     print(f"{'ms of CPU':22}{'Sluice':>23} |{'OpenSearch':>23} | ratio")
     offset = time.time() % 1
+
+    def on_both(work):
+        return [(engine, work) for engine in engines]
+
     for name, make in SEARCHES.items():
         if options.only in name:
-            compare(
-                name,
-                engines,
-                options.searches,
-                1,
-                lambda engine, k, make=make: search(engine, index, make, k + offset),
-            )
+            sides = on_both(lambda engine, k, make=make: search(engine, index, make, k + offset))
+            compare(name, sides, options.searches, 1)
     if options.only in "1,000 updates":
-        compare(
-            "1,000 updates",
-            engines,
-            60,
-            4,
-            lambda engine, seed: sell(engine, index, options.items, seed),
-        )
+        sides = on_both(lambda engine, seed: sell(engine, index, options.items, seed))
+        compare("1,000 updates", sides, 60, 4)
         for engine in engines:
             engine.call("POST", f"/{index}/_refresh")
 
