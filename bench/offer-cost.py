@@ -96,7 +96,11 @@ class Shopper:
             [
                 {"term": {"offers.colour": colour(draw)}},
                 {"term": {"offers.size": SIZES[skewed(draw, len(SIZES))]}},
-                {"range": {"offers.price": {"gte": low, "lte": low + draw.randint(10, 90)}}},
+                {
+                    "range": {
+                        "offers.price": {"gte": low, "lte": low + draw.randint(10, 90)}
+                    }
+                },
             ],
             draw.randint(1, 3),
         )
@@ -120,21 +124,33 @@ class Shopper:
         return self.among(self.offers(self.wanted))
 
     def scored(self):
-        name = {"match": {"offers.name": f"m{skewed(self.draw, 300)} {word(self.draw)}"}}
+        name = {
+            "match": {"offers.name": f"m{skewed(self.draw, 300)} {word(self.draw)}"}
+        }
         mode = self.draw.choice(["max", "avg", "sum"])
-        offers = self.offers({"bool": {"must": name, "filter": self.wishes[:2]}}, score_mode=mode)
+        offers = self.offers(
+            {"bool": {"must": name, "filter": self.wishes[:2]}}, score_mode=mode
+        )
         occur = self.draw.choice(["must", "should"])
-        return {"query": {"bool": {occur: [self.text, offers]}}, "sort": ["_score", TIE]}
+        return {
+            "query": {"bool": {occur: [self.text, offers]}},
+            "sort": ["_score", TIE],
+        }
 
     def sort(self):
         cheapest = {"order": "asc", "mode": "min"}
         if self.is_nested:
             cheapest["nested"] = {"path": "offers", "filter": self.wanted}
         # Once OpenSearch 3.5 stops counting, its nested sort skips listings that belong on the page.
-        return self.filter() | {"sort": [{"offers.price": cheapest}, TIE], "track_total_hits": True}
+        return self.filter() | {
+            "sort": [{"offers.price": cheapest}, TIE],
+            "track_total_hits": True,
+        }
 
     def facets(self):
-        listings = {"aggs": {"listings": {"reverse_nested": {}}}} if self.is_nested else {}
+        listings = (
+            {"aggs": {"listings": {"reverse_nested": {}}}} if self.is_nested else {}
+        )
         of_offers = {
             field: {"terms": {"field": f"offers.{field}", "size": 40}} | listings
             for field in ("colour", "size")
@@ -154,7 +170,14 @@ class Shopper:
         return self.draw.choice(KINDS[1:])(self)
 
 
-KINDS = [Shopper.mix, Shopper.filter, Shopper.scored, Shopper.sort, Shopper.facets, Shopper.inner_hits]
+KINDS = [
+    Shopper.mix,
+    Shopper.filter,
+    Shopper.scored,
+    Shopper.sort,
+    Shopper.facets,
+    Shopper.inner_hits,
+]
 
 
 def essence(hits, by_score):
@@ -164,7 +187,10 @@ def essence(hits, by_score):
             hit.get("_nested"),
             hit["_source"],
             Score(hit["sort"][0]) if by_score else hit["sort"],
-            [essence(inner["hits"], False) for inner in hit.get("inner_hits", {}).values()],
+            [
+                essence(inner["hits"], False)
+                for inner in hit.get("inner_hits", {}).values()
+            ],
         )
         for hit in hits["hits"]
     ]
@@ -174,7 +200,9 @@ def searching(index, is_nested, kind, seed):
     def search(engine, number):
         body = kind(Shopper(f"{seed} {kind.__name__} {number}", is_nested))
         answer = engine.call("POST", f"/{index}/_search", body | {"size": 24})
-        return essence(answer["hits"], "_score" in body["sort"]), answer.get("aggregations")
+        return essence(answer["hits"], "_score" in body["sort"]), answer.get(
+            "aggregations"
+        )
 
     return search
 
@@ -194,7 +222,9 @@ def draw_changes(items, count):
 
 
 def bulk_of(listings):
-    return ndjson(line for one in listings for line in ({"index": {"_id": str(one["n"])}}, one))
+    return ndjson(
+        line for one in listings for line in ({"index": {"_id": str(one["n"])}}, one)
+    )
 
 
 def load_some(unchanged, changed, changes_by_listing):
@@ -213,7 +243,11 @@ def load_some(unchanged, changed, changes_by_listing):
 def load(copies, items, changes):
     """The first copy is the one that changes in place."""
     unchanged, changed = (
-        [copy for copy in some if copy.engine.create(copy.index, properties(copy.is_nested))]
+        [
+            copy
+            for copy in some
+            if copy.engine.create(copy.index, properties(copy.is_nested))
+        ]
         for some in (copies[:1], copies[1:])
     )
     if not unchanged + changed:
@@ -223,7 +257,10 @@ def load(copies, items, changes):
         by_listing[change["n"]].append(change)
     ids = list(range(items))
     random.Random(1).shuffle(ids)
-    bulks = [{n: by_listing[n] for n in ids[start : start + 2500]} for start in range(0, items, 2500)]
+    bulks = [
+        {n: by_listing[n] for n in ids[start : start + 2500]}
+        for start in range(0, items, 2500)
+    ]
     with ProcessPoolExecutor(min(6, len(os.sched_getaffinity(0)))) as pool:
         list(pool.map(partial(load_some, unchanged, changed), bulks))
     with ThreadPoolExecutor() as pool:
@@ -236,7 +273,10 @@ def change_in_place(copy, changes):
     for start in range(0, len(changes), 1000):
         lines = []
         for change in changes[start : start + 1000]:
-            lines += [{"update": {"_id": str(change["n"])}}, {"script": {"source": REPRICE, "params": change}}]
+            lines += [
+                {"update": {"_id": str(change["n"])}},
+                {"script": {"source": REPRICE, "params": change}},
+            ]
         copy.engine.bulk(copy.index, ndjson(lines))
     copy.engine.call("POST", f"/{copy.index}/_refresh")
 
@@ -250,11 +290,17 @@ def main():
     parser.add_argument("--searches", type=int, default=2000, help="in each round")
     parser.add_argument("--warming", type=int, default=10, help="rounds of the mix")
     parser.add_argument("--only", default="", help="the kinds whose names have this")
-    parser.add_argument("--seed", type=int, default=int(time.time()), help="of searches")
+    parser.add_argument(
+        "--seed", type=int, default=int(time.time()), help="of searches"
+    )
     options = parser.parse_args()
     sluice, opensearch = Engine(options.sluice), Engine(options.opensearch)
     index = f"offer-cost-{options.items}"
-    copies = [Copy(sluice, index, True), Copy(opensearch, index, True), Copy(sluice, index + "-flat", False)]
+    copies = [
+        Copy(sluice, index, True),
+        Copy(opensearch, index, True),
+        Copy(sluice, index + "-flat", False),
+    ]
     # Slices would cost it more CPU, and make its counts of brands inexact.
     whole = {"persistent": {"search.concurrent_segment_search.mode": "none"}}
     opensearch.call("PUT", "/_cluster/settings", whole)

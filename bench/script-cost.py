@@ -162,7 +162,9 @@ def main():
 
     for name, make in SEARCHES.items():
         if options.only in name:
-            sides = on_both(lambda engine, k, make=make: search(engine, index, make, k + offset))
+            sides = on_both(
+                lambda engine, k, make=make: search(engine, index, make, k + offset)
+            )
             compare(name, sides, options.searches, 1)
     if options.only in "1,000 updates":
         sides = on_both(lambda engine, seed: sell(engine, index, options.items, seed))

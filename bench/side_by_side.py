@@ -59,10 +59,16 @@ def differences(one, other, place=""):
     if isinstance(one, dict) and isinstance(other, dict) and one.keys() == other.keys():
         for key in one:
             yield from differences(one[key], other[key], f"{place}/{key}")
-    elif isinstance(one, list | tuple) and type(one) is type(other) and len(one) == len(other):
+    elif (
+        isinstance(one, list | tuple)
+        and type(one) is type(other)
+        and len(one) == len(other)
+    ):
         for at, pair in enumerate(zip(one, other)):
             yield from differences(*pair, f"{place}/{at}")
-    elif one != other and not (isinstance(one, Score) and math.isclose(one, other, rel_tol=1e-5)):
+    elif one != other and not (
+        isinstance(one, Score) and math.isclose(one, other, rel_tol=1e-5)
+    ):
         yield f"{place} is {one}, and not {other}"
 
 

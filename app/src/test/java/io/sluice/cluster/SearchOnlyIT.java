@@ -36,8 +36,10 @@ final class SearchOnlyIT {
         eventually(() -> assertThat(countOnSearcher()).isOne());
         assertThat(cluster.nodesHolding("items", 0, false)).hasSize(2).contains(SEARCHER);
         assertThat(cluster.get("/_cat/nodes?h=name,node.role").body()).contains(SEARCHER + " ms");
-        eventually(() -> assertThat(cluster.get("/_cat/nodes?h=cluster_manager,name").body().lines())
-                .contains("* " + cluster.get("/_cat/cluster_manager?h=node").body().strip()));
+        eventually(() -> assertThat(
+                        cluster.get("/_cat/nodes?h=cluster_manager,name").body().lines())
+                .contains("* "
+                        + cluster.get("/_cat/cluster_manager?h=node").body().strip()));
 
         String writer = cluster.primaryOf("items", 0);
         cluster.kill(writer);

@@ -18,11 +18,15 @@ final class GlobalStateIT {
     private record Stored(String path, String body) {}
 
     private static final List<Stored> STATE = List.of(
-            new Stored("/_component_template/part", "{'template': {'mappings': {'properties': {'n': {'type': 'short'}}}}}"),
+            new Stored(
+                    "/_component_template/part",
+                    "{'template': {'mappings': {'properties': {'n': {'type': 'short'}}}}}"),
             new Stored("/_index_template/whole", "{'index_patterns': ['new-*'], 'composed_of': ['part']}"),
             new Stored("/_template/old", "{'index_patterns': ['old-*']}"),
             new Stored("/_scripts/one", "{'script': {'lang': 'painless', 'source': '1'}}"),
-            new Stored("/_search/pipeline/ranks", "{'phase_results_processors': [{'score-ranker-processor': {'combination': {'technique': 'rrf'}}}]}"));
+            new Stored(
+                    "/_search/pipeline/ranks",
+                    "{'phase_results_processors': [{'score-ranker-processor': {'combination': {'technique': 'rrf'}}}]}"));
 
     @Test
     void aRestoreBringsBackAllThatItIsAskedForOrNothing() {
@@ -33,8 +37,10 @@ final class GlobalStateIT {
         assertThat(take("full", "")).isTrue();
         assertThat(take("bare", "{'include_global_state': false}")).isFalse();
         for (Stored one : STATE.reversed()) call("DELETE", one.path(), "").ok();
-        call("PUT", "/_scripts/one", "{'script': {'lang': 'painless', 'source': '2'}}").ok();
-        call("PUT", "/_scripts/later", "{'script': {'lang': 'painless', 'source': '3'}}").ok();
+        call("PUT", "/_scripts/one", "{'script': {'lang': 'painless', 'source': '2'}}")
+                .ok();
+        call("PUT", "/_scripts/later", "{'script': {'lang': 'painless', 'source': '3'}}")
+                .ok();
         call("PUT", "/_index_template/rival", "{'index_patterns': ['new-*']}").ok();
         call("DELETE", "/items", "").ok();
         List<String> changed = state();
@@ -48,7 +54,11 @@ final class GlobalStateIT {
         assertThat(state()).isEqualTo(changed);
 
         call("DELETE", "/_index_template/rival", "").ok();
-        assertThat(restore("full", ONLY_GLOBAL).ok().at("/snapshot/shards/total").asText()).isEqualTo("0");
+        assertThat(restore("full", ONLY_GLOBAL)
+                        .ok()
+                        .at("/snapshot/shards/total")
+                        .asText())
+                .isEqualTo("0");
         assertThat(state()).isEqualTo(saved);
         CLUSTER.get("/_scripts/later").ok();
 
@@ -65,7 +75,10 @@ final class GlobalStateIT {
 
     /** Returns whether it says that it has the global state. */
     private static boolean take(String name, String body) {
-        return call("PUT", "/_snapshot/bucket/" + name + "?wait_for_completion=true", body).ok().at("/snapshot/include_global_state").booleanValue();
+        return call("PUT", "/_snapshot/bucket/" + name + "?wait_for_completion=true", body)
+                .ok()
+                .at("/snapshot/include_global_state")
+                .booleanValue();
     }
 
     private static TestCluster.Response restore(String name, String body) {

@@ -42,7 +42,16 @@ public record SnapshotEntry(
 
     SnapshotEntry ended(State outcome, String reason, long nowMillis) {
         return new SnapshotEntry(
-                name, uuid, indices, shards, metadata, startMillis, Math.max(startMillis, nowMillis), outcome, reason, hasGlobalState);
+                name,
+                uuid,
+                indices,
+                shards,
+                metadata,
+                startMillis,
+                Math.max(startMillis, nowMillis),
+                outcome,
+                reason,
+                hasGlobalState);
     }
 
     static SnapshotEntry readFrom(Decoder in) {
@@ -61,6 +70,10 @@ public record SnapshotEntry(
 
     void writeTo(Encoder out) {
         out.string(name).string(uuid).strings(indices).number(shards).string(metadata);
-        out.number(startMillis).number(endMillis).number(state.ordinal()).string(failure).flag(hasGlobalState);
+        out.number(startMillis)
+                .number(endMillis)
+                .number(state.ordinal())
+                .string(failure)
+                .flag(hasGlobalState);
     }
 }

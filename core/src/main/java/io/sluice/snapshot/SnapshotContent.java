@@ -1,11 +1,10 @@
 package io.sluice.snapshot;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.catalog.GlobalState;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
+import io.sluice.catalog.GlobalState;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.format.Envelope;
 import io.sluice.format.Keys;
@@ -13,6 +12,7 @@ import io.sluice.format.Stored;
 import io.sluice.runtime.Fibers;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a finished snapshot holds, as one immutable object. It has each index's whole definition, so it needs no other.
@@ -48,9 +48,10 @@ public record SnapshotContent(List<Index> indices, @Nullable GlobalState globalS
 
     public byte[] encode() {
         return Envelope.SNAPSHOT.wrap(out -> out.list(indices, (index, _) -> {
-            index.metadata().writeTo(out);
-            out.list(index.shards(), PinnedShard::writeTo);
-        }).optional(globalState, GlobalState::writeTo));
+                    index.metadata().writeTo(out);
+                    out.list(index.shards(), PinnedShard::writeTo);
+                })
+                .optional(globalState, GlobalState::writeTo));
     }
 
     public static SnapshotContent decode(byte[] bytes) {

@@ -1,6 +1,5 @@
 package io.sluice.snapshot;
 
-import io.sluice.catalog.GlobalState;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
@@ -11,6 +10,7 @@ import io.sluice.blob.Requests;
 import io.sluice.blob.StoreHealth;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.GlobalState;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SnapshotEntry;
@@ -65,7 +65,8 @@ public final class Snapshots {
     }
 
     /** Takes a snapshot of the indices that the function chooses. It has every write acknowledged before this call. */
-    public Taking take(String name, Function<Catalog, List<IndexMetadata>> choice, String metadata, boolean withGlobalState) {
+    public Taking take(
+            String name, Function<Catalog, List<IndexMetadata>> choice, String metadata, boolean withGlobalState) {
         CompletableFuture<Void> listed = new CompletableFuture<>();
         CompletableFuture<SnapshotEntry> ended = offFiber(() -> take(name, choice, metadata, withGlobalState, listed));
         return new Taking(
@@ -90,7 +91,16 @@ public final class Snapshots {
             int shards = indices.stream().mapToInt(IndexMetadata::shards).sum();
             return catalog.with(catalog.holds()
                     .with(new SnapshotEntry(
-                            name, job.id(), names, shards, metadata, now, 0, SnapshotEntry.State.IN_PROGRESS, "", withGlobalState)));
+                            name,
+                            job.id(),
+                            names,
+                            shards,
+                            metadata,
+                            now,
+                            0,
+                            SnapshotEntry.State.IN_PROGRESS,
+                            "",
+                            withGlobalState)));
         };
         RuntimeException failure = missing(name);
         try {

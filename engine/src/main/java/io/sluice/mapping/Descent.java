@@ -6,7 +6,6 @@ import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +34,6 @@ public record Descent(FixedBitSet parents, FixedBitSet children) {
     /** The first child of a parent. If it has none, some later document. */
     public int firstChildOf(int parent) {
         return childFrom(Families.startOf(parent, parents));
-    }
-
-    /** It adds nothing for a document that is no parent. */
-    public void addChildrenOf(int doc, IntsRefBuilder out) {
-        if (!parents.get(doc)) return;
-        for (int child = Families.startOf(doc, parents); child < doc; child++) {
-            if (children.get(child)) out.append(child);
-        }
     }
 
     /** The first child of any parent at or after a document, or the end of all documents. */

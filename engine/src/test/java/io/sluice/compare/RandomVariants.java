@@ -92,6 +92,7 @@ public final class RandomVariants {
     public ObjectNode query(String level, int depth) {
         int kind = dice.between(0, depth == 0 ? 2 : 7);
         if (kind >= 5 && !inside(level).isEmpty()) return nested(dice.among(inside(level)), depth - 1);
+        if (kind >= 3 && dice.oneIn(4)) return clause("bool", "must", query(level, depth), "filter", leaf(level));
         if (kind >= 3) {
             return clause(
                     "bool",
@@ -148,6 +149,7 @@ public final class RandomVariants {
     private ObjectNode aggregation(String level, int depth) {
         ObjectNode terms = clause("terms", "field", keyword(level), "size", dice.pick(2, 100), "shard_size", 100);
         if (depth == 0) return dice.pick(terms, clause("sum", "field", number(level)));
+        if (!level.isEmpty() && dice.oneIn(4)) return terms.set("aggs", object("a0", clause("reverse_nested")));
         int kind = dice.between(0, 5);
         String next = level;
         ObjectNode buckets = kind == 0 ? terms : object("filter", query(level, 1));

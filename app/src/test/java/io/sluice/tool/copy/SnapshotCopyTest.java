@@ -1,6 +1,5 @@
 package io.sluice.tool.copy;
 
-import io.sluice.catalog.GlobalState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.GlobalState;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Extent;
@@ -142,9 +142,10 @@ final class SnapshotCopyTest {
         var shards = Collections.nCopies(index.shards().size(), empty);
         source.set(
                 Keys.snapshot("other"),
-                new SnapshotContent(List.of(new SnapshotContent.Index(index.metadata(), shards)), GlobalState.NONE).encode());
-        SnapshotEntry tuesday =
-                new SnapshotEntry("tuesday", "other", entry.indices(), entry.shards(), "{}", 0, 0, entry.state(), "", true);
+                new SnapshotContent(List.of(new SnapshotContent.Index(index.metadata(), shards)), GlobalState.NONE)
+                        .encode());
+        SnapshotEntry tuesday = new SnapshotEntry(
+                "tuesday", "other", entry.indices(), entry.shards(), "{}", 0, 0, entry.state(), "", true);
         source.set(
                 Keys.CATALOG,
                 CatalogObject.first(catalog(source).with(Holds.NONE.with(tuesday)))

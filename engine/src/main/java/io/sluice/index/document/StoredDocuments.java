@@ -7,6 +7,7 @@ import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.index.StoredFields;
+import org.jspecify.annotations.Nullable;
 
 /** Reads documents by doc id, in any order. It serves one thread at a time, while its reader is open. */
 public final class StoredDocuments {
@@ -14,6 +15,8 @@ public final class StoredDocuments {
 
     private final IndexReader reader;
     private final StoredFields fields;
+    private @Nullable StoredDocument lastWhole;
+    private int lastDocId;
 
     /** Doc ids are those of this reader, which may be a shard's or one leaf. */
     public StoredDocuments(IndexReader reader) throws IOException {
@@ -28,6 +31,13 @@ public final class StoredDocuments {
 
     public StoredDocument read(int docId, boolean withSource) throws IOException {
         return read(docId, withSource, MemberChoice.ALL);
+    }
+
+    /** With its source, which must not be changed. The last is kept, since a hit's inner hits each need it again. */
+    public StoredDocument whole(int docId) throws IOException {
+        if (lastWhole == null || docId != lastDocId) lastWhole = read(docId, true);
+        lastDocId = docId;
+        return lastWhole;
     }
 
     /** Texts that are not wanted may be empty in the source. */

@@ -34,7 +34,16 @@ public final class NestedQuery extends Query {
         SUM,
         MIN,
         MAX,
-        NONE
+        NONE;
+
+        /** It begins with the first child's score. */
+        public double add(double folded, float next) {
+            return this == MIN ? Math.min(folded, next) : this == MAX ? Math.max(folded, next) : folded + next;
+        }
+
+        public float finish(double folded, int count) {
+            return (float) (this == AVG ? folded / count : folded);
+        }
     }
 
     /**
@@ -73,6 +82,10 @@ public final class NestedQuery extends Query {
     /** It may match documents of other levels too. */
     public Query children() {
         return children;
+    }
+
+    public Fold fold() {
+        return fold;
     }
 
     public @Nullable Shown shown() {

@@ -61,16 +61,9 @@ final class NestedScorer extends Scorer {
         if (scored == parent) return score;
         double folded = matches.score();
         int count = 1;
-        for (; findsMatch(matches.candidates.docID() + 1); count++) {
-            float next = matches.score();
-            folded = switch (fold) {
-                case MIN -> Math.min(folded, next);
-                case MAX -> Math.max(folded, next);
-                default -> folded + next;
-            };
-        }
+        for (; findsMatch(matches.candidates.docID() + 1); count++) folded = fold.add(folded, matches.score());
         scored = parent;
-        score = (float) (fold == NestedQuery.Fold.AVG ? folded / count : folded);
+        score = fold.finish(folded, count);
         return score;
     }
 

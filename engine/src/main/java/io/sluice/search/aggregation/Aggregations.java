@@ -178,6 +178,15 @@ public final class Aggregations {
         return members.isEmpty();
     }
 
+    /** Whether there are some, and {@link RootCounts} answers each. */
+    boolean onlyCountRoots() {
+        return !isEmpty()
+                && members.stream()
+                        .allMatch(member -> member.aggregation() instanceof ReverseNested up
+                                && up.path.isEmpty()
+                                && up.children.isEmpty());
+    }
+
     /** See {@link Aggregation#isAdditive}. */
     public boolean isAdditive() {
         return additive;

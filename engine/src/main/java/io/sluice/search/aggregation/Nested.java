@@ -4,6 +4,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.mapping.Descent;
 import io.sluice.search.aggregation.Aggregation.Tally;
 import io.sluice.search.column.MatchBatch;
+import io.sluice.search.match.Children;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class Nested extends LevelBucket {
         private final LeafReaderContext segment;
         private final Aggregations.Bound bound;
         private final Scope scope;
+        private final Children ofBatches;
         private final MatchBatch found = new MatchBatch();
 
         /** Readers cannot go back, so a parent that is in several buckets shows its children to another filler for each. */
@@ -43,6 +45,7 @@ final class Nested extends LevelBucket {
 
         Down(Descent descent, LeafReaderContext segment, Aggregations.Bound bound, Scope scope) {
             this.descent = descent;
+            this.ofBatches = new Children(descent, null);
             this.segment = segment;
             this.bound = bound;
             this.scope = scope;
@@ -69,16 +72,10 @@ final class Nested extends LevelBucket {
 
         @Override
         public boolean tookAll(MatchBatch batch, Tally tally) throws IOException {
-            int[] parents = batch.docs();
-            found.clear();
-            for (int i = 0; i < batch.size(); i++) {
-                for (int child = descent.firstChildOf(parents[i]);
-                        child < parents[i];
-                        child = descent.childFrom(child + 1)) found.add(child);
-                if (found.isFull() || (i == batch.size() - 1 && found.size() > 0)) {
-                    filler(0).collect(found, ((FixedBuckets) tally).bucket(0), scope.pulse());
-                    found.clear();
-                }
+            for (int from = 0; from < batch.size(); ) {
+                from = ofBatches.find(batch.docs(), from, batch.size());
+                found.borrow(ofBatches.docs(), ofBatches.size());
+                if (found.size() > 0) filler(0).collect(found, ((FixedBuckets) tally).bucket(0), scope.pulse());
             }
             return true;
         }

@@ -124,10 +124,13 @@ final class Terms implements Aggregation {
             LeafReaderContext segment,
             Scope scope) {
         int leastPostponed = children.isEmpty() ? 0 : Thresholds.size(Postponed.LEAST_MATCHES, 8);
+        // A missing value and the term that stands for it have different ids.
+        boolean countsRoots = children.onlyCountRoots() && keywords.missing() == null;
         return new Reader() {
             private SegmentColumns.@Nullable Terms packed;
             private @Nullable ByOrdinal fromFile;
             private @Nullable PostponedIds postponed;
+            private @Nullable RootCounts roots;
 
             @Override
             public void collect(int doc, Tally tally) throws IOException {
@@ -141,10 +144,25 @@ final class Terms implements Aggregation {
 
             @Override
             public boolean tookAll(MatchBatch batch, Tally tally) throws IOException {
+                if (countsRoots && fromFile == null && postponed == null && countedWithRoots(batch, (Counts) tally))
+                    return true;
                 if (!children.isEmpty() && batch.size() < leastPostponed) return false;
                 if (packed == null && inMemory != null) packed = inMemory.in(segment.reader(), batch.size());
                 if (packed != null) count(packed, batch, (Counts) tally);
                 else fromFile().collectAll(batch, tally);
+                return true;
+            }
+
+            // Once it has taken a batch, it takes all.
+            private boolean countedWithRoots(MatchBatch batch, Counts counts) throws IOException {
+                if (packed == null && inMemory != null) packed = inMemory.in(segment.reader(), batch.size());
+                if (packed == null || packed.column().highestId() > RootCounts.MOST_IDS) return false;
+                if (roots == null) {
+                    roots = new RootCounts(packed, segment.reader(), scope.workspace());
+                    counts.postponed.add(roots);
+                }
+                counts.count(packed, batch, keywords, wanted);
+                roots.add(batch);
                 return true;
             }
 

@@ -45,9 +45,25 @@ public interface ListScorer {
         if (rewritten instanceof FunctionScoreQuery rescored && rescored.keepsEveryMatch())
             return new ListRescorer(of(rescored.query(), shard), rescored, shard);
         Formula formula = Formula.of(rewritten, 1);
+        ListScorer phrase =
+                !formula.hasOnlyTerms() && ListedPhrase.takes(formula) ? ListedPhrase.of(formula, shard) : null;
+        return phrase != null ? phrase : of(formula, rewritten, 1, shard);
+    }
+
+    /** For a part of a rewritten query. It may be asked about documents that do not match. */
+    static ListScorer of(Query part, float boost, Conditions shard) throws IOException {
+        return of(Formula.of(part, boost), part, boost, shard);
+    }
+
+    private static ListScorer of(Formula formula, Query query, float boost, Conditions shard) throws IOException {
         if (formula.hasOnlyTerms()) return new FormulaScorer(formula, shard);
-        ListScorer phrase = ListedPhrase.takes(formula) ? ListedPhrase.of(formula, shard) : null;
-        return phrase != null ? phrase : of(searcher.createWeight(rewritten, ScoreMode.COMPLETE, 1));
+        if (ListedFamilies.takes(formula)) return ListedFamilies.of(formula, shard);
+        return of(shard.searcher().createWeight(query, ScoreMode.COMPLETE, boost));
+    }
+
+    /** Whether a rewritten query scores by nested objects, for which Lucene has no bounds to skip by, and lists of them can be scored. */
+    static boolean goesByFamilies(Query query) {
+        return ListedFamilies.takes(Formula.of(query, 1));
     }
 
     /** Whether the impacts of its terms tell which matches of a rewritten query may reach a score. */

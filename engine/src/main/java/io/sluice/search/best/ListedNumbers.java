@@ -10,7 +10,7 @@ import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /** A field's values for a list of documents. If its column is in memory they are read together, so that their cache misses overlap. */
-final class ListedNumbers implements ScoreFunction.Numbers {
+public final class ListedNumbers implements ScoreFunction.Numbers {
     private final LeafReader segment;
     private final String field;
     private final SegmentColumns columns;
@@ -20,14 +20,14 @@ final class ListedNumbers implements ScoreFunction.Numbers {
     private long[] codes = {};
     private int at;
 
-    ListedNumbers(LeafReader segment, String field, SegmentColumns columns) {
+    public ListedNumbers(LeafReader segment, String field, SegmentColumns columns) {
         this.segment = segment;
         this.field = field;
         this.columns = columns;
     }
 
     /** It will next be asked about some of these ascending documents. */
-    void load(int[] listed, int size) throws IOException {
+    public void load(int[] listed, int size) throws IOException {
         if (column == null) column = columns.numbers(segment, field, size);
         if (column == null) return;
         docs = listed;

@@ -63,6 +63,12 @@ public final class MatchBatch {
         rows.forget();
     }
 
+    /** Makes it the first so many of these, which it does not copy. */
+    public void borrow(int[] listedDocs, int count) {
+        docs = listedDocs;
+        narrow(count);
+    }
+
     /** Makes it the documents of a window that begins at a whole word. Nothing may be added, and the bits must not change. */
     public void set(FixedBitSet bits, int first) {
         window = bits;

@@ -46,7 +46,7 @@ final class Finalists implements MatchSink {
     Finalists(ShardGroup group, Sort sort, @Nullable Object after, int wanted, Collector collector) {
         this.group = group;
         this.collector = collector;
-        this.firstKey = FirstKey.of(sort.getSort()[0], group.shards.getFirst().columns);
+        this.firstKey = FirstKey.of(sort.getSort()[0], group);
         this.wanted = wanted;
         this.tiesByDoc = sort.getSort().length == 1;
         this.shown = firstKey == null || after == null ? null : firstKey.of(after);
@@ -54,9 +54,9 @@ final class Finalists implements MatchSink {
     }
 
     @Override
-    public void open(LeafReaderContext segment, int firstDoc) {
+    public void open(LeafReaderContext segment, int firstDoc) throws IOException {
         base = firstDoc;
-        if (firstKey != null) firstKey.open(segment.reader());
+        if (firstKey != null) firstKey.open(segment);
     }
 
     @Override

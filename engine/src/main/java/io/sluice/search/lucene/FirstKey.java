@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.util.Objects;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.search.FieldComparatorSource;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSelector;
 import org.apache.lucene.search.SortedNumericSortField;
@@ -15,19 +17,30 @@ import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A sort's first value, as keys of which the lowest comes first. One thread uses it. */
-sealed interface FirstKey {
-    /** Null unless it is the best score first, or a number that is picked from a document's values. */
-    static @Nullable FirstKey of(SortField field, SegmentColumns columns) {
+interface FirstKey {
+    /** An order of one's own, which may have keys. */
+    abstract class Source extends FieldComparatorSource {
+        abstract @Nullable FirstKey firstKey(ShardScanner first);
+    }
+
+    /** Null unless it is the best score first, a number that is picked from a document's values, or that of a {@link Source}. */
+    static @Nullable FirstKey of(SortField field, ShardGroup group) {
         if (field.equals(SortField.FIELD_SCORE)) return new Score();
+        if (field.getComparatorSource() instanceof Source own) return own.firstKey(group.shards.getFirst());
         return field instanceof SortedNumericSortField by && by.getMissingValue() instanceof Long missing
-                ? new Value(by, missing, columns)
+                ? new Value(by, missing, group.shards.getFirst().columns)
                 : null;
+    }
+
+    /** If so, nothing can skip a match without working it out. */
+    default boolean isComputed() {
+        return false;
     }
 
     /** That of a sort value, as Lucene has it. */
     long of(Object value);
 
-    void open(LeafReader segment);
+    void open(LeafReaderContext segment) throws IOException;
 
     /** The documents are ascending, and later than the last. */
     void read(int[] docs, float @Nullable [] scores, int size, long[] keys) throws IOException;
@@ -47,7 +60,7 @@ sealed interface FirstKey {
         }
 
         @Override
-        public void open(LeafReader segment) {}
+        public void open(LeafReaderContext segment) {}
 
         @Override
         public void read(int[] docs, float @Nullable [] scores, int size, long[] keys) {
@@ -77,8 +90,8 @@ sealed interface FirstKey {
         }
 
         @Override
-        public void open(LeafReader next) {
-            segment = next;
+        public void open(LeafReaderContext next) {
+            segment = next.reader();
             column = null;
             file = null;
         }

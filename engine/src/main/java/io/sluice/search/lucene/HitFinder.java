@@ -120,8 +120,10 @@ final class HitFinder {
     private boolean ranksInOnePass() throws IOException {
         if (use() != Shortlist.Use.RANKING) return false;
         if (group.isShortlisted(plan.hitQuery, use())) return true;
-        if (!plan.sort.isEmpty() && FirstKey.of(plan.sort.getFirst().field(), group.shards.getFirst().columns) == null)
-            return false;
+        if (!plan.sort.isEmpty()) {
+            FirstKey key = FirstKey.of(plan.sort.getFirst().field(), group);
+            if (key == null || key.isComputed()) return key != null;
+        }
         for (ShardScanner shard : group.shards) {
             if (!shard.ranksByNotes(plan.hitQuery)) return false;
         }

@@ -48,6 +48,7 @@ final class HitRenderer {
     private final Function<byte[], byte[]> sourceFilter;
     private final SerializedString indexName;
     private final MemberChoice neededTexts;
+    private final boolean showsWholeSource;
     private final HitFields fields;
     private final ScriptFields scriptFields;
     private final @Nullable Highlighter highlighter;
@@ -68,6 +69,7 @@ final class HitRenderer {
         this.indexName = new SerializedString(index.name());
         this.fields = new HitFields(contents, schema, collapse);
         this.neededTexts = fields.needsSource() || !contents.highlights().isEmpty() ? MemberChoice.ALL : asked;
+        this.showsWholeSource = contents.source().equals(SourceFilter.ALL);
         this.scriptFields = new ScriptFields(contents, schema, nowMillis);
         this.highlighter = contents.highlights().isEmpty()
                 ? null
@@ -82,10 +84,11 @@ final class HitRenderer {
             throws IOException {
         LeafReaderContext segment = reader.leaves().get(ReaderUtil.subIndex(hit.doc(), reader.leaves()));
         NestedPlace nested = NestedPlace.of(segment.reader(), hit.doc() - segment.docBase, schema);
-        StoredDocument document = documents.read(
-                nested == null ? hit.doc() : segment.docBase + nested.root(),
-                contents.source().enabled() || fields.needsSource() || highlighter != null,
-                nested == null ? neededTexts : MemberChoice.ALL);
+        int root = nested == null ? hit.doc() : segment.docBase + nested.root();
+        boolean withSource = contents.source().enabled() || fields.needsSource() || highlighter != null;
+        StoredDocument document = withSource && (nested != null || showsWholeSource)
+                ? documents.whole(root)
+                : documents.read(root, withSource, neededTexts);
         GrowingHold memory = new GrowingHold(pulse);
         if (document.source().length > LARGE_SOURCE_BYTES) memory.add(memoryFor(document.source()));
         byte[] whole = nested == null ? document.source() : nested.alone(document.source());

@@ -4,15 +4,18 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.json.Json;
 import io.sluice.json.RawJson;
-import io.sluice.mapping.Descent;
 import io.sluice.query.nested.NestedQuery;
-import io.sluice.query.score.Probe;
+import io.sluice.search.best.ListScorer;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
+import io.sluice.search.match.Children;
+import io.sluice.search.match.Condition;
+import io.sluice.search.match.Conditions;
 import io.sluice.search.request.InnerRequest;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.JsonOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,14 +23,11 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
-import org.apache.lucene.internal.hppc.FloatArrayList;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Weight;
+import org.jspecify.annotations.Nullable;
 
 /** The nested objects that each hit shows, for one version of one index. Threads share it. */
 final class InnerHits {
@@ -73,11 +73,15 @@ final class InnerHits {
 
     /** Finds them in one shard, for one search. */
     static final class Finder {
+        /** @param scorer null if no score is wanted */
+        private record Prepared(
+                Condition.HasChild matching, @Nullable ListScorer scorer) {}
+
         private final ShardScanner shard;
         private final StoredDocuments documents;
         private final Pulse pulse;
         private final MatchedNames names;
-        private final IdentityHashMap<Entry, Weight> weights = new IdentityHashMap<>();
+        private final IdentityHashMap<Entry, Prepared> prepared = new IdentityHashMap<>();
 
         Finder(ShardScanner shard, StoredDocuments documents, Pulse pulse) {
             this.shard = shard;
@@ -97,7 +101,7 @@ final class InnerHits {
                 out.json().writeEndObject();
             }
             out.json().writeEndObject();
-            Map<String, RawJson> members = RawJson.of(hit).members();
+            Map<String, RawJson> members = RawJson.ofValid(hit).members();
             members.put("inner_hits", RawJson.of(out.finish()));
             return RawJson.object(members).toBytes();
         }
@@ -128,30 +132,34 @@ final class InnerHits {
 
         private Matches find(Entry entry, int doc) throws IOException {
             LeafReaderContext segment = shard.getLeafContexts().get(ReaderUtil.subIndex(doc, shard.getLeafContexts()));
-            Descent descent = Descent.of(
-                    segment.reader(), entry.query().level(), entry.query().path());
-            if (descent == null || !descent.parents().get(doc - segment.docBase)) return Matches.NONE;
-            Probe matches = Probe.of(weightOf(entry), segment);
-            IntArrayList docs = new IntArrayList();
-            FloatArrayList scores = new FloatArrayList();
-            int parent = doc - segment.docBase;
-            for (int child = descent.firstChildOf(parent); child < parent; child = descent.childFrom(child + 1)) {
-                if (!matches.matches(child)) continue;
-                docs.add(segment.docBase + child);
-                scores.add(entry.plan().needsScores() ? matches.score() : Float.NaN);
-            }
-            return docs.isEmpty() || entry.plan().request.size() == 0
-                    ? new Matches(docs.size(), Float.NaN, List.of())
-                    : BucketHits.rank(entry.plan(), shard, docs.toArray(), scores.toArray());
+            Prepared query = prepare(entry);
+            // Hits come in no order, so each opens the segment anew.
+            Children children = Children.of(query.matching(), segment);
+            if (children == null) return Matches.NONE;
+            children.find(new int[] {doc - segment.docBase}, 0, 1);
+            int count = children.size();
+            if (count == 0 || entry.plan().request.size() == 0) return new Matches(count, Float.NaN, List.of());
+            int[] docs = Arrays.copyOf(children.docs(), count);
+            float[] scores = new float[count];
+            if (query.scorer() == null) Arrays.fill(scores, Float.NaN);
+            else System.arraycopy(query.scorer().open(segment).score(docs, count), 0, scores, 0, count);
+            for (int i = 0; i < count; i++) docs[i] += segment.docBase;
+            return BucketHits.rank(entry.plan(), shard, docs, scores);
         }
 
-        private Weight weightOf(Entry entry) throws IOException {
-            Weight known = weights.get(entry);
+        private Prepared prepare(Entry entry) throws IOException {
+            Prepared known = prepared.get(entry);
             if (known != null) return known;
-            ScoreMode mode = entry.plan().needsScores() ? ScoreMode.COMPLETE : ScoreMode.COMPLETE_NO_SCORES;
-            Weight weight = shard.createWeight(shard.rewrite(entry.query().children()), mode, 1);
-            weights.put(entry, weight);
-            return weight;
+            NestedQuery query = entry.query();
+            Conditions conditions = shard.conditions();
+            Query scored = new Conjunction(query.children(), true, null).scored;
+            Prepared made = new Prepared(
+                    new Condition.HasChild(query.level(), query.path(), conditions.of(query.children())),
+                    entry.plan().needsScores()
+                            ? ListScorer.of(scored == null ? query.children() : scored, conditions)
+                            : null);
+            prepared.put(entry, made);
+            return made;
         }
     }
 }

@@ -7,9 +7,9 @@ import io.sluice.mapping.Descent;
 import io.sluice.mapping.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReader;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ record NestedPlace(int root, List<Step> steps) {
     /** A source with nothing but this object, at its full path, which is how filters, fields and highlights name its values. */
     byte[] alone(byte[] source) {
         if (source.length == 0) return source;
-        RawJson object = RawJson.of(source);
+        RawJson object = RawJson.ofValid(source);
         for (Step step : steps) {
             List<RawJson> siblings = new ArrayList<>();
             collect(object, step.field(), siblings);
@@ -56,15 +56,15 @@ record NestedPlace(int root, List<Step> steps) {
 
     /** The object in what a filter has left of {@link #alone}. */
     byte[] unwrapped(byte[] filtered) {
-        RawJson object = RawJson.of(filtered);
+        RawJson object = RawJson.ofValid(filtered);
         for (String name : names()) object = object.members().getOrDefault(name, RawJson.of("{}"));
         return object.toBytes();
     }
 
     private List<String> names() {
-        return steps.stream()
-                .flatMap(step -> Stream.of(step.field().split("\\.", -1)))
-                .toList();
+        List<String> names = new ArrayList<>(2);
+        for (Step step : steps) Collections.addAll(names, step.field().split("\\.", -1));
+        return names;
     }
 
     /** Adds the objects at a path, in the order in which they were indexed. */

@@ -155,7 +155,24 @@ final class NumberSort {
     }
 
     private FieldComparatorSource combining(long missing, NestedValues.@Nullable Choice nested) {
-        return new FieldComparatorSource() {
+        return new FirstKey.Source() {
+            @Override
+            @Nullable
+            FirstKey firstKey(ShardScanner first) {
+                if (combined || nested == null || nested.paths().size() > 1 || nested.maxChildren() < Integer.MAX_VALUE)
+                    return null;
+                String path = nested.paths().getFirst();
+                return new NestedKey(
+                        new NestedKey.Order(
+                                path,
+                                nested.filters().get(path),
+                                field.name(),
+                                key.mode() == Mode.MIN,
+                                missing,
+                                key.descending()),
+                        first);
+            }
+
             @Override
             public FieldComparator<?> newComparator(String name, int slots, Pruning pruning, boolean reversed) {
                 NestedValues inner = nested == null ? null : new NestedValues(nested);

@@ -13,21 +13,23 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.FieldComparator;
-import org.apache.lucene.search.FieldComparatorSource;
 import org.apache.lucene.search.Pruning;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.SimpleFieldComparator;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /** A sort by what a script makes of each match. */
-final class ScriptSort extends FieldComparatorSource {
+final class ScriptSort extends FirstKey.Source {
     private final SearchScript script;
     final boolean isText;
+    private final boolean descending;
 
-    private ScriptSort(SearchScript script, boolean isText) {
+    private ScriptSort(SearchScript script, boolean isText, boolean descending) {
+        this.descending = descending;
         this.script = script;
         this.isText = isText;
     }
@@ -37,13 +39,50 @@ final class ScriptSort extends FieldComparatorSource {
         Purpose purpose = order.isText() ? Purpose.TEXT : Purpose.NUMBER;
         SearchScript script = new SearchScript(order.script(), purpose, schema, nowMillis);
         SortField field = SortColumn.custom(
-                SortKey.SCRIPT, new ScriptSort(script, order.isText()), key.descending(), script.usesScore());
+                SortKey.SCRIPT,
+                new ScriptSort(script, order.isText(), key.descending()),
+                key.descending(),
+                script.usesScore());
         return order.isText() ? TextSorts.column(field) : new SortColumn(field, number -> number, SortColumn::number);
     }
 
     @Override
     public FieldComparator<?> newComparator(String name, int slots, Pruning pruning, boolean reversed) {
         return isText ? new Texts(slots) : new Numbers(slots);
+    }
+
+    /** The script runs again for the few that may be on the page, and gives each the same number. */
+    @Override
+    @Nullable
+    FirstKey firstKey(ShardScanner first) {
+        if (isText) return null;
+        Numbers numbers = new Numbers(0);
+        long flip = descending ? -1 : 0;
+        return new FirstKey() {
+            @Override
+            public long of(Object value) {
+                return NumericUtils.doubleToSortableLong((Double) value) ^ flip;
+            }
+
+            @Override
+            public boolean isComputed() {
+                return true;
+            }
+
+            @Override
+            public void open(LeafReaderContext segment) {
+                numbers.doSetNextReader(segment);
+            }
+
+            @Override
+            public void read(int[] docs, float @Nullable [] scores, int size, long[] keys) {
+                SegmentScript values = numbers.segment();
+                for (int i = 0; i < size; i++) {
+                    if (scores != null) values.setScore(scores[i]);
+                    keys[i] = NumericUtils.doubleToSortableLong(values.number(docs[i])) ^ flip;
+                }
+            }
+        };
     }
 
     /** Lucene asks about a document up to three times, and the script runs for the first. */
@@ -57,9 +96,13 @@ final class ScriptSort extends FieldComparatorSource {
 
         abstract void read(SegmentScript values, int doc);
 
+        final SegmentScript segment() {
+            return Objects.requireNonNull(segment);
+        }
+
         final void moveTo(int doc) throws IOException {
             if (doc == current) return;
-            SegmentScript values = Objects.requireNonNull(segment);
+            SegmentScript values = segment();
             if (scorer != null) values.setScore(scorer.score());
             read(values, doc);
             current = doc;

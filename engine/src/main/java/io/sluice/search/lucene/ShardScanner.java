@@ -161,7 +161,11 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     /** Whether to {@link #list} it. Lucene's ways of skipping cost more than they save, unless much of the shard matches. */
     boolean listsQuickly(Conjunction query) throws IOException {
         if (shortlist(query, Shortlist.Use.RANKING) != null || leafContexts.isEmpty()) return true;
-        if (query.scoring && (query.scored == null || !ListScorer.goesByImpacts(rewrite(query.scored)))) return false;
+        if (query.scoring) {
+            if (query.scored == null) return false;
+            Query scored = rewrite(query.scored);
+            if (!ListScorer.goesByImpacts(scored)) return ListScorer.goesByFamilies(scored);
+        }
         LeafReaderContext largest = lexicon.largest();
         double share = query.scoring ? MAX_SHARE_TO_SCORE : MAX_SHARE_TO_LIST;
         // The terms alone mostly tell, and spare estimating a range.

@@ -97,6 +97,13 @@ final class AllMatcher extends Matcher {
     }
 
     @Override
+    @Nullable
+    FixedBitSet bitsAround() throws IOException {
+        if (leadCost < 0) order();
+        return required.getFirst().bitsAround();
+    }
+
+    @Override
     int sift(int[] docs, int size, boolean wanted) throws IOException {
         if (leadCost < 0) order();
         if (wanted) return keepFrom(0, docs, size);

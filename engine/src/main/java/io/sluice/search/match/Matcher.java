@@ -40,6 +40,12 @@ public abstract class Matcher {
         return null;
     }
 
+    /** Likewise for some documents among which are all its matches. */
+    @Nullable
+    FixedBitSet bitsAround() throws IOException {
+        return bits();
+    }
+
     /** Keeps those of the ascending documents that match, and returns how many they are. */
     public final int keep(int[] docs, int size) throws IOException {
         return size == 0 ? 0 : sift(docs, size, true);

@@ -4,17 +4,17 @@ import io.sluice.mapping.Descent;
 import java.io.IOException;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** The documents of one level that have a matching object at a level inside it. It hands whole lists of children to their matcher. */
 final class ParentMatcher extends Matcher {
     /** A guess, which only chooses how the children are read. */
     private static final int CHILDREN_A_PARENT = 4;
 
-    private static final int CHILDREN_AT_ONCE = 4_096;
-
     private final Descent descent;
     private final Matcher children;
     private final IntsRefBuilder found = new IntsRefBuilder();
+    private @Nullable Children ofListed;
     private int lastAsked = -1;
     private boolean lastMatched;
 
@@ -56,21 +56,27 @@ final class ParentMatcher extends Matcher {
 
     @Override
     int sift(int[] docs, int size, boolean wanted) throws IOException {
-        int kept = 0;
-        for (int from = 0, to = 0; from < size; from = to) {
-            found.clear();
-            for (; to < size && found.length() < CHILDREN_AT_ONCE; to++) descent.addChildrenOf(docs[to], found);
-            int[] matching = found.ints();
-            int count = children.keep(matching, found.length());
-            for (int i = from, next = 0; i < to; i++) {
-                int first = next;
-                while (next < count
-                        && matching[next] < docs[i]
-                        && descent.parents().get(docs[i])) next++;
-                if (next > first == wanted) docs[kept++] = docs[i];
-            }
+        if (ofListed == null) ofListed = new Children(descent, children);
+        found.growNoCopy(wanted ? 0 : size);
+        // A parent is never written past the place where it was read.
+        int[] matching = wanted ? docs : found.ints();
+        int count = 0;
+        for (int from = 0; from < size; ) {
+            from = ofListed.find(docs, from, size);
+            count = addParents(ofListed.docs(), ofListed.size(), matching, count);
         }
-        return kept;
+        return wanted ? count : DocLists.without(docs, size, matching, count);
+    }
+
+    /** Writes each one's parent once, from a place on, and returns where they end. The two arrays may be one. */
+    private int addParents(int[] matching, int size, int[] out, int first) {
+        int place = first - 1;
+        for (int i = 0, last = -1; i < size; i++) {
+            int parent = descent.parents().nextSetBit(matching[i]);
+            place += (last - parent) >>> 31;
+            out[place] = last = parent;
+        }
+        return place + 1;
     }
 
     @Override
@@ -97,11 +103,9 @@ final class ParentMatcher extends Matcher {
         children.list(start, end, found);
         int[] docs = found.ints();
         int count = 0;
-        for (int i = 0, parent = -1; i < found.length(); i++) {
-            if (docs[i] < parent || !descent.children().get(docs[i])) continue;
-            parent = descent.parentFrom(docs[i]);
-            docs[count++] = parent;
+        for (int i = 0; i < found.length(); i++) {
+            if (descent.children().get(docs[i])) docs[count++] = docs[i];
         }
-        return count;
+        return addParents(docs, count, docs, 0);
     }
 }

@@ -46,6 +46,12 @@ final class TermMatcher extends Matcher {
         return held == null ? null : held.bits();
     }
 
+    @Override
+    @Nullable
+    FixedBitSet bitsAround() throws IOException {
+        return inMemory(0) == null ? null : bits();
+    }
+
     /** Null if the work, in postings decoded, must be done on the file. */
     private @Nullable HeldDocs inMemory(long work) throws IOException {
         if (held == null) held = term.docs(segment, work);

@@ -160,11 +160,13 @@ public final class CatEndpoints {
     }
 
     private CompletableFuture<RestResponse> controller(RestRequest request) {
-        return health(request).thenApply(health -> NodeTable.CONTROLLER.render(
-                request,
-                health.layout().nodes().values().stream()
-                        .filter(member -> member.name().equals(health.layout().controller()))
-                        .toList()));
+        return health(request)
+                .thenApply(health -> NodeTable.CONTROLLER.render(
+                        request,
+                        health.layout().nodes().values().stream()
+                                .filter(member ->
+                                        member.name().equals(health.layout().controller()))
+                                .toList()));
     }
 
     private CompletableFuture<RestResponse> nodes(RestRequest request) {

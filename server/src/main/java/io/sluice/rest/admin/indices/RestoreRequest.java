@@ -1,9 +1,9 @@
 package io.sluice.rest.admin.indices;
 
-import io.sluice.catalog.GlobalState;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.GlobalState;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Uuids;
@@ -57,7 +57,9 @@ final class RestoreRequest {
     GlobalState globalState(SnapshotContent content) {
         if (!withGlobalState) return GlobalState.NONE;
         if (content.globalState() != null) return content.globalState();
-        throw new SluiceException(400, "snapshot_restore_exception",
+        throw new SluiceException(
+                400,
+                "snapshot_restore_exception",
                 "the snapshot was taken without the cluster's templates, scripts and pipelines. Leave out [include_global_state] to restore only its indices.");
     }
 

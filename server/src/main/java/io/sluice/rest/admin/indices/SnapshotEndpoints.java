@@ -1,10 +1,10 @@
 package io.sluice.rest.admin.indices;
 
-import io.sluice.catalog.GlobalState;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.GlobalState;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SnapshotEntry;
@@ -107,7 +107,8 @@ public record SnapshotEndpoints(
         boolean waits = request.flag("wait_for_completion", false);
         IndexExpression indices = SnapshotBodies.indices(body);
         boolean global = SnapshotBodies.flag(body, "include_global_state", true);
-        Snapshots.Taking taking = snapshots.take(name, catalog -> wholeAmong(indices, catalog), metadata.toString(), global);
+        Snapshots.Taking taking =
+                snapshots.take(name, catalog -> wholeAmong(indices, catalog), metadata.toString(), global);
         if (!waits) return taking.listed().thenApply(_ -> accepted());
         return LongWait.unlessHeldUp(health, indices, "the snapshot", taking.ended())
                 .thenApply(entry -> {

@@ -1,6 +1,5 @@
 package io.sluice.rest.admin.indices;
 
-import java.util.function.Predicate;
 import io.sluice.catalog.StoredTemplates;
 import io.sluice.catalog.StoredTemplates.TemplateKind;
 import io.sluice.catalog.StoredTemplates.TemplateName;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Which templates shape a new index, and which changes to the templates are allowed. */
@@ -64,8 +64,10 @@ final class TemplateRules {
 
     /** Restored templates suited each other, but must also suit those that the cluster has gained since. */
     static void checkRestored(StoredTemplates before, StoredTemplates after) {
-        Predicate<TemplateName> changed = key -> !Objects.equals(before.bodies().get(key), after.bodies().get(key));
-        List<TemplateName> keys = after.bodies().keySet().stream().filter(changed).toList();
+        Predicate<TemplateName> changed =
+                key -> !Objects.equals(before.bodies().get(key), after.bodies().get(key));
+        List<TemplateName> keys =
+                after.bodies().keySet().stream().filter(changed).toList();
         for (Template template : Template.allOf(after, TemplateKind.COMPOSABLE)) {
             if (changed.test(template.key())) refuseRivals(template, after);
         }
