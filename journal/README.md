@@ -136,6 +136,11 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Modules](modules.md): how the code is divided.
 - [Measuring vector searches](vector-benchmark.md): made-up and real vectors, recall under updates, and OpenSearch's settings.
 
+## Figures of later builds
+
+- [Releases 0.2.0 and 0.3.0](figures-0.2.0.md): large shards, updates, faults and 300 machines.
+- [Builds before 0.4.0](figures-before-0.4.0.md): the search box, loading and a sale day.
+
 ## Figures of release 0.1.0
 
 - [Targets and results](figures-0.1.0/targets.md): the headline figures, misses included.
