@@ -14,6 +14,8 @@ final class Mentions {
     /** False if it has no {@link TermsLookup} and no {@link StoredScriptUses}. */
     boolean mayReferElsewhere;
 
+    boolean namesIndexField;
+
     Mentions(JsonNode body) {
         visit(body);
     }
@@ -26,7 +28,8 @@ final class Mentions {
                 switch (member.getKey()) {
                     case "field" -> fields.add(member.getValue().asText());
                     case "script", "path", "more_like_this", "wrapper" -> mayReferElsewhere = true;
-                    default -> {}
+                    case "_index" -> namesIndexField = true;
+ default -> {}
                 }
                 visit(member.getValue());
             }

@@ -1,5 +1,8 @@
 package io.sluice.search.message;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.error.SluiceException;
+import java.util.function.Function;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
 import org.apache.lucene.internal.hppc.BitMixer;
@@ -7,7 +10,8 @@ import org.apache.lucene.util.BytesRef;
 
 /**
  * Remembers parsed bodies, since a thousand queries make up half of a shop's searches. Most of the others never come again, and
- * keeping them even briefly makes the garbage collector copy them. So a body is kept from its second coming. Any thread may
+ * keeping them even briefly makes the garbage collector copy them. So a body is kept from its second coming, and so is
+ * the frame of a {@link FramedQuery}. Any thread may
  * call it.
  */
 public final class SearchBodies {
@@ -24,11 +28,28 @@ public final class SearchBodies {
 
     /** What is malformed or unsupported is a 400. */
     public SearchBody parse(byte[] bytes) {
+        return recall(bytes, this::parseInFrame);
+    }
+
+    private SearchBody parseInFrame(byte[] bytes) {
+        FramedQuery parts = FramedQuery.of(bytes);
+        SearchBody body = parts == null ? null : joined(parts); return body != null ? body : new SearchBody(bytes); }
+
+    private @Nullable SearchBody joined(FramedQuery parts) {
+        try {
+            return recall(parts.frame, SearchBody::new).around(parts);
+        } catch (SluiceException _) {
+            // Its lines and columns are not those of the client's text.
+            return null;
+        }
+    }
+
+    private SearchBody recall(byte[] bytes, Function<byte[], SearchBody> parser) {
         BytesRef key = new BytesRef(bytes);
         SearchBody known = cache.getIfPresent(key);
         if (known != null) return known;
-        SearchBody body = new SearchBody(bytes);
-        int slot = BitMixer.mix32(body.hashCode()) >>> (Integer.SIZE - RECENT_BITS);
+        SearchBody body = parser.apply(bytes);
+ int slot = BitMixer.mix32(body.hashCode()) >>> (Integer.SIZE - RECENT_BITS);
         if (recent[slot] == body.hashCode()) {
             body.cameAgain();
             cache.put(key, body);

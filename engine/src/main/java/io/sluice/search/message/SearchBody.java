@@ -27,7 +27,10 @@ public final class SearchBody {
             "_source", "hidden_source", "stored_fields", "fields", "docvalue_fields", "version", "seq_no_primary_term");
 
     private final byte[] bytes;
+    
+/** Its query may be a stand-in. */
     private final JsonNode json;
+
     private final int hash;
     private final SearchRequest request;
     private final Aggregations aggregations;
@@ -54,9 +57,29 @@ public final class SearchBody {
                 this::countAutomaton, () -> Automatons.sharingEffort(() -> Aggregations.parse(options)));
         this.profiled = options.flag("profile", false);
         options.finish();
-        this.namesIndexField = json.findValue("_index") != null;
+        this.namesIndexField = mentions.namesIndexField;
         this.lookups = mentions.mayReferElsewhere ? TermsLookup.in(json) : List.of();
         this.aggregatedFields = aggregations.isEmpty() ? List.of() : List.copyOf(mentions.fields);
+    }
+
+    private SearchBody(byte[] bytes, SearchBody frame, JsonNode query, Mentions inQuery) {
+        this.bytes = bytes;
+        this.hash = Arrays.hashCode(bytes);
+        this.json = frame.json;
+        this.usesStoredScripts = false;
+        this.request = frame.request.withQuery(query);
+        this.aggregations = frame.aggregations;
+        this.automatonBytes = frame.automatonBytes;
+        this.profiled = frame.profiled;
+        this.namesIndexField = frame.namesIndexField || inQuery.namesIndexField;
+        this.lookups = List.of();
+        this.aggregatedFields = frame.aggregatedFields;
+    }
+
+    /** The body of which this is the frame. Null if that must be parsed as a whole. */
+    @Nullable
+    SearchBody around(FramedQuery whole) {
+        return usesStoredScripts || !lookups.isEmpty() ? null : new SearchBody(whole.bytes, this, whole.query, whole.mentions);
     }
 
     private void countAutomaton(long size) {

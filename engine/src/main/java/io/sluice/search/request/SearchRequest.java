@@ -173,7 +173,7 @@ public record SearchRequest(
     public SearchRequest beforeRescoring() {
         if (refinements.rescores().isEmpty() || size == 0) return this;
         int wanted = refinements.rescores().stream().mapToInt(Rescore::window).reduce(window(), Math::max);
-        return firstOf(query, wanted, refinements);
+        return changed(query, 0, wanted, refinements);
     }
 
     /** Its hybrid query, unless a sort by fields leaves nothing to fuse. */
@@ -186,17 +186,15 @@ public record SearchRequest(
         Hybrid hybrid = fusing();
         if (hybrid == null || (size == 0 && Float.isNaN(hybrid.minScore()))) return List.of();
         return hybrid.queries().stream()
-                .map(each -> firstOf(each, hybrid.depth(), refinements.withoutHybrid()))
+                .map(each -> changed(each, 0, hybrid.depth(), refinements.withoutHybrid()))
                 .toList();
     }
 
-    private SearchRequest firstOf(@Nullable JsonNode matching, int wanted, Refinements refined) {
+    private SearchRequest changed(@Nullable JsonNode matching, int skipped, int wanted, Refinements refined) {
         return new SearchRequest(
                 matching,
                 postFilter,
-                minScore,
-                0,
-                wanted,
+                minScore, skipped, wanted,
                 sort,
                 searchAfter,
                 collapse,
@@ -207,6 +205,11 @@ public record SearchRequest(
                 timeout,
                 pointInTime,
                 refined);
+    }
+
+    /** Neither query is a hybrid one. */
+    public SearchRequest withQuery(JsonNode other) {
+        return changed(other, from, size, refinements);
     }
 
     public int countLimit() {
