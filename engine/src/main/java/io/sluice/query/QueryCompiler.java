@@ -24,7 +24,7 @@ import io.sluice.script.Purpose;
 import io.sluice.script.Script;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
+
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -157,14 +157,15 @@ public final class QueryCompiler {
 
     private Query bool(JsonOptions options) {
         var builder = new BooleanQuery.Builder();
-        boolean scores =
-                !options.list("must").isEmpty() || !options.list("should").isEmpty();
-        for (Occur occur : Occur.values()) {
-            for (JsonNode clause : options.list(occur.name().toLowerCase(Locale.ROOT))) {
-                if (scores && occur == Occur.FILTER) builder.add(FilterClause.of(query(clause)));
-                else builder.add(query(clause), occur);
-            }
+        List<JsonNode> required = options.list("must");
+        List<JsonNode> optional = options.list("should");
+        for (JsonNode clause : required) builder.add(query(clause), Occur.MUST);
+        for (JsonNode clause : options.list("filter")) {
+            if (required.isEmpty() && optional.isEmpty()) builder.add(query(clause), Occur.FILTER);
+            else builder.add(FilterClause.of(query(clause)));
         }
+        for (JsonNode clause : optional) builder.add(query(clause), Occur.SHOULD);
+        for (JsonNode clause : options.list("must_not")) builder.add(query(clause), Occur.MUST_NOT);
         BooleanQuery all = builder.build();
         Query query = MinimumShouldMatch.apply(all, options.text("minimum_should_match"));
         boolean adjust = options.flag("adjust_pure_negative", true);

@@ -26,7 +26,7 @@ final class TopLevelMembers implements MemberChoice {
     @Override
     public boolean wants(byte[] source, int nameStart, int nameEnd) {
         return (includes.all.length == 0 || includes.cover(source, nameStart, nameEnd))
-                && !excludes.cover(source, nameStart, nameEnd);
+                && (excludes.all.length == 0 || !excludes.cover(source, nameStart, nameEnd));
     }
 
     /** Null if a name in the source has an escape. */
@@ -68,21 +68,26 @@ final class TopLevelMembers implements MemberChoice {
 
     private static final class PlainNames {
         private final byte[][] all;
-        private final byte[] initials;
+        
+        /** For each ASCII character, the first name that begins with it. Places count from 1. */
+        private final char[] firstByInitial = new char[128];
+
+        private final char[] nextWithSameInitial;
 
         PlainNames(List<String> names) {
             all = new byte[names.size()][];
-            initials = new byte[all.length];
+            nextWithSameInitial = new char[all.length];
             for (int i = 0; i < all.length; i++) {
                 all[i] = names.get(i).getBytes(StandardCharsets.US_ASCII);
-                initials[i] = all[i][0];
+                nextWithSameInitial[i] = firstByInitial[all[i][0]];
+ firstByInitial[all[i][0]] = (char) (i + 1);
             }
         }
 
         /** As a pattern covers all that is under it, "a" covers the name "a.b". */
         boolean cover(byte[] source, int from, int to) {
-            for (int i = 0; i < initials.length; i++) {
-                if (initials[i] != source[from]) continue;
+            if (source[from] < 0) return false;
+            for (int i = firstByInitial[source[from]] - 1; i >= 0; i = nextWithSameInitial[i] - 1) {
                 int end = from + all[i].length;
                 if ((end == to || (end < to && source[end] == '.'))
                         && Arrays.equals(source, from, end, all[i], 0, all[i].length)) return true;

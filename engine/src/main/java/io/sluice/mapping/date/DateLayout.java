@@ -67,7 +67,8 @@ sealed interface DateLayout permits DateLayout.Epoch, DateLayout.Calendar, Usual
 
         @Override
         public OptionalLong parse(String text, ZoneId zone, boolean roundUp) {
-            if (!NUMBER.matcher(text).matches()) return OptionalLong.empty();
+            if (digits == 0 && isDigits(text)) return OptionalLong.of(Long.parseLong(text));
+ if (!NUMBER.matcher(text).matches()) return OptionalLong.empty();
             try {
                 long millis = new BigDecimal(text)
                         .movePointRight(digits)
@@ -80,9 +81,15 @@ sealed interface DateLayout permits DateLayout.Epoch, DateLayout.Calendar, Usual
             }
         }
 
-        @Override
-        public String print(long millis, ZoneId zone) {
-            return BigDecimal.valueOf(millis, digits).stripTrailingZeros().toPlainString();
+        /** And so few that a long holds them. */
+        static boolean isDigits(String text) {
+            for (int i = 0; i < text.length(); i++) {
+                if (text.charAt(i) < '0' || text.charAt(i) > '9') return false;
+            }
+            return !text.isEmpty() && text.length() <= 18;
+        }
+
+        @Override public String print(long millis, ZoneId zone) { return BigDecimal.valueOf(millis, digits).stripTrailingZeros().toPlainString();
         }
     }
 

@@ -16,8 +16,12 @@ record UsualTimestamp(DateLayout general) implements DateLayout {
 
     private static final int POINT = LONGEST.indexOf('.');
 
+    /** A longer number is for the next layout, which is usually that of milliseconds. */
+    private static final int LONGEST_YEAR = 5;
+
     @Override
     public OptionalLong parse(String text, ZoneId zone, boolean roundUp) {
+        if (text.length() > LONGEST_YEAR && Epoch.isDigits(text)) return OptionalLong.empty();
         if (roundUp || !hasTheShape(text)) return general.parse(text, zone, roundUp);
         int year = number(text, 0, 4);
         int month = number(text, 5, 7);

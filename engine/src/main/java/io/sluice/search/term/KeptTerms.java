@@ -21,6 +21,7 @@ public final class KeptTerms {
     private static final int BYTES_AN_ENTRY = 200;
 
     private static final int MAX_SHARDS = 1_024;
+    private static final int USES_A_NOTE = 8;
     private static final int SPARE_BYTES = 512;
     private static final int MOST_SPARE_BYTES = 8_192;
     /** So many of the largest term would fill the cache, so none pushes out most others. */
@@ -40,13 +41,18 @@ public final class KeptTerms {
         // Changes that race may be lost until it is next weighed.
         private long spareBytes;
         private int largeDepartures;
+        private int uses;
 
         private Entry(Key key) {
             this.key = key;
         }
 
-        @Override
-        void onGrown(int bytes) {
+        /** The cache's own count stops at 15, and telling it costs more than finding the entry. */
+        private boolean notesThisUse() {
+            return ++uses < USES_A_NOTE || uses % USES_A_NOTE == 0;
+        }
+
+        @Override void onGrown(int bytes) {
             spareBytes -= bytes;
             if (spareBytes < 0) weigh();
         }
@@ -112,7 +118,8 @@ public final class KeptTerms {
 
     Entry of(Seating index, Term term) {
         Key key = new Key(index, term);
-        Entry entry = terms.getIfPresent(key);
+        Entry entry = terms.peek(key);
+        if (entry != null && entry.notesThisUse()) terms.getIfPresent(key);
         if (entry != null && entry.largeDepartures == index.largeDepartures()) return entry;
         if (entry == null) entry = new Entry(key);
         entry.weigh();

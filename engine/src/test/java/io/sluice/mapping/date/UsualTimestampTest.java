@@ -33,6 +33,7 @@ final class UsualTimestampTest {
     }
 
     private String nearlyATimestamp() {
+        if (random.nextInt(10) == 0) return Long.toString(random.nextLong() >>> random.nextInt(Long.SIZE));
         StringBuilder text = new StringBuilder(String.format(
                 Locale.ROOT,
                 "%04d-%02d-%02dT%02d:%02d:%02d.%010d",
