@@ -6,13 +6,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The threads that build what searches keep of a segment, while those searches read its files. There is one for each processor, so
- * a node that has just started is soon ready, and they yield to searches on a busy one. Any thread may call it.
+ * a node that has just started is soon ready. Any thread may call it.
  */
 public final class Builders implements Executor {
     public static final Builders SHARED = new Builders();
 
     private final Executor threads = Executors.newFixedThreadPool(
-            Runtime.getRuntime().availableProcessors(), LowPriority.inBackground("search-builder-"));
+            Runtime.getRuntime().availableProcessors(), LowPriority.preparingSearches("search-builder-"));
     private final AtomicInteger unfinished = new AtomicInteger();
 
     private Builders() {}

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class LowPriority {
     static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+    /** Whether a core or two can prepare for searches while the others serve. See journal/first-minute.md. */
+    public static final boolean HAS_CORES_TO_SPARE = Runtime.getRuntime().availableProcessors() > 2;
+
     private static final int PRIO_PROCESS = 0;
     private static final int THIS_THREAD = 0;
 
@@ -39,11 +42,10 @@ public final class LowPriority {
     }
 
     /**
-     * The optimizing compiler takes half a core or more whenever a node does something new, as in a takeover, and no request waits
-     * for it. A small machine has one such thread, from the start. A large one adds more, and has cores for them.
+     * The optimizing compiler takes half a core or more whenever a node does something new, as in a takeover, and a small machine
+     * cannot spare that. On any other it keeps its priority: cold searches fill every core, and would starve what makes them cheap.
      */
-    public static void forOptimizingCompiler() {
-        if (!LINUX) return;
+    public static void forOptimizingCompiler() { if (!LINUX || HAS_CORES_TO_SPARE) return;
         for (File thread : Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
             try {
                 if (Files.readString(thread.toPath().resolve("comm")).startsWith("C2 Compiler"))
@@ -57,6 +59,11 @@ public final class LowPriority {
     /** Threads with the priority of {@link #backgroundThreads}. */
     static ThreadFactory inBackground(String name) {
         return factory(name, 2 * NICER_BY);
+    }
+
+    /** For work that makes searches cheaper. It goes before them as the {@linkplain #forOptimizingCompiler compiler} does, and after replication. */
+    static ThreadFactory preparingSearches(String name) {
+        return HAS_CORES_TO_SPARE ? factory(name, NICER_BY / 2) : inBackground(name);
     }
 
     private static ThreadFactory factory(String name, int nicerBy) {
