@@ -45,7 +45,8 @@ public final class LowPriority {
      * The optimizing compiler takes half a core or more whenever a node does something new, as in a takeover, and a small machine
      * cannot spare that. On any other it keeps its priority: cold searches fill every core, and would starve what makes them cheap.
      */
-    public static void forOptimizingCompiler() { if (!LINUX || HAS_CORES_TO_SPARE) return;
+    public static void forOptimizingCompiler() {
+        if (!LINUX || HAS_CORES_TO_SPARE) return;
         for (File thread : Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
             try {
                 if (Files.readString(thread.toPath().resolve("comm")).startsWith("C2 Compiler"))

@@ -24,7 +24,6 @@ import io.sluice.script.Purpose;
 import io.sluice.script.Script;
 import java.util.HashMap;
 import java.util.List;
-
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;

@@ -68,7 +68,7 @@ final class TopLevelMembers implements MemberChoice {
 
     private static final class PlainNames {
         private final byte[][] all;
-        
+
         /** For each ASCII character, the first name that begins with it. Places count from 1. */
         private final char[] firstByInitial = new char[128];
 
@@ -80,7 +80,7 @@ final class TopLevelMembers implements MemberChoice {
             for (int i = 0; i < all.length; i++) {
                 all[i] = names.get(i).getBytes(StandardCharsets.US_ASCII);
                 nextWithSameInitial[i] = firstByInitial[all[i][0]];
- firstByInitial[all[i][0]] = (char) (i + 1);
+                firstByInitial[all[i][0]] = (char) (i + 1);
             }
         }
 

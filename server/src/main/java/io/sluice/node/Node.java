@@ -120,7 +120,8 @@ final class Node {
                         disk.directory().resolve("searches"),
                         options.warmUpRounds,
                         security != null || store.usesTls(),
-                        !disk.stored().isEmpty()),
+                        !disk.stored().isEmpty(),
+                        LowPriority.HAS_CORES_TO_SPARE),
                 slowStart,
                 ledger,
                 security);

@@ -62,6 +62,34 @@ final class Script {
     }
 
     Request search() {
+        return random.nextInt(3) == 0 ? ofSearchBox() : ofShop();
+    }
+
+    private Request ofSearchBox() {
+        String chosen = "{\"terms\":{\"tags\":[\"" + word(20) + "\",\"" + word(20) + "\"]}}";
+        String text = words(random.nextInt(1, 3));
+        String wanted = switch (random.nextInt(8)) {
+            case 0 -> "{\"match_phrase\":{\"title\":\"" + text + "\"}}";
+            case 1 -> "{\"match\":{\"title\":{\"query\":\"" + text + "\",\"fuzziness\":\"AUTO\"}}}";
+            case 2, 3 -> "{\"term\":{\"keyword\":\"" + word(20) + "\"}}";
+            default -> "{\"match\":{\"title\":{\"query\":\"" + text + "\",\"operator\":\"and\"}}}";
+        };
+        List<String> parts = new ArrayList<>();
+        parts.add("\"query\":{\"bool\":{\"must\":" + wanted + ",\"filter\":[" + String.join(",", filters()) + "]"
+                + (random.nextInt(4) == 0 ? ",\"must_not\":" + chosen : "") + "}},\"size\":24");
+        if (random.nextBoolean()) {
+            parts.add("\"sort\":[{\"" + (random.nextBoolean() ? "double" : "_score")
+                    + "\":\"desc\"},{\"code\":\"asc\"}]");
+            if (random.nextInt(4) == 0) parts.add("\"search_after\":[" + random.nextInt(1, 50) + ",\"code\"]");
+        }
+        if (random.nextBoolean()) {
+            parts.add(AGGREGATIONS + ",\"track_total_hits\":true");
+            if (random.nextInt(4) == 0) parts.add("\"post_filter\":" + chosen);
+        }
+        return new Request(Stage.SEARCHED, "search", Map.of(), "{" + String.join(",", parts) + "}");
+    }
+
+    private Request ofShop() {
         Map<String, String> params = new HashMap<>();
         List<String> filters = filters();
         if (random.nextInt(8) > 0) {

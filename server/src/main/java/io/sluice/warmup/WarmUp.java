@@ -57,7 +57,8 @@ public final class WarmUp {
      * @param searches the file that keeps a sample of them
      * @param catchUpFirst whether the node has copies that could be serving within seconds. Then nothing waits for a rehearsal
      */
-    public record Plan(Path folder, Path searches, int rounds, boolean usesTls, boolean catchUpFirst) {}
+    public record Plan(
+            Path folder, Path searches, int rounds, boolean usesTls, boolean catchUpFirst, boolean hasCoresToSpare) {}
 
     private record Attached(List<Route> routes, CatalogService catalog, RepertoireCalls calls) {}
 
@@ -69,6 +70,7 @@ public final class WarmUp {
     private final RehearsalRounds rounds;
     private final Repertoire repertoire;
     private final RepertoireFile file;
+    private final boolean rehearsesBesideItsStart;
     private volatile boolean replayAwaited;
     private volatile boolean tookClients;
     private volatile boolean stopped;
@@ -76,6 +78,7 @@ public final class WarmUp {
 
     public WarmUp(Plan plan, SlowStart slowStart, MemoryLedger memory, @Nullable Security security) {
         this.slowStart = slowStart;
+        this.rehearsesBesideItsStart = plan.catchUpFirst() && plan.hasCoresToSpare();
         this.memory = memory;
         this.security = security;
         this.rounds = new RehearsalRounds(plan.folder(), plan.rounds(), security);
@@ -84,6 +87,9 @@ public final class WarmUp {
         Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
                 open(plan);
+                while (startsWithCoresToSpare()
+                        && rounds.areLeft()
+                        && slowStart.awaitDue(0).isEmpty()) rehearseAll(FEW_SEARCHES);
                 tend(attached.join());
             } catch (GeneralSecurityException | InterruptedException | RuntimeException e) {
                 LOG.warn("could not warm up: {}", Failures.unwrap(e).toString());
@@ -128,8 +134,7 @@ public final class WarmUp {
     /** Whether clients had better wait. Ask once the node is otherwise ready, since a no is final. It does not block. */
     public boolean holdsClientsOff() {
         if (tookClients) return false;
-        long longestMillis = (long) (SHARE_OF_LIMIT_UNREADY * slowStart.limit().toMillis());
-        if (slowStart.isCarried() || (replayAwaited && uptimeMillis() < longestMillis)) return true;
+        if (slowStart.isCarried() || (replayAwaited && mayBeUnready())) return true;
         tookClients = true;
         return false;
     }
@@ -214,11 +219,7 @@ public final class WarmUp {
             if (settling.isOver(building, compiledMillis(), uptimeMillis())) return;
             if (!building && !replay.isRunning()) replayAwaited = false;
             if (!slowStart.isWarm() && hasNoWorkYet() && rounds.areLeft()) {
-                rounds.play(rehearsal -> {
-                    rehearsal.useWire();
-                    rehearsal.write();
-                    rehearsal.search(replay.isRunning() ? FEW_SEARCHES : SEARCHES);
-                });
+                rehearseAll(replay.isRunning() ? FEW_SEARCHES : SEARCHES);
                 continue;
             }
             // Left until the compilers are idle, the writes would set them to work again under a full load.
@@ -227,12 +228,29 @@ public final class WarmUp {
         }
     }
 
-    /** Other copies have its searches, or it has only replicas that nobody searches so far, as during an index's first load. */
+    /** Other copies have its searches. Or nobody searches it so far, and it is starting, or has only replicas as during a first load. */
     private boolean hasNoWorkYet() {
         return slowStart.has(Service.WAITING)
-                || (!slowStart.has(Service.PRIMARY)
+                || ((startsWithCoresToSpare() || !slowStart.has(Service.PRIMARY))
                         && !replayAwaited
                         && repertoire.answered() < SEARCHES_THAT_TAKE_OVER);
+    }
+
+    private void rehearseAll(int searches) {
+        rounds.play(rehearsal -> {
+            rehearsal.useWire();
+            rehearsal.write();
+            rehearsal.search(searches);
+        });
+    }
+
+    /** A restart keeps one core busy, and then waits for the controller. */
+    private boolean startsWithCoresToSpare() {
+        return rehearsesBesideItsStart && mayBeUnready();
+    }
+
+    private boolean mayBeUnready() {
+        return uptimeMillis() < SHARE_OF_LIMIT_UNREADY * slowStart.limit().toMillis();
     }
 
     private static long compiledMillis() {

@@ -75,7 +75,12 @@ final class RehearsalTest {
         Path file = Files.writeString(root.resolve("file"), "not a folder");
         new WarmUp(
                         new WarmUp.Plan(
-                                file.resolve("scratch"), file.resolve("searches"), WarmUp.OPENING_ROUNDS, false, false),
+                                file.resolve("scratch"),
+                                file.resolve("searches"),
+                                WarmUp.OPENING_ROUNDS,
+                                false,
+                                false,
+                                false),
                         new SlowStart(Duration.ZERO),
                         new MemoryLedger(1 << 30),
                         null)
@@ -84,9 +89,9 @@ final class RehearsalTest {
     }
 
     @Test
-    void aReturningNodeRehearsesNothingBeforeItListens() {
+    void aReturningNodeWithFewCoresRehearsesNothingBeforeItListens() {
         new WarmUp(
-                        new WarmUp.Plan(root.resolve("scratch"), root.resolve("searches"), 3, false, true),
+                        new WarmUp.Plan(root.resolve("scratch"), root.resolve("searches"), 3, false, true, false),
                         new SlowStart(Duration.ofMinutes(1)),
                         new MemoryLedger(1 << 30),
                         null)

@@ -68,7 +68,7 @@ sealed interface DateLayout permits DateLayout.Epoch, DateLayout.Calendar, Usual
         @Override
         public OptionalLong parse(String text, ZoneId zone, boolean roundUp) {
             if (digits == 0 && isDigits(text)) return OptionalLong.of(Long.parseLong(text));
- if (!NUMBER.matcher(text).matches()) return OptionalLong.empty();
+            if (!NUMBER.matcher(text).matches()) return OptionalLong.empty();
             try {
                 long millis = new BigDecimal(text)
                         .movePointRight(digits)
@@ -89,7 +89,9 @@ sealed interface DateLayout permits DateLayout.Epoch, DateLayout.Calendar, Usual
             return !text.isEmpty() && text.length() <= 18;
         }
 
-        @Override public String print(long millis, ZoneId zone) { return BigDecimal.valueOf(millis, digits).stripTrailingZeros().toPlainString();
+        @Override
+        public String print(long millis, ZoneId zone) {
+            return BigDecimal.valueOf(millis, digits).stripTrailingZeros().toPlainString();
         }
     }
 

@@ -60,7 +60,8 @@ final class FramedQuery {
         // Only UTF-8 is read by its bytes.
         if (opening < 0) return null;
         JsonNode query = QUERIES.readValue(parser);
-        var parts = new FramedQuery(bytes, query, opening, (int) parser.currentTokenLocation().getByteOffset());
+        var parts = new FramedQuery(
+                bytes, query, opening, (int) parser.currentTokenLocation().getByteOffset());
         return query.has("hybrid") || parts.mentions.mayReferElsewhere ? null : parts;
     }
 }

@@ -29,7 +29,7 @@ final class Mentions {
                     case "field" -> fields.add(member.getValue().asText());
                     case "script", "path", "more_like_this", "wrapper" -> mayReferElsewhere = true;
                     case "_index" -> namesIndexField = true;
- default -> {}
+                    default -> {}
                 }
                 visit(member.getValue());
             }

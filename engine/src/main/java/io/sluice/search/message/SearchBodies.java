@@ -1,12 +1,12 @@
 package io.sluice.search.message;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.error.SluiceException;
-import java.util.function.Function;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
+import java.util.function.Function;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers parsed bodies, since a thousand queries make up half of a shop's searches. Most of the others never come again, and
@@ -33,7 +33,9 @@ public final class SearchBodies {
 
     private SearchBody parseInFrame(byte[] bytes) {
         FramedQuery parts = FramedQuery.of(bytes);
-        SearchBody body = parts == null ? null : joined(parts); return body != null ? body : new SearchBody(bytes); }
+        SearchBody body = parts == null ? null : joined(parts);
+        return body != null ? body : new SearchBody(bytes);
+    }
 
     private @Nullable SearchBody joined(FramedQuery parts) {
         try {
@@ -49,7 +51,7 @@ public final class SearchBodies {
         SearchBody known = cache.getIfPresent(key);
         if (known != null) return known;
         SearchBody body = parser.apply(bytes);
- int slot = BitMixer.mix32(body.hashCode()) >>> (Integer.SIZE - RECENT_BITS);
+        int slot = BitMixer.mix32(body.hashCode()) >>> (Integer.SIZE - RECENT_BITS);
         if (recent[slot] == body.hashCode()) {
             body.cameAgain();
             cache.put(key, body);

@@ -27,8 +27,8 @@ public final class SearchBody {
             "_source", "hidden_source", "stored_fields", "fields", "docvalue_fields", "version", "seq_no_primary_term");
 
     private final byte[] bytes;
-    
-/** Its query may be a stand-in. */
+
+    /** Its query may be a stand-in. */
     private final JsonNode json;
 
     private final int hash;
@@ -79,7 +79,9 @@ public final class SearchBody {
     /** The body of which this is the frame. Null if that must be parsed as a whole. */
     @Nullable
     SearchBody around(FramedQuery whole) {
-        return usesStoredScripts || !lookups.isEmpty() ? null : new SearchBody(whole.bytes, this, whole.query, whole.mentions);
+        return usesStoredScripts || !lookups.isEmpty()
+                ? null
+                : new SearchBody(whole.bytes, this, whole.query, whole.mentions);
     }
 
     private void countAutomaton(long size) {

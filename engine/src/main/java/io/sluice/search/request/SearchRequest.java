@@ -194,7 +194,9 @@ public record SearchRequest(
         return new SearchRequest(
                 matching,
                 postFilter,
-                minScore, skipped, wanted,
+                minScore,
+                skipped,
+                wanted,
                 sort,
                 searchAfter,
                 collapse,

@@ -52,7 +52,8 @@ public final class KeptTerms {
             return ++uses < USES_A_NOTE || uses % USES_A_NOTE == 0;
         }
 
-        @Override void onGrown(int bytes) {
+        @Override
+        void onGrown(int bytes) {
             spareBytes -= bytes;
             if (spareBytes < 0) weigh();
         }
