@@ -35,6 +35,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
     private static final long CHECK_ROOM_EVERY_BYTES = 4 << 20;
     private static final ThreadLocal<Job> RUNNING_HERE = new ThreadLocal<>();
 
+    final LearnedOrder order = new LearnedOrder(LearnedOrder.LEAST_SHARD_DOCS);
     private final ShardWriter.Home home;
     private final WriterDirectory directory;
     private final MergeRoom room;
@@ -94,6 +95,7 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
         home.cores().offer(List.of(segment));
         job.onWritten(files);
         filters.onMerged(segment);
+        order.learnFrom(segment);
         beginHold(job);
         try {
             CompletableFuture.anyOf(link.admitMerge(files), job.merge.aborted).join();

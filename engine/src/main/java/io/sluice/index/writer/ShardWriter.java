@@ -104,6 +104,7 @@ public final class ShardWriter implements Closeable {
             first = DirectoryReader.open(writer, true, false);
             this.reader = first;
             segmentsOf(reader).forEach(cores.memory()::count);
+            for (SegmentReader segment : segmentsOf(reader)) lucene.merges.order.adopt(segment);
             requireRoomToGoOn();
             lookups.show(segmentsOf(reader), amender.bySegment());
         } catch (IOException | RuntimeException e) {
@@ -128,6 +129,7 @@ public final class ShardWriter implements Closeable {
             throws IOException {
         lucene.ensureOpen();
         List<List<IndexableField>> block = MetadataFields.blockOf(document, fields);
+        lucene.merges.order.addKeyTo(block.getLast());
         if (!drafts.add(document.id(), block, knownNew)) {
             Term replaced = knownNew ? null : new Term(MetadataFields.ID, document.id());
             drafts.changeInLucene(document.id(), () -> {
@@ -191,6 +193,7 @@ public final class ShardWriter implements Closeable {
             List<Amender.Waiting> amended = amender.takeWaiting();
             drafts.flush(crew, onCut, () -> flushLucene(amended, onCut));
             drafts.learnFrom(segmentsOf(reader));
+            lucene.merges.order.onShardSize(reader.maxDoc());
         });
     }
 
