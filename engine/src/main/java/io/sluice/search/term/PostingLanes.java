@@ -26,6 +26,8 @@ final class PostingLanes {
     /** How far it may read past the last posting. */
     static final int PADDING = SHORTS.length();
 
+    private static final int LEAP = 8 * PADDING;
+
     /** Of a node of the tree that {@link #descend} searches. */
     static final int BRANCHES = LONGS.length();
 
@@ -47,6 +49,24 @@ final class PostingLanes {
                     .firstTrue();
             place += lane;
             places[i] = place | (((end - 1 - place) | (PADDING - 1 - lane)) >> 31);
+        }
+    }
+
+    /**
+     * The same for ascending documents. In an ordered shard most postings are in a few long buckets, where the next document is in
+     * the vector that had the last, or soon after it.
+     */
+    static void findAscending(char[] lows, int[] buckets, int shift, int[] docs, int from, int count, int[] places) {
+        for (int i = 0, first = 0; i < count; i++) {
+            int doc = docs[from + i];
+            int end = buckets[(doc >>> shift) + 1];
+            first = Math.max(first, buckets[doc >>> shift]);
+            while (end - first > PADDING && lows[first + PADDING - 1] < (char) doc)
+                first += end - first > LEAP && lows[first + LEAP - 1] < (char) doc ? LEAP : PADDING;
+            int lane = ShortVector.fromCharArray(SHORTS, lows, first)
+                    .compare(VectorOperators.EQ, (short) doc)
+                    .firstTrue();
+            places[i] = (first + lane) | (((end - 1 - first - lane) | (PADDING - 1 - lane)) >> 31);
         }
     }
 

@@ -121,7 +121,7 @@ public final class PostingList {
                 return;
             }
         }
-        find(docs, from, count, places);
+        PostingLanes.findAscending(lows, buckets, shift, docs, from, count, places);
     }
 
     /** Appends the documents from one place up to another. */

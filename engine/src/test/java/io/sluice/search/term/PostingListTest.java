@@ -36,7 +36,15 @@ class PostingListTest {
             int from = random.nextInt(maxDoc);
             checkRange(list, docs, from, Math.min(maxDoc, from + 1 + random.nextInt(1 << 16)));
             checkMask(list, docs, 1 << random.nextInt(9));
+            checkAscending(list, expected, from, Math.min(maxDoc, from + (1 << random.nextInt(20))));
         }
+    }
+
+    private void checkAscending(PostingList list, int[] expected, int from, int to) {
+        int[] some = random.ints(1 + random.nextInt(300), from, to).sorted().distinct().toArray();
+        int[] places = new int[some.length];
+        list.findAscending(some, 0, some.length, places);
+        assertThat(places).isEqualTo(IntStream.of(some).map(doc -> expected[doc]).toArray());
     }
 
     private static void checkRange(PostingList list, int[] docs, int from, int to) {
