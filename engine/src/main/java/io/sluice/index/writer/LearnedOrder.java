@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class LearnedOrder {
     private static final Logger LOG = LoggerFactory.getLogger(LearnedOrder.class);
 
-    /** A smaller shard's searches gain next to nothing, and its routed ones would lose (journal/large-shards.md). */
+    /** A smaller shard's searches are mostly fixed costs, and would not repay sorting (journal/large-shards.md). */
     static final int LEAST_SHARD_DOCS = 2_500_000;
 
     private static final int SHARD_DOCS_A_DOC_TRIED = 25;

@@ -61,7 +61,8 @@ final class OrderTrial {
 
     private @Nullable String best() throws IOException {
         List<int[]> words = sampleWords();
-        double fewest = WORTHWHILE * gapBits(words, IntStream.range(0, docs.length).toArray());
+        double fewest =
+                WORTHWHILE * gapBits(words, IntStream.range(0, docs.length).toArray());
         String best = null;
         int tried = 0;
         for (FieldInfo field : segment.getFieldInfos()) {

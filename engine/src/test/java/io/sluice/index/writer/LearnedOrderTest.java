@@ -95,10 +95,10 @@ final class LearnedOrderTest {
                 directory,
                 new IndexWriterConfig().setIndexSort(MetadataFields.ORDER).setParentField(MetadataFields.PARENT))) {
             for (int i = 0; i < DOCS; i++) {
-                List<List<IndexableField>> block = new ArrayList<>(Stream.generate(
-                                () -> List.of(keyword("offers.size", random.nextInt(CATEGORIES))))
-                        .limit(offers)
-                        .toList());
+                List<List<IndexableField>> block = new ArrayList<>(
+                        Stream.generate(() -> List.of(keyword("offers.size", random.nextInt(CATEGORIES))))
+                                .limit(offers)
+                                .toList());
                 block.add(listing(i));
                 order.addKeyTo(block.getLast());
                 writer.addDocuments(block);

@@ -41,10 +41,14 @@ class PostingListTest {
     }
 
     private void checkAscending(PostingList list, int[] expected, int from, int to) {
-        int[] some = random.ints(1 + random.nextInt(300), from, to).sorted().distinct().toArray();
+        int[] some = random.ints(1 + random.nextInt(300), from, to)
+                .sorted()
+                .distinct()
+                .toArray();
         int[] places = new int[some.length];
         list.findAscending(some, 0, some.length, places);
-        assertThat(places).isEqualTo(IntStream.of(some).map(doc -> expected[doc]).toArray());
+        assertThat(places)
+                .isEqualTo(IntStream.of(some).map(doc -> expected[doc]).toArray());
     }
 
     private static void checkRange(PostingList list, int[] docs, int from, int to) {
