@@ -56,6 +56,9 @@ public final class Families {
     /** The level that a document is at. */
     public String levelOf(int doc, LeafReader segment) throws IOException {
         if (roots.get(doc)) return ROOT;
+        for (Map.Entry<String, FixedBitSet> known : levels.entrySet()) {
+            if (known.getValue().get(doc)) return known.getKey();
+        }
         TermsEnum paths = segment.terms(MetadataFields.NESTED_PATH).iterator();
         while (paths.next() != null) {
             String path = paths.term().utf8ToString();

@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Finalists implements MatchSink {
     /** With so many that tie, the collector is shown those so far. */
     private static final int MOST_WAITING = 16_384;
+    /** It works a computed key out again. So with about so many ties it is shown all that follow, and no key is worked out here. */
+    private static final int MOST_COMPUTED_TWICE = 1_024;
 
-    private final int mostWaiting = Thresholds.size(MOST_WAITING, 32);
+    private final int mostWaiting;
     private final ShardGroup group;
     private final Collector collector;
     private final @Nullable FirstKey firstKey;
@@ -41,27 +43,41 @@ final class Finalists implements MatchSink {
     private float[] scores = {};
     private int waiting;
     private long seen;
+    private boolean passesAllOn;
+    private @Nullable Showing passingOn;
 
     /** @param after the first sort value of the last page's last hit, if there was one */
     Finalists(ShardGroup group, Sort sort, @Nullable Object after, int wanted, Collector collector) {
         this.group = group;
         this.collector = collector;
         this.firstKey = FirstKey.of(sort.getSort()[0], group);
+        this.mostWaiting = Thresholds.size(
+                isComputed() ? MOST_COMPUTED_TWICE + 2 * Math.min(wanted, MOST_WAITING) : MOST_WAITING, 32);
         this.wanted = wanted;
         this.tiesByDoc = sort.getSort().length == 1;
         this.shown = firstKey == null || after == null ? null : firstKey.of(after);
         this.best = new LongHeap(Math.min(wanted, MOST_WAITING));
     }
 
+    private boolean isComputed() {
+        return firstKey != null && firstKey.isComputed();
+    }
+
     @Override
     public void open(LeafReaderContext segment, int firstDoc) throws IOException {
         base = firstDoc;
-        if (firstKey != null) firstKey.open(segment);
+        if (passesAllOn) finish();
+        else if (firstKey != null) firstKey.open(segment);
     }
 
     @Override
     public void take(int[] batch, float @Nullable [] batchScores, int size) throws IOException {
         seen += size;
+        if (passesAllOn) {
+            if (passingOn == null) passingOn = new Showing(collector, group.segmentOf(base));
+            passingOn.show(batch, batchScores, 0, size, 0);
+            return;
+        }
         batchKeys = ArrayUtil.growNoCopy(batchKeys, size);
         long[] found = batchKeys;
         if (firstKey != null) firstKey.read(batch, batchScores, size, found);
@@ -73,7 +89,9 @@ final class Finalists implements MatchSink {
         }
         if (waiting < mostWaiting) return;
         dropTheBeaten();
-        if (waiting >= mostWaiting / 2) finish();
+        if (waiting < mostWaiting / 2) return;
+        finish();
+        passesAllOn = isComputed();
     }
 
     @Override
@@ -146,6 +164,8 @@ final class Finalists implements MatchSink {
 
     /** Shows the collector those that may still be on the page. */
     void finish() throws IOException {
+        if (passingOn != null) passingOn.finish();
+        passingOn = null;
         dropTheBeaten();
         group.replay(new Leaders(Arrays.copyOf(docs, waiting), scores, false), collector);
         waiting = 0;

@@ -66,16 +66,21 @@ final class ShardGroup implements Closeable {
     }
 
     void replay(Leaders leaders, Collector collector) throws IOException {
-        List<LeafReaderContext> segments = reader().leaves();
         int[] docs = leaders.docs();
         for (int from = 0, to = 0; from < docs.length; from = to) {
-            LeafReaderContext segment = segments.get(ReaderUtil.subIndex(docs[from], segments));
+            LeafReaderContext segment = segmentOf(docs[from]);
             while (to < docs.length
                     && docs[to] < segment.docBase + segment.reader().maxDoc()) to++;
             Showing showing = new Showing(collector, segment);
             showing.show(docs, leaders.scores(), from, to, segment.docBase);
             showing.finish();
         }
+    }
+
+    /** As the collector knows it. */
+    LeafReaderContext segmentOf(int doc) {
+        List<LeafReaderContext> segments = reader().leaves();
+        return segments.get(ReaderUtil.subIndex(doc, segments));
     }
 
     void beat() {
