@@ -17,6 +17,9 @@ would miss once in 128 times. The test on real pools passed three times, and the
 Before it picks a pool, MinIO looks for the key in every pool under a read lock. A racer that comes after another has the write lock waits there, and then
 finds the key. So a slow body closes the window that it was meant to open, and what counts is that the headers arrive together.
 
+Six races still miss two pools about once in a thousand starts, by arithmetic, and a supervisor restarts a refused node until that happens. Racing longer at every start
+would tax all sound stores. So a node that sees two winners leaves a mark, with no condition, and a start that finds the mark makes thirty races. A pass deletes it.
+
 | Who races while the cluster runs | Against it |
 |---|---|
 | Every node, each minute | A dozen requests a minute each. Twelve idle nodes have 36 a minute to spare in all |

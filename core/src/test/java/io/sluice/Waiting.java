@@ -17,14 +17,18 @@ public final class Waiting {
 
     /** Repeats the assertions until they hold, and fails with their last failure if they never do. */
     public static void eventually(Assertions assertions) {
-        Instant deadline = Instant.now().plus(PATIENCE);
+        eventually(PATIENCE, assertions);
+    }
+
+    public static void eventually(Duration patience, Assertions assertions) {
+        Instant deadline = Instant.now().plus(patience);
         while (true) {
             try {
                 assertions.run();
                 return;
             } catch (AssertionError | Exception notYet) {
                 if (Instant.now().isAfter(deadline))
-                    throw new AssertionError("still failing after " + PATIENCE, notYet);
+                    throw new AssertionError("still failing after " + patience, notYet);
             }
             LockSupport.parkNanos(PAUSE.toNanos());
         }

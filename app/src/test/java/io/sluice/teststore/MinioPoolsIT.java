@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.blob.s3.S3BlobStore;
+import io.sluice.format.Keys;
 import io.sluice.launch.TestCluster;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -30,7 +33,8 @@ final class MinioPoolsIT {
 
         MINIO.addPool();
 
-        eventually(() -> {
+        // A race is run every 10 s. MinIO picks pools at random, and on busy cores up to half the races miss the flaw.
+        eventually(Duration.ofMinutes(5), () -> {
             JsonNode health = cluster.get("/_cluster/health").ok();
             assertThat(health.path("status").asText()).isEqualTo("red");
             assertThat(health.path("problems")
@@ -49,6 +53,9 @@ final class MinioPoolsIT {
                     .isEqualTo(2));
         }
 
+        try (S3BlobStore store = new S3BlobStore(MINIO.settings())) {
+            eventually(() -> store.get(Keys.FAILED_RACE).join());
+        }
         cluster.kill(first);
         assertThatThrownBy(() -> cluster.start(first))
                 .hasStackTraceContaining("not atomic")

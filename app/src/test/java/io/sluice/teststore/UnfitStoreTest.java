@@ -21,11 +21,18 @@ import io.sluice.runtime.ThreadFibers;
 import io.sluice.teststore.protocol.Operation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,6 +45,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a node makes of a store that does not do all that it should. */
 final class UnfitStoreTest {
     private static final int PART_BYTES = 5 << 20;
+
+    /** The latency lies partly between a write's test and its effect, so that racers meet there even on starved cores. */
+    private static final String RACY = "{'quirks': ['racyConditions'], 'methods': ['PUT'], 'latencyMs': 450}";
 
     private final Fibers fibers = new ThreadFibers();
 
@@ -64,21 +74,48 @@ final class UnfitStoreTest {
 
     @Test
     void nodesThatStartTogetherShareTheirRaces() {
-        store.inject("{'latencyMs': 100}");
-        startTogether(10).forEach(CompletableFuture::join);
+        // The racer cannot end before all have met its marker, however unevenly they run.
+        store.inject("{'operations': ['DELETE_OBJECTS'], 'hold': true}");
+        Set<Integer> met = ConcurrentHashMap.newKeySet();
+        AtomicInteger polls = new AtomicInteger();
+        Fibers patient = new StoppedClock(fibers);
+        long start = fibers.millis();
+        List<CompletableFuture<Void>> starts = IntStream.range(0, 10)
+                .mapToObj(node -> watched((key, answer) -> {
+                    if (!key.equals(Keys.raceMarker("address"))) return;
+                    if (met.contains(node)) polls.incrementAndGet();
+                    var _ = answer.thenRun(() -> met.add(node));
+                }))
+                .map(own ->
+                        fibers.run(() -> StartCheck.run(patient, new Bucket(patient, _ -> own, PART_BYTES), "address")))
+                .toList();
+        eventually(() -> assertThat(met).hasSize(10));
+        store.inject("{}");
+        starts.forEach(CompletableFuture::join);
         assertThat(store.stats().path("objects").asInt()).isZero();
-        assertThat(store.stats().path("requests").asInt()).isLessThan(10 * 45);
+        assertThat(store.stats().path("requests").asInt() - polls.get()).isLessThan(10 * 35);
+        assertThat(polls.longValue()).isLessThan(10 * (2 + (fibers.millis() - start) / 250));
     }
 
     @Test
     void noneOfThemStartsIfTheRacesFailAndARepairedStorePassesAgain() {
         check();
-        store.inject("{'quirks': ['racyConditions']}");
+        store.inject(RACY);
         assertThat(startTogether(3))
                 .allSatisfy(start -> assertThatThrownBy(start::join).hasMessageContaining("not atomic"));
         store.inject("{}");
         check();
         assertThat(client.list(Keys.RACE_MARKERS, null).join().entries()).isEmpty();
+    }
+
+    @Test
+    void aStoreThatHasFailedOnceMustPassManyMoreRaces() {
+        int usual = requestsOfACheck();
+        store.inject(RACY);
+        assertThatThrownBy(this::check).hasMessageContaining("not atomic").hasMessageContaining("will not start");
+        store.inject("{}");
+        assertThat(requestsOfACheck()).isGreaterThan(2 * usual);
+        assertThat(requestsOfACheck()).isLessThan(2 * usual);
     }
 
     @Test
@@ -99,7 +136,6 @@ final class UnfitStoreTest {
 
     @ParameterizedTest
     @CsvSource({
-        "racyConditions, not atomic",
         "ignoredConditions, conditional writes",
         "bareEtags, If-Match gives its current ETag",
         "ignoredChecksums, ignores checksums",
@@ -198,6 +234,56 @@ final class UnfitStoreTest {
 
     private List<CompletableFuture<Void>> startTogether(int nodes) {
         return Stream.generate(this::startCheck).limit(nodes).toList();
+    }
+
+    private int requestsOfACheck() {
+        int before = store.stats().path("requests").asInt();
+        check();
+        return store.stats().path("requests").asInt() - before;
+    }
+
+    /** The client, which tells of each request for a key. */
+    private BlobStore watched(BiConsumer<String, CompletableFuture<?>> watcher) {
+        return (BlobStore) Proxy.newProxyInstance(
+                BlobStore.class.getClassLoader(), new Class<?>[] {BlobStore.class}, (_, method, arguments) -> {
+                    Object answer = method.invoke(client, arguments);
+                    if (arguments != null && arguments[0] instanceof String key)
+                        watcher.accept(key, (CompletableFuture<?>) answer);
+                    return answer;
+                });
+    }
+
+    /** Under it, no node takes a slow racer for dead. */
+    private record StoppedClock(Fibers real) implements Fibers {
+        @Override
+        public long millis() {
+            return 0;
+        }
+
+        @Override
+        public long wallMillis() {
+            return 0;
+        }
+
+        @Override
+        public void start(Runnable body) {
+            real.start(body);
+        }
+
+        @Override
+        public boolean waitFor(CompletableFuture<?> future, long millis) {
+            return real.waitFor(future, millis);
+        }
+
+        @Override
+        public void offload(Runnable work) {
+            real.offload(work);
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return real.random();
+        }
     }
 
     private List<String> troubles() {

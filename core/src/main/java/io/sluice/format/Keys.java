@@ -21,6 +21,9 @@ public final class Keys {
     public static final String PROBES = "probes/";
     public static final String RACE_MARKERS = PROBES + "racing-";
 
+    /** Left by a node that has seen two writes win one race. */
+    public static final String FAILED_RACE = RACE_MARKERS + "failed";
+
     /** The copies of the {@link Roll}. Their names have nothing in common, since stores throttle by prefix and have rules by name. */
     public static final List<String> ROLL = List.of("members", "roster", "attendance");
 

@@ -1,7 +1,9 @@
 package io.sluice.probe;
 
+import io.sluice.blob.BlobStore.Body;
 import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,11 @@ record Atomicity(@Nullable String flaw, int rivals) {
         return start.ageMillis() > ProbeKeys.KEPT_MILLIS / 2
                 ? new Atomicity(null, 0)
                 : new Atomicity(flaw, created.judged() - 1);
+    }
+
+    /** Makes the nodes that start from now on race longer, until one of them passes. */
+    static void noteFailure(Requests requests) {
+        requests.putWhole(Keys.FAILED_RACE, Body.of(new byte[1]));
     }
 
     private static @Nullable String flawIn(Race race, String header) {

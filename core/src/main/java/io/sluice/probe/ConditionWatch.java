@@ -95,6 +95,7 @@ public final class ConditionWatch {
     private void onFlaw(String flaw) {
         condemn(flaw);
         fibers.start(() -> tellEveryNode(flaw));
+        var _ = fibers.run(() -> Atomicity.noteFailure(bucket.requests(Priority.URGENT, () -> true)));
     }
 
     private void condemn(String flaw) {

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Tries every kind of request that Sluice relies on, both where it must succeed and where it must fail. */
 public final class StartCheck {
@@ -31,12 +32,16 @@ public final class StartCheck {
     /** In each of two series. A race of eight finds two equal pools of MinIO about four times in five. */
     private static final int RIVALS = 3 * (RACERS - 1);
 
+    /** A node that is refused gets restarted again and again, and sooner or later a few races would all miss the flaw. */
+    private static final int RIVALS_AFTER_A_FAILURE = 5 * RIVALS;
+
     private static final long RETRY_MILLIS = 250;
 
     private final Fibers fibers;
     private final Requests requests;
     private final List<String> keys = new ArrayList<>();
     private boolean failed;
+    private @Nullable String flaw;
 
     private StartCheck(Fibers fibers, Bucket bucket) {
         this.fibers = fibers;
@@ -61,7 +66,7 @@ public final class StartCheck {
                     check::listings));
             // Only now, since cold code would spread the racers out.
             if (!shared.awaitPass()) {
-                check.sideBySide(List.of(check::races, check::races));
+                check.atomicity();
                 check.keys.add(shared.key());
             }
             check.requests.delete(check.keys);
@@ -116,10 +121,21 @@ public final class StartCheck {
                 + " succeeded. Acknowledged writes could be lost");
     }
 
-    private void races() {
-        for (int rivals = 0; rivals < RIVALS; ) {
+    private void atomicity() {
+        boolean hasFailed = requests.get(Keys.FAILED_RACE) != null;
+        int wanted = hasFailed ? RIVALS_AFTER_A_FAILURE : RIVALS;
+        sideBySide(List.of(() -> races(wanted), () -> races(wanted)));
+        if (flaw != null) {
+            Atomicity.noteFailure(requests);
+            throw unfit(flaw);
+        }
+        if (hasFailed) keys.add(Keys.FAILED_RACE);
+    }
+
+    private void races(int wanted) {
+        for (int rivals = 0; rivals < wanted && flaw == null; ) {
             Atomicity found = Atomicity.test(fibers, requests, newKey(), RACERS, rivals == 0 ? REPLACERS : 0);
-            if (found.flaw() != null) throw unfit(found.flaw());
+            if (found.flaw() != null) flaw = found.flaw();
             rivals += found.rivals();
             if (found.rivals() < RACERS - 1) fibers.sleep(fibers.random().nextLong(RETRY_MILLIS, 4 * RETRY_MILLIS));
         }
