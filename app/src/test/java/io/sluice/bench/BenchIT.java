@@ -101,6 +101,19 @@ class BenchIT {
     }
 
     @Test
+    void offersEndAsTheirRacingChangesWereAcknowledged() {
+        JsonNode run = run(
+                        Stream.of("bench", "offers"),
+                        "--index=offers --items=3000 --replicas=1 --senders=2 --merge-wait=0 --warm-up=0 --duration=1")
+                .succeeded()
+                .lastLine();
+
+        assertThat(run.path("passed").asBoolean()).isTrue();
+        assertThat(run.at("/changes/doc/per_second").asLong()).isPositive();
+        assertThat(run.at("/changes/script/per_second").asLong()).isPositive();
+    }
+
+    @Test
     void anIndexThatItDidNotMakeIsLeftAlone() {
         CLUSTER.createIndex("precious", "{\"settings\": {\"number_of_replicas\": 0}}");
 
