@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * keeps a compressed list for each term and then decodes and sorts each list. It serves one thread at a time.
  */
 public final class SegmentDraft {
-    /** Up to this size a flush has lean postings and a filter of its ids. */
+    /** Up to this size its segment has lean postings and a filter of its ids. */
     public static final int MOST_DOCS = 1 << 14;
 
     public static final int NOT_TAKEN = -1;

@@ -1,6 +1,7 @@
 package io.sluice.index.codec.postings;
 
 import io.sluice.index.draft.Presorted;
+import io.sluice.index.draft.SegmentDraft;
 import java.io.IOException;
 import org.apache.lucene.codecs.FieldsConsumer;
 import org.apache.lucene.codecs.FieldsProducer;
@@ -27,7 +28,7 @@ public final class SizedPostingsFormat extends PostingsFormat {
     private static final int MOST_LEAN_DOCS = 2_048;
 
     /** So large a flush is part of a load, and is merged soon. */
-    private static final int MOST_LEAN_DOCS_IN_A_FLUSH = 16_384;
+    private static final int MOST_LEAN_DOCS_IN_A_FLUSH = 8_192;
 
     private static final long MOST_LEAN_BYTES = 32 << 20;
 
@@ -79,7 +80,7 @@ public final class SizedPostingsFormat extends PostingsFormat {
         int docs = state.segmentInfo.maxDoc();
         MergeInfo merge = state.context.mergeInfo();
         // Lucene adds a draft by a merge of unknown size.
-        if (merge != null && merge.estimatedMergeBytes() < 0) return docs <= MOST_LEAN_DOCS_IN_A_FLUSH;
+        if (merge != null && merge.estimatedMergeBytes() < 0) return docs <= SegmentDraft.MOST_DOCS;
         if (merge != null) return docs <= MOST_LEAN_DOCS && merge.estimatedMergeBytes() <= MOST_LEAN_BYTES;
         FlushInfo flush = state.context.flushInfo();
         return flush != null && docs <= MOST_LEAN_DOCS_IN_A_FLUSH && flush.estimatedSegmentSize() <= MOST_LEAN_BYTES;
