@@ -68,6 +68,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [One pass for a search box](one-pass-search.md): postings in memory, and one list of matches for hits, total and facets.
 - [Notes beside postings](beside-postings.md): filters and sort values in the order of a term's postings, and ranking only contenders.
 - [Small gains in a shard, timed by lot](switched-by-lot.md): how to see one percent on a busy machine, a boosted search that never skipped, and what gained nothing.
+- [Laying out a large shard](large-shards.md): joining a load's piles, an order that a shard learns, and the leads that stay unbuilt.
 - [Nested objects](nested.md): children that count as deleted, and one offer changed in place.
 - [Counting every match of a large shard](counting.md): facets and totals from columns and kept counts.
 - [Facets for the search box](facet-rows.md): rows of keywords, and the cold start.

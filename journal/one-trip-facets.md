@@ -66,7 +66,7 @@ Two wrong answers never left our hands, since `CountingTest` caught both at once
 | By category | 7.59 | 4.61 | 0.14 |
 | *Before these rows, and before filters were noted beside postings:* by seller; by category | 9.37; 7.56 | | |
 
-The order gained a fifth while searches read many places for a match, and we cannot measure a gain now. So no index gets one by default.
+The order gained a fifth while searches read many places for a match, and we cannot measure a gain now. So no index got one by default. [In fewer and larger segments it does gain](large-shards.md).
 
 ## Fewer segments
 
