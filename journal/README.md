@@ -474,6 +474,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Searching
 
+- [A warming copy was never asked, while the last warm one refused](bugs/warming-copy-never-asked.md)
 - [A phrase that began with a stop word got a 503](bugs/phrase-after-a-stop-word.md)
 - [An exclusion dropped empty elements that it did not touch](bugs/exclusion-drops-empty-elements.md)
 - [Four fuzzy words could not be highlighted on a wide index](bugs/fuzzy-highlight-refused.md)

@@ -37,6 +37,9 @@ public final class CopyChooser {
     /** Counted against a node that says it is slow. It is asked only once the others are about to refuse, so no capacity is lost. */
     private static final long SLOW_NODE_WAIT_NANOS = 20 * Quote.NOTICEABLE_NANOS;
 
+    /** Counted against a copy that is still warming up. It is slow, but better than a refusal by the others. */
+    private static final long COLD_COPY_WAIT_NANOS = 5 * Quote.NOTICEABLE_NANOS;
+
     private final ClusterView cluster;
     private final LocalCopies copies;
     private final Peers peers;
@@ -85,20 +88,23 @@ public final class CopyChooser {
             int tier = preference.tier(node, primary, local);
             if (tier == Preference.EXCLUDED || target.tried(node)) continue;
             Peer peer = peers.get(node);
-            boolean likely = !assignment.loading().contains(node)
-                    && (local ? servesHere(shard, search) : layout.isAlive(node) && peer.mayServe(shard.id(), now));
+            boolean mayServe =
+                    local ? servesHere(shard, search) : layout.isAlive(node) && peer.mayServe(shard.id(), now);
+            boolean likely = mayServe && !assignment.loading().contains(node);
+            boolean cold = mayServe && !likely && preference.letsPrimaryStandIn();
             Long quoted = target.declines().get(node);
             boolean reserve = primary && likely && preference.letsPrimaryStandIn();
             boolean spared = spareReplicas ? !node.equals(assignment.primary()) : reserve;
             long wait = quoted != null ? quoted : peer.waitNanos(search.task().wide(), now);
             if (layout.isSlow(node)) wait += SLOW_NODE_WAIT_NANOS;
+            else if (cold) wait += COLD_COPY_WAIT_NANOS;
             candidates.add(new Candidate(
                     peer,
                     likely ? tier : tier + DOUBTFUL,
                     aggregates && !sticky ? shardsOn.applyAsInt(peer) / AGGREGATED_SHARDS_PER_CALL : 0,
                     sticky ? 0 : wait + (spared ? RESERVE_WAIT_NANOS : 0),
                     local && !sticky ? 0 : Selector.lot(seed, node),
-                    reserve,
+                    reserve || cold,
                     quoted != null));
         }
         return Selector.choose(candidates, preference::worstTierInHaste);

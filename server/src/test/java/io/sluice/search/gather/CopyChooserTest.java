@@ -82,6 +82,17 @@ class CopyChooserTest implements LocalCopies {
     }
 
     @Test
+    void aCopyThatIsStillWarmingTakesWhatTheLastWarmOneIsAboutToRefuse() {
+        layout.shards().put(shard.id(), new Layout.Assignment("primary", 0, false, List.of("other"), List.of("other")));
+        assertThat(draws()).containsOnly("primary");
+        assertThat(choice("", 0).longestWaitNanos()).isEqualTo(110 * MILLI);
+        decline("primary", 120);
+        assertThat(chosen("")).isEqualTo("other");
+        peers.get("other").refused(shard.id(), now);
+        assertThat(chosen("")).as("unless it has not caught up").isEqualTo("primary");
+    }
+
+    @Test
     void thePrimaryTakesAMissingReplicasShareOfWideSearchesAndSparesTheLast() {
         wide = true;
         place("other", "third");
