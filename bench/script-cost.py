@@ -55,6 +55,7 @@ def counted(kind, source):
 
 SEARCHES = {
     "sort: product": by("doc['price'].value * params.k"),
+    "sort: two fields": by("doc['price'].value * doc['stock'].value + params.k"),
     "sort: cheapest price": by(CHEAPEST),
     "sort: least position": by(POSITION),
     "sort: numeric id": by("Long.parseLong(doc['_id'].value) + params.k"),

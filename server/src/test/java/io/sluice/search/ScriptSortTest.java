@@ -16,7 +16,7 @@ class ScriptSortTest {
 
     @Test
     void pagesAreRightWhetherNoMatchesTieOrAllDo(@TempDir Path root) throws IOException {
-        try (SearchRig rig = new SearchRig(root, 2)) {
+        try (SearchRig rig = new SearchRig(root, 2, 1)) {
             for (int i = 0; i < DOCS; i++) {
                 int n = i * 7_919 % DOCS;
                 rig.shards.get(i % 2).put("" + n, "{\"sizes\":" + n + "}");
