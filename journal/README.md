@@ -63,6 +63,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Measuring large shards](measuring-large-shards.md): the rig, what misled us, and why 4M listings gain less than 31M.
 - [The best hits of a large shard](best-hits.md): finding the first page without visiting most matches.
 - [What every search pays](what-every-search-pays.md): terms, totals and sorts kept across checkpoints, and passes for more kinds of search.
+- [Parsing only the query](frames.md): the rest of a body is parsed once, and where a routed search stands.
 - [Storing long texts apart](long-texts-apart.md): a page of hits unpacks no description, and what else a routed search pays.
 - [What a search costs besides its matches](fixed-costs.md): one entry for a term in all shards, and lighter fetches.
 - [One pass for a search box](one-pass-search.md): postings in memory, and one list of matches for hits, total and facets.
@@ -116,6 +117,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [A cold JVM on two cores](cold-start.md): the rehearsal, the compiler and the ahead-of-time cache.
 - [Starting slowly](slow-start.md): how a restarted node takes its searches back.
 - [Arriving warm](arriving-warm.md): what the first minute costs, and replaying real searches in place of those steps.
+- [The first minute](first-minute.md): cold searches starved the compiler, and a whole ahead-of-time cache gains little.
 - [Which garbage collector](collector.md): G1 or ZGC, by the size of the heap, and what made G1's pauses long.
 - [Growing to 300 and 1,000 nodes](growth.md): what a simulation of the full size showed.
 - [Runs on separate machines](many-machines.md): what broke on 12, 48 and 300 of them.
