@@ -75,6 +75,7 @@ for the largest size, `slices=auto`. The engines alternate. Times are in seconds
 | Deletion | 0.18; 0.02 | 0.69; 0.10 | 3.7, 3.0, 3.0; 4.0, 3.2, 2.4 |
 
 **The aim that none be slower is missed, but for large changes in place.** A short job waits for the store three or four times in a row, and a stored one about ten times.
+The floor of a short job is one durable write, about 100 ms on this store, which is already five times the whole of OpenSearch's. Another wait is its read of the catalog, without which a node that was cut off could write through a moved alias.
 Why large jobs that index are slower was not profiled. A likely cause is that a shard rests while its round's last step waits for the log. Tallies would allow two rounds in flight.
 
 | Change | Gain by itself |

@@ -76,12 +76,43 @@ That is no more than a flat search, and 0.22 to 0.40 of OpenSearch's: three roun
 One offer's price by script, in bulks of 2,000, took 224, 111 and 92 µs of CPU beside OpenSearch's 452, 922 and 329, and then 92, 80 and 76 by itself.
 `VariantsTest` holds such a change to under 100 bytes of log and 40 of reader state, with no new file. The rate of an 8-core writer was not measured.
 
+## A million listings
+
+`bench/offer-cost.py --searches 500 --warming 10 --seed 1`, at `b7855037`: a million listings with five offers on average, and one in 500 with 101 to 400. Sluice had taken 50,000 changes in place.
+The other two indices were loaded with those already made, which is their best case. Each node had 2 GB of heap, and all shared three cores of a busy machine. All 16,500 answers equalled OpenSearch's.
+"Before" is `c3482065`, on the same bucket with the same searches. Each build alternated with OpenSearch, but not with the other.
+
+| ms of CPU | Sluice | OpenSearch 3.5 | Flat | To OpenSearch | To flat | To OpenSearch, before |
+|---|---|---|---|---|---|---|
+| All five kinds mixed | 3.3, 3.4, 3.2 | 9.6, 8.3, 9.0 | 3.7, 4.2, 3.4 | **0.37** | 0.88 | 0.66 |
+| A filter of offers | 1.9, 1.8, 1.8 | 5.0, 4.6, 5.2 | 2.1, 1.9, 2.5 | **0.36** | 0.83 | 0.44 |
+| Scored by offers | 9.7, 8.0, 8.7 | 13.2, 12.5, 12.5 | 9.6, 9.1, 8.5 | **0.69** | 0.97 | 1.21 |
+| Sorted by the cheapest | 2.9, 2.4, 2.1 | 13.4, 11.2, 12.3 | 2.6, 2.4, 3.2 | 0.20 | 0.92 | 0.36 |
+| Facets with `reverse_nested` | 3.5, 3.8, 3.8 | 12.3, 14.2, 11.8 | 3.3, 4.5, 3.1 | 0.29 | 1.02 | 0.63 |
+| Inner hits | 2.9, 2.8, 2.3 | 8.3, 5.6, 5.9 | 3.1, 2.1, 2.6 | **0.40** | 1.02 | 0.71 |
+
+**Twice a flat search is met. A third of OpenSearch is met only for sorts and facets.** Only 10,000 searches warmed the node, so the first rows include its compiler's work. "Flat" has the same sources, so its fields of offers have several values and no packed column.
+
+Only filters had handed lists of children to the ordinary matchers. The changes were measured together, but all except the first serve one kind of search each.
+
+| Change | Its row |
+|---|---|
+| `Children` takes a family as one word of bits, already narrowed by the rarest term's | Filter: 0.44 to 0.36, which is within this machine's noise |
+| `ListedFamilies` scores the listed children from impacts in memory, and folds them | Scored: 1.21 to 0.69 |
+| `NestedKey` gives a sort's first key from the packed column | Sorted: 0.36 to 0.20 |
+| `RootCounts` answers an empty `reverse_nested` with two arrays by term, in place of a hash table for each bucket | Facets: 0.63 to 0.29 |
+| Inner hits use the matchers, read their root's source once, and split it without parsing | Inner hits: 0.71 to 0.40 |
+
+- **Wrong guess:** that a children's query with one `must` still has one when it is scored. Lucene's rewrite lifts its optional words up beside the filters, so the first version fell back to Lucene for nearly every search. Only a profile showed it.
+- **The first difference was OpenSearch's mistake.** With 12,155 matches, its sort by the cheapest offer left 4 of the first 24 listings out. With `track_total_hits: true` it gave our page. So the benchmark's sorts ask for exact totals.
+- A `hybrid` query's `filter` does not reach a `knn` inside `nested`. It does not in OpenSearch 3.5 either, whose `NestedQueryBuilder` inherits the `filter` that wraps a query in a `bool`. We follow, and the manual says so.
+
 ## Next steps
 
-- Measure at millions of listings, warm, and the 50,000 changes a second. Give `bench search-box` and `sluice check` offers.
-- A scored `nested` query goes through `NestedScorer`, with no bound on its scores, so nothing is skipped. A nested sort reads doc values, not columns.
+- A scored `nested` query has no bound on its scores, so nothing is skipped. Its children are also matched twice, once to list the parents and once to score them. The second time was a quarter of the shard's work in a profile of 200,000 listings.
 - `terms` with `reverse_nested` inside is not additive, so its counts are not kept.
-- Each hit with amended offers has its list split by Jackson (`RawJson.withElements`), and each inner hit splits its root's source again.
+- Each inner hit splits its root's source again, which was an eighth of the shard's work for such searches.
+- A nested sort by a keyword, a sum or a mean, over two levels or with `max_children` still reads doc values.
 - Only `Comparison` checks `collapse` with `inner_hits`, highlights of inner hits and nested `top_hits`. No test covers the limits, `copy_to` out of a
   nested object, `include_in_parent`, `nested` in a dynamic template, or an index with `index.sort.*`. Each of those but the limit on fields gave OpenSearch's answers once, by hand. A scroll and a
   restored snapshot of the measured index each had exactly its listings.

@@ -60,6 +60,27 @@ in calls that a node's low limits on inlining leave as calls.
 - Reading the packed columns in place of doc values showed no gain: 1.24 for the filter and 1.13 for the score, before names were numbered. It is [kept as a patch](patches/scripts-read-packed-columns.patch), which does not yet reach sorts or aggregations.
 - What should win is to compile again for a search's parameters and the fields' types, so that loops over `params` unroll and nothing is boxed. The JIT compiler would then start anew for each search, so it needs a cache by the parameters' shape.
 
+### Sorts in one pass
+
+A sort by a script's number now takes the matches as lists, as a sort by a field does, and Lucene's collector sees only those that may be on the page. `bench/script-cost.py --only sort` at `b7855037`, with a million matches on three shared cores:
+
+| Sort by, ms of CPU | Sluice | OpenSearch 3.5 | Ratio |
+|---|---|---|---|
+| A product | 38, 42, 41 | 56, 62, 53 | 0.71 |
+| Two fields | 73, 76, 68 | 92, 95, 90 | 0.78 |
+| Shopware's kind of price | 170, 157, 210 | 216, 225, 270 | 0.76 |
+| The least of some fields | 173, 233, 184 | 236, 272, 271 | 0.76 |
+| A numeric `_id` | 297, 340, 398 | 329, 402, 424 | 0.90 |
+| Pinned ids | 423, 436, 488 | 506, 443, 518 | 0.92 |
+| A date | 174, 138, 173 | 177, 167, 191 | 0.91 |
+| A string | 418, 493, 395 | 892, 860, 608 | 0.55 |
+
+No round took more than OpenSearch's. The gain by itself was not measured at this size. On 300,000 matches the build before gave 0.80 for the product, 1.08 for the price, 0.80 for the least and 0.92 for the date.
+The sort by two fields had once taken [twice OpenSearch's time](real-shop-programs.md#speed). That was by the clock, and OpenSearch may search segments on several threads, which these runs turned off.
+
+- The collector runs the script again for what it sees, and it must see every tie. The first version would so have run it twice for nearly every match of "pinned ids". With over about 500 ties the collector now takes over.
+- In a profile of the price, boxing and looking names up were the largest parts left.
+
 ## Against OpenSearch
 
 `Comparison` sends 100 generated searches and 20 updates for each seed. What it and single probes taught:
