@@ -112,4 +112,4 @@ What is left is flat, and mostly Lucene's. Not tried:
 
 - **A lower level for the log** might save 3%, and would add bytes where the target of 2.5 times the index is already missed.
 - **Flushes without the index's sort** would save about 5%. Lucene needs every segment in the writer's order.
-- **Cutting a full log slot early.** Twelve bulks of 1,000 in flight, each waiting about 280 ms for its slot, would explain why 13 cores gave only 42,000 a second. It costs requests.
+- **Cutting a full log slot early.** Twelve bulks of 1,000 in flight, each waiting about 280 ms for its slot, would explain why 13 cores gave only 42,000 a second. It costs requests. We [built it later](early-slots.md), and [buffers of our own](drafts.md) too.
