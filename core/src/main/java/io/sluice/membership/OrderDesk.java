@@ -18,7 +18,10 @@ import java.util.function.Supplier;
  */
 final class OrderDesk {
     private static final String NO_CONTROLLER = "cluster_manager_not_discovered_exception";
-    private static final long PATIENCE_MILLIS = 15_000;
+
+    /** As for a change of the catalog. On starved nodes a change of controller and one more try take over half of it. */
+    private static final long PATIENCE_MILLIS = 30_000;
+
     private static final long COMMIT_MILLIS = 5_000;
     private static final long RETRY_MILLIS = 200;
 
