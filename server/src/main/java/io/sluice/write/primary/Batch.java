@@ -87,7 +87,9 @@ final class Batch {
         int[] firsts = IntStream.range(0, prepared.length)
                 .filter(i -> !failed.containsKey(i) && ids.add(operations.get(i).id()))
                 .toArray();
-        failed.forEach((i, failure) -> prepared[i] = new Decision.Answer(new Outcome.Failed(failure)));
+        failed.forEach((i, failure) -> {
+            if (i < length) prepared[i] = new Decision.Answer(new Outcome.Failed(failure));
+        });
         documents
                 .helpers()
                 .forEach(
@@ -107,6 +109,19 @@ final class Batch {
                         || needs.values().stream().anyMatch(need -> need.costlyRefusal() != null)
                         || decider.schema().mayMapIgnoredValues())) needs = rehearse(term);
         return hasNewFields(needs) ? needs : Map.of();
+    }
+
+    /**
+     * After {@link #prepare}: to how many operations it should be cut. If the first ones on each id have used up the room, the earliest
+     * later one would be refused, and all after it, at every try.
+     */
+    int fairLength() {
+        int decided = 0;
+        for (int i = 0; i < prepared.length; i++) {
+            if (endsBatch(prepared[i])) return decided < i ? decided : prepared.length;
+            if (prepared[i] != null) decided++;
+        }
+        return prepared.length;
     }
 
     /** Its new fields cannot be told without the source that the writes before it leave. */

@@ -238,23 +238,47 @@ final class PrimaryShard implements Primary {
                 mapping.version(),
                 host.memory().hasRoomToAmend(),
                 CopyRules.of(request.addressing().copy(), catalog));
-        try (MemoryClaim claim = host.budget().open()) {
-            WriteMemory memory = new WriteMemory(claim, host.memory().trustedCharacters(documents));
-            Batch batch = new Batch(
-                    request.operations(),
-                    leftOut(request, failed, forbidden),
-                    decider,
-                    documents,
-                    ledger,
-                    memory,
-                    host.memory().threadsFor(documents));
-            Turn turn = prepareAndApply(batch, request, inDoubt, mapping.id());
-            // Lucene's buffer stays claimed until the node is within its limit again.
-            if (memory.isHeavy()) relieveMemory();
-            return turn;
+        try {
+            return writeWhatFits(request, inDoubt, leftOut(request, failed, forbidden), decider, mapping.id());
         } catch (IOException | RuntimeException e) {
             writer.failIfDamaged(e);
             throw e;
+        }
+    }
+
+    /** The router sends again the operations that the reply has no outcome for. */
+    private Turn writeWhatFits(
+            ShardRequest.Writes request,
+            boolean inDoubt,
+            Map<Integer, SluiceException> leftOut,
+            Decider decider,
+            Definition.Id definition)
+            throws IOException {
+        for (List<Operation> operations = request.operations(); ; ) {
+            try (MemoryClaim claim = host.budget().open()) {
+                WriteMemory memory = new WriteMemory(claim, host.memory().trustedCharacters(documents));
+                Batch batch = new Batch(
+                        operations,
+                        leftOut,
+                        decider,
+                        documents,
+                        ledger,
+                        memory,
+                        host.memory().threadsFor(documents));
+                Map<Integer, Mappings.Need> additions =
+                        batch.prepare(term, host.memory().decidersFor(documents));
+                int length = batch.fairLength();
+                if (length < operations.size()) {
+                    operations = operations.subList(0, length);
+                    continue;
+                }
+                Turn turn = additions.isEmpty()
+                        ? applyIfActive(batch, request, inDoubt, definition)
+                        : new Turn.NeedsMapping(additions);
+                // Lucene's buffer stays claimed until the node is within its limit again.
+                if (memory.isHeavy()) relieveMemory();
+                return turn;
+            }
         }
     }
 
@@ -282,11 +306,8 @@ final class PrimaryShard implements Primary {
                 : CompletableFuture.completedFuture(new ShardReply.NotHere());
     }
 
-    private Turn prepareAndApply(Batch batch, ShardRequest.Writes request, boolean inDoubt, Definition.Id definition)
+    private Turn applyIfActive(Batch batch, ShardRequest.Writes request, boolean inDoubt, Definition.Id definition)
             throws IOException {
-        Map<Integer, Mappings.Need> additions =
-                batch.prepare(term, host.memory().decidersFor(documents));
-        if (!additions.isEmpty()) return new Turn.NeedsMapping(additions);
         lock.lock();
         try {
             if (!isActive()) return Turn.answered(new ShardReply.NotHere());

@@ -14,6 +14,7 @@ import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -122,6 +123,18 @@ class WriteMemoryTest {
         rig.catalog.replaceSettings(SETTINGS.formatted("x"));
         rig.failOver();
         assertThat(rig.get("a")).isEqualTo("v1 s0 t1 {'t':'lamp'}");
+    }
+
+    @Test
+    void largeDocumentsThatAreEachUpdatedTwiceMakeHeadwayThoughNotAllFit() {
+        List<Operation> twice = new ArrayList<>();
+        for (int id = 0; id < 20; id++) {
+            rig.write(index("d" + id, "{'blob':'" + "x".repeat(2 << 20) + "'}"));
+            for (String word : List.of("oak", "ash")) twice.add(Operations.update("d" + id, "{'t':'" + word + "'}"));
+        }
+        assertThat(rig.write(twice.toArray(Operation[]::new)))
+                .filteredOn(outcome -> outcome.startsWith("UPDATED"))
+                .hasSizeGreaterThan(10);
     }
 
     @Test
