@@ -43,6 +43,8 @@ The CPU leaves out the merge that follows a Sluice load.
 **The target is missed.** OpenSearch's first run was slow for no reason that we know. Early slots alone, 10 ms apart, gave 26,143 a second in one run on a busier machine, and OpenSearch then had 29,860.
 That is no gain that we can show. Four cores were nearly full before, and we did not time early slots alone on eight.
 
+A fourth run of ours was to count the last merge. It had not loaded a million when we ended it after 150 s. The host was taking 38% of the CPU just afterwards, and we did not keep the logs.
+
 On 8 cores of another machine, one load of 4M at about `c164a7e8c` with timers added ran at 58,800 a second for 97 µs. It began at 36,000 and reached 70,000 once the compiler was done. OpenSearch ran beside it and was cut off before it reported, so there is no ratio.
 
 | A bulk's time in the node in that run | ms |
