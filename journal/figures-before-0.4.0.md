@@ -138,3 +138,10 @@ The first four rows are of commit e9a5b230, the overload of c6bba8c1, and the re
 - The hot group's busiest node used 1.38 times the mean CPU, against a target of 1.6.
 - In the sale the freshness p99 was at most 1.4 s, against a target of 3 s, and the store got at most 102 requests a second of its 120. The generator's own delay is in those two rows, with p99s of 397 and 137 ms.
 - In the overload the freshness p99 was 4.2 s, and that of acknowledgments 1.7 s. It and the lost zone are [worst in their first five seconds](sale-day.md).
+
+## What else the last runs showed
+
+- At 2f06ad8c, 31M listings loaded at 59,600 a second for 169 µs each, into 7 segments, on 14 cores. Release 0.3.0 had 11 cores: 39,600 a second, 213 µs and 22 segments.
+- The standard traffic ran three times each on 2f06ad8c, 0.3.0 and 38a5fd9, but an unquoted expansion in the timing script lost its figures. Only the loads' times remain: 19.4, 24.3 and 18.0 s; 17.6, 19.7 and 16.4 s; 22.9, 17.5 and 16.8 s.
+- The one run of `bench/failovers` on twelve nodes, at c3482065, seems to have ended early, and its error was not kept. An earlier form of the script ran through on four nodes.
+- In the runs on several nodes, the first 5 to 15 s of each new generator were left out. Its own p99 delay was then 0.3 to 0.6 s, and the searches' p99 1.1 to 2.2 s. At 1,400 searches a second the warm p99 was 16 ms.
