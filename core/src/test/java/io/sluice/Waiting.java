@@ -17,18 +17,14 @@ public final class Waiting {
 
     /** Repeats the assertions until they hold, and fails with their last failure if they never do. */
     public static void eventually(Assertions assertions) {
-        eventually(PATIENCE, assertions);
-    }
-
-    public static void eventually(Duration patience, Assertions assertions) {
-        Instant deadline = Instant.now().plus(patience);
+        Instant deadline = Instant.now().plus(PATIENCE);
         while (true) {
             try {
                 assertions.run();
                 return;
             } catch (AssertionError | Exception notYet) {
                 if (Instant.now().isAfter(deadline))
-                    throw new AssertionError("still failing after " + patience, notYet);
+                    throw new AssertionError("still failing after " + PATIENCE, notYet);
             }
             LockSupport.parkNanos(PAUSE.toNanos());
         }

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.format.Keys;
 import io.sluice.launch.TestCluster;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -33,8 +32,7 @@ final class MinioPoolsIT {
 
         MINIO.addPool();
 
-        // A race is run every 10 s. MinIO picks pools at random, and on busy cores up to half the races miss the flaw.
-        eventually(Duration.ofMinutes(5), () -> {
+        eventually(() -> {
             JsonNode health = cluster.get("/_cluster/health").ok();
             assertThat(health.path("status").asText()).isEqualTo("red");
             assertThat(health.path("problems")

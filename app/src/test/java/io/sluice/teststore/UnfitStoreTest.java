@@ -100,7 +100,7 @@ final class UnfitStoreTest {
     @Test
     void noneOfThemStartsIfTheRacesFailAndARepairedStorePassesAgain() {
         check();
-        store.inject(RACY);
+        store.inject("{'quirks': ['racyConditions']}");
         assertThat(startTogether(3))
                 .allSatisfy(start -> assertThatThrownBy(start::join).hasMessageContaining("not atomic"));
         store.inject("{}");
@@ -136,6 +136,7 @@ final class UnfitStoreTest {
 
     @ParameterizedTest
     @CsvSource({
+        "racyConditions, not atomic",
         "ignoredConditions, conditional writes",
         "bareEtags, If-Match gives its current ETag",
         "ignoredChecksums, ignores checksums",
