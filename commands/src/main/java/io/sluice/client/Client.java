@@ -120,8 +120,11 @@ public final class Client {
         return sendOnce(endpoint, request).compose(reply -> {
             boolean dead = reply.status() == Reply.UNREACHABLE || reply.status() == Reply.BROKEN;
             if (dead) endpoint.up = false;
-            boolean again = dead && attemptsLeft > 1 && (request.repeatable() || reply.status() == Reply.UNREACHABLE);
-            return again ? attempt(any(), request, attemptsLeft - 1) : Future.succeededFuture(reply);
+            boolean unsent = reply.status() == Reply.UNREACHABLE;
+            // Any number of endpoints may be down, and each is found to be so only once.
+            int left = unsent && any().up ? attemptsLeft : attemptsLeft - 1;
+            boolean again = dead && left > 0 && (request.repeatable() || unsent);
+            return again ? attempt(any(), request, left) : Future.succeededFuture(reply);
         });
     }
 
