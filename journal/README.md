@@ -58,7 +58,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Choosing a copy by load](choosing-copies.md): quotes, lots and declines.
 - [Nodes that are slow and not dead](slow-nodes.md): stepping aside, and hedges that made an overload worse.
 - [Gathering in two levels](two-levels.md): relays, and what grows with the cluster.
-- [What a sale day still misses](sale-day.md): refusing searches where they enter, which gained only in the simulator.
+- [What a sale day still misses](sale-day.md): where its first seconds go, and two ways to refuse searches where they enter.
 - [Losing a zone](lost-zone.md): how two nodes carry a group of four.
 - [Measuring large shards](measuring-large-shards.md): the rig, what misled us, and why 4M listings gain less than 31M.
 - [The best hits of a large shard](best-hits.md): finding the first page without visiting most matches.
@@ -171,6 +171,7 @@ Each patch has the code of a design that was tried and not kept. Its entry says 
 - [merge-short-documents-more.patch](patches/merge-short-documents-more.patch), from [Facets in one trip to memory, and what did not help a shard of 31M](one-trip-facets.md)
 - [merged-terms.patch](patches/merged-terms.patch), from [Small gains in a shard, timed by lot](switched-by-lot.md)
 - [prefetch-terms.patch](patches/prefetch-terms.patch), from [Small gains in a shard, timed by lot](switched-by-lot.md)
+- [rationing-a-surge.patch](patches/rationing-a-surge.patch), from [What a sale day still misses](sale-day.md)
 - [refusing-at-the-entrance.patch](patches/refusing-at-the-entrance.patch), from [What a sale day still misses](sale-day.md)
 - [relieving-last-copies.patch](patches/relieving-last-copies.patch), from [Nodes that are slow and not dead](slow-nodes.md)
 - [scripts-read-packed-columns.patch](patches/scripts-read-packed-columns.patch), from [Scripts](scripts.md)
@@ -587,6 +588,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Commands
 
+- [A client gave up while some nodes were running](bugs/client-gives-up-on-dead-nodes.md)
 - [`export` and `load` waited for ever on a connection that fell silent inside an answer](bugs/command-waits-for-half-an-answer.md)
 - [`status` and the other commands failed or stood with one node hung](bugs/commands-and-a-hung-node.md)
 - [`copy-snapshot` did not check the manifests that it copied](bugs/copy-leaves-manifest-unchecked.md)

@@ -1,6 +1,6 @@
 # What a sale day still misses
 
-Overload and a lost zone miss [their targets](../docs/performance.md#a-sale-day). We built a remedy for each, and kept neither. **Every figure here is one run.**
+Overload and a lost zone miss [their targets](../docs/performance.md#a-sale-day). We have built three remedies, and kept none. **Every figure here is one run.**
 
 ## Measuring an overload
 
@@ -58,7 +58,58 @@ But two more runs of that row, with no change, gave p99s of 73 and 74 ms. [Addin
 
 The wait of 20 s stays. The bucket cannot tell a rebooted controller from one that is cut off with its nodes, so its [lease](membership.md) must run out. The same folder with another boot id proves nothing, since a copy of a running machine's disk looks the same.
 
+## Where the first seconds go
+
+We then sampled each thread's CPU, and logged calls, pauses and deoptimizations, on four or eight nodes of one core. The machine was shared, and at times its host took a fifth of the CPU. **The causes below were seen directly, but their sizes are rough.**
+
+| Cause | Evidence |
+|---|---|
+| `KindMeter.displaces` seems to take a lost zone for a surge | With three nodes of eight lost, all 714 refusals were of routed searches, in seconds 1 to 3, when their median wait was 5 to 20 ms. Survivors get 1.5 times their clients or more, which is its threshold |
+| A node that takes office is then not asked | It spent at most 1% of its core on searches in all nine seconds that we sampled. Gatherers remember its quote of 250 ms for tens of seconds, and make no call that would correct it |
+| Survivors compile | The optimizing compiler took 10 to 23% of full cores, and up to 40% of the new writer's. The takeover itself took about half of that core for two seconds |
+| Full nodes pass routed searches round | In one second a node declined 1,214 and took 707, and goodput fell by a quarter. A node declines by its wait now, but the others remember its mean of the last second |
+| The first refusal throws compiled code away | One node deoptimized 56 methods in that second, against 0 to 3 before. The compiler then took a sixth of each core for five seconds or more |
+| A late refusal is dear | A fifth of a network thread went to the stack traces of `CompletionException` and `CancellationException` |
+| An early refusal is not free | About 80 µs, a third of it in the socket's write. At three times the peak that is an eighth of a core, so **90% of the peak's goodput needs cheaper refusals** on such small shards |
+
+## Rationing a surge
+
+[This patch](patches/rationing-a-surge.patch) answers the first, second and fourth causes, and makes late refusals rare. **It has not run on a quiet machine, so it is not in the product.**
+
+- Each node lets every kind that has surged have the same multiple of its usual rate, and steers that multiple by the waits that nodes quote. `displaces` is gone. It begins after about 150 ms of over twice the usual rate, so it refuses part of a short burst that queues would have absorbed.
+- Quick routed searches go before wide ones, so the queue forms where few connections wait.
+- For ten seconds after a node is lost, queues wait where they would have refused.
+- A gatherer forgets a wide quote after 32 of its searches, and believes a long wait with which a node declines.
+- The simulator gains the network thread's own refusals, which real nodes already make.
+
+| Four real nodes | Offered a second | Routed goodput, % of peak | Whole-catalog | Their p99s, ms | Acknowledgment and freshness p99, ms |
+|---|---|---|---|---|---|
+| The first draft | 9,631 | 77 | 72 | 632 and 1,093 | 317 and 1,987 |
+| The second, whose peak was measured too low | 7,743 | 112 | 102 | 1,012 and 1,207 | 877 and 1,343 |
+| Nearly the patch, beside a full run of the tests | 8,360 | 64 | 57 | 807 and 2,088 | 516 and 2,026 |
+| The patch, with a build on the generator's cores, which put it 1 s behind | 8,023 | 50 | 28 | 2,273 and 2,191 | 996 and 1,748 |
+
+In the third row the first five seconds were no longer the worst: their p99s were at most 268 and 561 ms. The machine then grew slower than the ration's floor, which the patch has since lowered. Our one run of a lost zone with it was void, since the machine was overloaded before the loss.
+Switching parts on and off on real nodes showed only that noise. So these are from the simulator, with eight one-core nodes at costs like the real ones, one seed, and a draft. The peak was about 1.7 times the usual rate, and five times were offered.
+
+| Seconds 4 to 12 | Goodput over the usual rate: routed, whole-catalog | Their p99s, ms |
+|---|---|---|
+| All of it | 1.53, 1.53 | 81, 399 |
+| Routed searches do not go first | 1.47, 1.47 | 146, 324 |
+| Hedges and passing on go on in the overload | 1.46, 1.46 | 105, 508 |
+| A writer answers its own clients' routed searches, which is not in the patch | 1.47, 1.48 | 117, 473 |
+
+In the first second the routed p99 was 450 to 700 ms in every variant.
+
+### Wrong guesses
+
+- A limit on searches under way, which we only reasoned about, cannot tell slow searches from queued ones. Quotes can.
+- Steering by the search queues alone left answers 3 to 5 s late when the network thread was the full one. Its delay now counts too.
+- Counting callers in hashed slots refused 1% of shoppers, whose ids fell into a flooder's slot. A node that started in an overload took that for its usual rate.
+- **We took the simulator's lost zone for mended.** At 96 nodes, whole-catalog searches went from about three quarters answered to 98.5%, and routed ones from over 99% to 97.0%. But without the network thread's refusals it was 74.5% again. So the fifth that `BusyClusterTest` loses comes mostly from what the simulator leaves out. Those hosts are still too slow: on ones a sixth faster, all were answered.
+
 ## Next
 
-1. Refuse sooner when searches come three times as fast as they end, and rehearse refusals in the warm-up. Then try the patch again, for some minutes.
-2. Profile the survivors in a lost zone's first five seconds.
+1. Run that patch on a quiet machine, in turns with the product, on every row.
+2. Try its two changes to quotes alone. They are a few lines, and the long memory may also explain the slow writer's 376 ms.
+3. Rehearse refusals in the warm-up, and let futures fail without stack traces.

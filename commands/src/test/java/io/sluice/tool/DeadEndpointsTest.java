@@ -30,7 +30,8 @@ class DeadEndpointsTest {
                     .await()
                     .actualPort();
             List<Endpoint> nodes = IntStream.range(0, 100)
-                    .mapToObj(i -> new Endpoint(URI.create("http://127.0.0.1:" + (i == 0 ? live : dead.getLocalPort()))))
+                    .mapToObj(
+                            i -> new Endpoint(URI.create("http://127.0.0.1:" + (i == 0 ? live : dead.getLocalPort()))))
                     .toList();
             assertThat(call(vertx, nodes).ok()).isTrue();
             assertThat(call(vertx, nodes.subList(1, 100)).status()).isEqualTo(Reply.UNREACHABLE);
