@@ -187,8 +187,10 @@ final class HistoryIT {
     }
 
     private static String shell(String commands) throws IOException {
-        String script = "set -e; PATH=\"$PWD/bin:$PATH\"; curl() { command curl -sS --retry 5 --fail-with-body \"$@\"; }\n"
-                + commands.replace("--cluster c", "--url localhost:9200").replace("localhost:9200", CLUSTER.url());
+        String script =
+                "set -e; PATH=\"$PWD/bin:$PATH\"; curl() { command curl -sS --retry 5 --fail-with-body \"$@\"; }\n"
+                        + commands.replace("--cluster c", "--url localhost:9200")
+                                .replace("localhost:9200", CLUSTER.url());
         ProcessBuilder builder = new ProcessBuilder("bash", "-c", script);
         builder.environment().put("SLUICE_CLASSPATH", System.getProperty("java.class.path"));
         Process process = builder.redirectErrorStream(true).start();
