@@ -33,6 +33,9 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [Shipping deletes as doc ids](deletes-as-doc-ids.md): why Lucene's own delete files never travel.
 - [A home for delete markers](delete-markers.md): remembering any number of deletes, for any time.
 - [Loading one shard on every core](parallel-load.md): threads for one batch, and one pass of merges.
+- [Log slots that leave ahead of the beat](early-slots.md): the roofline of a load, and how far we are from it.
+- [Drafts](drafts.md): a load's own buffers, in place of Lucene's.
+- [Changing one offer, 50,000 times a second](changing-offers.md): the benchmark, and deciding on several threads.
 - [Refreshes in phases](refresh-phases.md): a writer with a hundred shards.
 - [Where a writer's CPU goes](writer-cpu.md): profiles of a writer at full size.
 - [The tail of acknowledgments](acknowledgment-tail.md): why the p99 grew on small machines, its floor, and hedging a write with a read.
