@@ -132,6 +132,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 
 ## Checking and measuring
 
+- [An independent check of 0.4.0](independent-check.md): features in combination, under faults.
 - [Judging a history](judging-histories.md): how `sluice check` decides.
 - [Widening the checks](widening-the-checks.md): faults that hours of checks had missed, and the write path in the simulator.
 - [Bugs found by the checks](bugs-found-by-checks.md): each with its fix, and the bugs planted to test the checks.

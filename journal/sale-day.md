@@ -113,3 +113,5 @@ In the first second the routed p99 was 450 to 700 ms in every variant.
 1. Run that patch on a quiet machine, in turns with the product, on every row.
 2. Try its two changes to quotes alone. They are a few lines, and the long memory may also explain the slow writer's 376 ms.
 3. Rehearse refusals in the warm-up, and let futures fail without stack traces.
+
+**Before applying [that patch](patches/rationing-a-surge.patch), undo its changes to two tests.** It lowers a bound of `BusyClusterTest` from 0.999 to 0.95, and lengthens the stretches of `SlowNodeTest`, which it had failed.
