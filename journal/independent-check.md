@@ -37,7 +37,7 @@ Meanwhile the index is rebuilt and switched again and again, jobs run through th
 Nodes are killed, stopped, paused, cut off from each other or from the store, and restarted with their own, an old or an empty disk, also all at once.
 The store is killed, throttled or unreachable, or it loses replies, lands writes late and flips bits. A second program judges the record afterwards, by 38 rules.
 
-To show that the rules can fail, a record was spoiled with older checkpoints, wrong scores, doubled scripts and the like. The side checks were each given a wrong model, and noticed.
+To show that the rules can fail, a record was spoiled with older checkpoints, wrong scores, doubled scripts and the like. All 38 rules then failed. The side checks, but for those of the roll and of frames, were given a wrong model, and noticed.
 No bug was planted in the product itself. One rule was wrong at first: it took an empty shard to have sequence number 0, and blamed a snapshot.
 
 ## Runs
@@ -49,6 +49,7 @@ All shared four cores of a busy machine, so they say nothing of speed.
 | c3482065 | 2 | 999 | 11,197 | 3,800 | 2 | Only by the wrong rule |
 | c3482065 | 20 | 11,205 | 56,941 | 24,766 | 12 | None |
 | eac8d398, with each fault aimed at a switch | 15 | 8,970 | 45,099 | 22,100 | 15 | None |
+| 540ad207, after the last change to a node | 11 | 8,456 | 66,591 | 18,500 | 8 | None |
 
 One more run was cut off by the checker's own time limit, and its record was lost unjudged.
 
