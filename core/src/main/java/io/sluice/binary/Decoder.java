@@ -53,9 +53,14 @@ public final class Decoder {
         return this;
     }
 
-    /** The version of what is being read. A message between nodes has the current one. */
+    /** The version of what is being read. A message between nodes has that of level 1, and later fields at its end. */
     public int format() {
         return format;
+    }
+
+    /** Whether the stored record has the fields of feature level 2. A message has them if any bytes are {@link #remaining}. */
+    public boolean atLevelTwo() {
+        return format >= Formats.OF_LEVEL_TWO;
     }
 
     /** Reads the number with which a record starts, for one that has only ever had one form. */

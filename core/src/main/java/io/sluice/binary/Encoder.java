@@ -13,9 +13,21 @@ import org.jspecify.annotations.Nullable;
 public final class Encoder {
     private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
 
+    /** Fixed, since the level may rise halfway through an object. */
+    private final int format;
+
     private byte[] buffer = new byte[256];
     private int size;
     private boolean exact;
+
+    /** One that writes the version of the cluster's feature level. */
+    public Encoder() {
+        this(Formats.written());
+    }
+
+    public Encoder(int format) {
+        this.format = format;
+    }
 
     /** One that throws a 400 for text that UTF-8 cannot hold, where others write a question mark. */
     public static Encoder exact() {
@@ -38,7 +50,12 @@ public final class Encoder {
 
     /** Starts a stored record with the version of the cluster's feature level. */
     public Encoder format() {
-        return number(Formats.written());
+        return number(format);
+    }
+
+    /** Whether it may write the fields of feature level 2. */
+    public boolean atLevelTwo() {
+        return format >= Formats.OF_LEVEL_TWO;
     }
 
     /** Four bytes, highest first. */

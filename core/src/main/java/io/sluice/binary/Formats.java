@@ -13,11 +13,14 @@ public final class Formats {
     /** Of feature level 1, and the oldest that this release writes. */
     public static final int FIRST_WITH_LEVEL = 4;
 
+    /** Of feature level 2, which release 0.4.0 does not read. */
+    public static final int OF_LEVEL_TWO = 5;
+
     /**
      * The newest that this release reads. The property makes a stand-in for a later release, and is only for testing upgrades, since
      * no real release may open what that writes. See journal/rolling-upgrades.md.
      */
-    public static final int CURRENT = 4 + Integer.getInteger("sluice.test.extra.levels", 0);
+    public static final int CURRENT = OF_LEVEL_TWO + Integer.getInteger("sluice.test.extra.levels", 0);
 
     /** It only rises, and a process belongs to one cluster. */
     private static final AtomicInteger WRITTEN = new AtomicInteger(FIRST_WITH_LEVEL);
@@ -27,6 +30,11 @@ public final class Formats {
     /** The version to write, to the bucket and to other nodes. Every member of the cluster can read it. */
     public static int written() {
         return WRITTEN.get();
+    }
+
+    /** Whether no node of 0.4.0 can be a member any more. What writes an object asks its {@link Encoder}, whose answer cannot change. */
+    public static boolean atLevelTwo() {
+        return written() >= OF_LEVEL_TWO;
     }
 
     /** The cluster's feature level, or a lower one that it had. */
@@ -53,6 +61,11 @@ public final class Formats {
         if (found >= OLDEST && found <= CURRENT) return (int) found;
         throw new CorruptDataException("the " + what + " has format version " + found + ", and this release reads "
                 + OLDEST + " to " + CURRENT + ". If a newer release wrote it, upgrade this node.");
+    }
+
+    /** For tests, where one process belongs to many clusters in turn. */
+    static void forget() {
+        WRITTEN.set(FIRST_WITH_LEVEL);
     }
 
     private static int levelOf(int version) {

@@ -42,7 +42,7 @@ public enum Envelope {
     }
 
     byte[] wrap(int format, Consumer<Encoder> body) {
-        Encoder out = new Encoder().fixedInt(magic() << 8 | format);
+        Encoder out = new Encoder(format).fixedInt(magic() << 8 | format);
         body.accept(out);
         byte[] bytes = out.fixedInt(0).toBytes();
         int end = bytes.length - Integer.BYTES;

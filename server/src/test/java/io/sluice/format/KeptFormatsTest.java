@@ -2,6 +2,7 @@ package io.sluice.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.index.reader.ReaderState;
 import java.io.IOException;
 import java.util.function.Function;
@@ -23,6 +24,13 @@ class KeptFormatsTest {
     /** Or a node of an earlier release could take part in a bucket whose rules it does not know. */
     @Test
     void everyObjectIsWrittenInAVersionThatEarlierReleasesRefuse() {
+        for (Envelope kind : Envelope.values())
+            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(5);
+    }
+
+    @Test
+    @AtFeatureLevel(1)
+    void untilTheLevelIsRaisedEveryObjectHasTheVersionOfTheLastRelease() {
         for (Envelope kind : Envelope.values())
             assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(4);
     }
