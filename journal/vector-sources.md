@@ -15,7 +15,7 @@ result could change. The writer spells each number and compares it with the sour
 A shard of 800,000 items with four other fields took 1,630 bytes for each, of which 1,356 are the vector's three parts.
 
 The first plan was a marker in the source. But amendments edit a stored source beneath the reader that restores it, so it must stay JSON, and any valid JSON could come from a client too. Offsets
-would not do either, since a longer price moves them. So the array is left empty, and a third stored value says which of the source's arrays it is. No amendment adds or removes one.
+would not do either, since a longer price moves them. So the array is left empty, and a third stored value says which of the source's arrays it is. We took it that no amendment adds or removes one, [which was wrong](bugs/update-garbles-vector-source.md), and now go by its field.
 
 What went wrong: a source now needs its segment's reader, and the primary's lookups [kept a closed one](bugs/get-of-a-vector-fails-primary.md).
 

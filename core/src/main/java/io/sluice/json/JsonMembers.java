@@ -43,7 +43,7 @@ public final class JsonMembers {
     }
 
     /** The same in an array, for which this was made at its opening bracket. */
-    boolean nextElement() {
+    public boolean nextElement() {
         if (skipSeparators() == ']') return false;
         valueStart = at;
         skipValue();
@@ -64,7 +64,7 @@ public final class JsonMembers {
         return escapes;
     }
 
-    String name() {
+    public String name() {
         return escapes
                 ? Json.parse(Arrays.copyOfRange(text, nameStart - 1, nameEnd + 1))
                         .asText()

@@ -9,6 +9,7 @@ import org.apache.lucene.index.StoredFieldVisitor;
 public final class AmendingVisitor extends SourceVisitor {
     private final Amendment amendment;
     private final StoredFieldVisitor visitor;
+    private byte[] source = new byte[0];
 
     public AmendingVisitor(Amendment amendment, StoredFieldVisitor visitor) {
         this.amendment = amendment;
@@ -28,12 +29,21 @@ public final class AmendingVisitor extends SourceVisitor {
 
     @Override
     public void binaryField(FieldInfo field, byte[] value) throws IOException {
-        visitor.binaryField(
-                field,
-                field.name.equals(MetadataFields.HEADER)
-                        ? amendment
-                                .applyTo(StoredDocument.decode(value, new byte[0]))
-                                .encodeHeader()
-                        : field.name.equals(MetadataFields.SOURCE) ? amendment.applyTo(value) : value);
+        visitor.binaryField(field, amended(field.name, value));
+    }
+
+    private byte[] amended(String field, byte[] value) {
+        return switch (field) {
+            case MetadataFields.HEADER ->
+                amendment.applyTo(StoredDocument.decode(value, new byte[0])).encodeHeader();
+            case MetadataFields.SOURCE -> {
+                source = amendment.applyTo(value);
+                yield source;
+            }
+            // A reader of sources does without the counts, but a merge stores them.
+            case MetadataFields.SPELLINGS ->
+                visitor instanceof SourceVisitor ? value : new Spellings(source, value).recountedNotes();
+            default -> value;
+        };
     }
 }

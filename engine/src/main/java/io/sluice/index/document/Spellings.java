@@ -6,8 +6,11 @@ import io.sluice.vector.format.SegmentVectors;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.index.LeafReader;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A source without the numbers of its vectors, which the segment has anyway, and the notes that give it back byte for byte. A vector's
- * array is left empty, so the rest is still JSON that an amendment can edit. Its note says which array that is, since no edit adds one.
+ * array is left empty, so the rest is still JSON that an amendment can edit. Its note's field says which array that is.
  */
 record Spellings(byte[] source, byte[] notes) {
     /** A number's note is its decimal places, and above those how many bytes of a comma and a space follow it. */
@@ -30,6 +33,20 @@ record Spellings(byte[] source, byte[] notes) {
 
     /** @param back how many documents before the root its own is */
     private record Placed(SourceVector vector, int back) {}
+
+    /**
+     * @param skipped how many other arrays open since the last vector. An edit of {@code [5]} to {@code 6} leaves it too high
+     * @param numbers how they were spelled
+     */
+    private record Note(int skipped, int back, String field, byte[] numbers) {
+        static Note readFrom(Decoder in) {
+            return new Note(in.count(), in.count(), in.string(), in.bytes());
+        }
+
+        void writeTo(Encoder out) {
+            out.number(skipped).number(back).string(field).bytes(numbers);
+        }
+    }
 
     /** Null if the documents, of which the root is last, have no vector. */
     static @Nullable Spellings of(byte[] source, List<? extends IndexableField> fields) {
@@ -46,20 +63,23 @@ record Spellings(byte[] source, byte[] notes) {
         int copied = 0;
         for (Placed placed : vectors) {
             int start = placed.vector().start;
-            int skipped = 0;
-            for (int at = nextArray(source, copied); at != start; at = nextArray(source, at + 1)) skipped++;
+            int skipped = arraysBetween(source, copied, start);
             rest.append(source, copied, start + 1 - copied);
             BytesRefBuilder note = new BytesRefBuilder();
             copied = describe(source, start + 1, placed.vector().vectorValue(), note);
-            notes.number(skipped)
-                    .number(placed.back())
-                    .string(placed.vector().name())
-                    .bytes(note.toBytesRef().bytes);
+            new Note(skipped, placed.back(), placed.vector().name(), note.toBytesRef().bytes).writeTo(notes);
         }
         rest.append(source, copied, source.length - copied);
         return new Spellings(rest.toBytesRef().bytes, notes.toBytes());
     }
 
+    private static int arraysBetween(byte[] json, int from, int to) {
+        int count = 0;
+        for (int at = nextArray(json, from); at < to; at = nextArray(json, at + 1)) count++;
+        return count;
+    }
+
+    /** The length of the text if there is none. */
     private static int nextArray(byte[] json, int from) {
         boolean quoted = false;
         for (int at = from; at < json.length; at++) {
@@ -67,7 +87,7 @@ record Spellings(byte[] source, byte[] notes) {
             else if (json[at] == '"') quoted = !quoted;
             else if (json[at] == '[' && !quoted) return at;
         }
-        throw new IllegalArgumentException("a vector is not in its document's source");
+        return json.length;
     }
 
     /** Returns the place of the closing bracket. */
@@ -122,25 +142,60 @@ record Spellings(byte[] source, byte[] notes) {
         return to;
     }
 
-    /** The source as it was given. */
-    byte[] whole(LeafReader segment, int root) throws IOException {
+    private List<Note> readNotes() {
+        List<Note> all = new ArrayList<>(2);
+        for (Decoder in = new Decoder(notes); in.remaining() > 0; ) all.add(Note.readFrom(in));
+        return all;
+    }
+
+    private List<Integer> emptyArraysOf(List<Note> vectors) {
+        Set<String> fields = HashSet.newHashSet(2);
+        for (Note note : vectors) fields.add(note.field);
+        return EmptyArrays.of(fields, source);
+    }
+
+    /** The notes, with the counts of arrays that fit the source as edits have left it. Release 0.4.0 goes by those alone. */
+    byte[] recountedNotes() {
+        List<Note> vectors = readNotes();
+        List<Integer> places = emptyArraysOf(vectors);
+        if (places.size() != vectors.size()) return notes;
+        Encoder recounted = new Encoder();
+        for (int i = 0; i < places.size(); i++) {
+            Note note = vectors.get(i);
+            int skipped = arraysBetween(source, i == 0 ? 0 : places.get(i - 1) + 1, places.get(i));
+            new Note(skipped, note.back, note.field, note.numbers).writeTo(recounted);
+        }
+        return recounted.toBytes();
+    }
+
+    /** The source as it was given, of the document with that id. */
+    byte[] whole(String id, LeafReader segment, int root) throws IOException {
+        List<Note> all = readNotes();
+        List<Integer> places = emptyArraysOf(all);
         BytesRefBuilder whole = new BytesRefBuilder();
         int copied = 0;
-        for (Decoder in = new Decoder(notes); in.remaining() > 0; ) {
-            int start = nextArray(source, copied);
-            for (long skipped = in.number(); skipped > 0; skipped--) start = nextArray(source, start + 1);
+        for (int i = 0; i < all.size(); i++) {
+            Note note = all.get(i);
+            // Only a lenient replay lets in an array that was empty to begin with, which the count then tells apart.
+            int start = places.size() == all.size() ? places.get(i) : countedPlaceOf(note, copied);
+            SegmentVectors vectors = SegmentVectors.of(segment, note.field);
+            float[] vector = vectors == null ? null : vectors.vectorOf(root - note.back);
+            if (vector == null || Collections.binarySearch(places, start) < 0)
+                throw new CorruptIndexException(
+                        "the vector [" + note.field + "] cannot be put back in the source of the document [" + id + "]",
+                        segment.toString());
             whole.append(source, copied, start + 1 - copied);
             copied = start + 1;
-            int doc = root - (int) in.number();
-            SegmentVectors vectors = SegmentVectors.of(segment, in.string());
-            float[] vector = vectors == null ? null : vectors.vectorOf(doc);
-            if (vector == null)
-                throw new CorruptIndexException(
-                        "document " + doc + " lacks a vector of its source", segment.toString());
-            spell(vector, in.bytes(), whole);
+            spell(vector, note.numbers, whole);
         }
         whole.append(source, copied, source.length - copied);
         return whole.toBytesRef().bytes;
+    }
+
+    private int countedPlaceOf(Note note, int from) {
+        int start = nextArray(source, from);
+        for (int left = note.skipped; left > 0; left--) start = nextArray(source, start + 1);
+        return start;
     }
 
     private static void spell(float[] vector, byte[] note, BytesRefBuilder out) {

@@ -44,10 +44,11 @@ public final class StoredDocuments {
     public StoredDocument read(int docId, boolean withSource, MemberChoice members) throws IOException {
         Visitor visitor = new Visitor(withSource, members);
         fields.document(docId, visitor);
-        if (visitor.spellings.length == 0) return StoredDocument.decode(visitor.header, visitor.source);
+        StoredDocument stored = StoredDocument.decode(visitor.header, visitor.source);
+        if (visitor.spellings.length == 0) return stored;
         LeafReaderContext segment = reader.leaves().get(ReaderUtil.subIndex(docId, reader.leaves()));
-        byte[] source =
-                new Spellings(visitor.source, visitor.spellings).whole(segment.reader(), docId - segment.docBase);
+        byte[] source = new Spellings(visitor.source, visitor.spellings)
+                .whole(stored.id(), segment.reader(), docId - segment.docBase);
         return StoredDocument.decode(visitor.header, source);
     }
 
