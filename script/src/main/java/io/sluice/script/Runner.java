@@ -47,11 +47,10 @@ public final class Runner {
         }
     }
 
-    public @Nullable Object value(long seed) {
-        return value(seed, value -> value);
-    }
-
-    /** Also uses the result within the script's limits, since it may be far larger than the memory that it takes. */
+    /**
+     * Converts the result within the script's limits, since it may be far larger than the memory that it takes. What {@code use} returns
+     * must hold none of the script's collections.
+     */
     public <T extends @Nullable Object> T value(long seed, Function<@Nullable Object, T> use) {
         try {
             run.begin(seed);

@@ -34,9 +34,14 @@ public final class ScriptErrors {
         return new SluiceException(
                 400,
                 TYPE,
-                stage + " error at offset " + offset + ": " + type + ": " + oneLine(cut(message, MAX_MESSAGE_LENGTH))
+                stage + " error at offset " + offset + ": " + type + ": " + oneLine(shortened(message))
                         + "\nfrom offset " + start + ": " + oneLine(excerpt) + "\nof: "
                         + cut(source, MAX_SOURCE_LENGTH));
+    }
+
+    /** For a text of a script's making that an error shows. */
+    static String shortened(String text) {
+        return cut(text, MAX_MESSAGE_LENGTH);
     }
 
     private static String cut(String text, int length) {

@@ -6,7 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 @FunctionalInterface
 public interface JobKind {
     /**
-     * Does the job, or the rest of it, on a thread of its own, and ends soon once it is cancelled. If it throws, it is tried again.
+     * Does the job, or the rest of it, on a thread of its own, and ends soon once it is cancelled. If it throws, it is tried again,
+     * but it fails once it has thrown something other than a {@code SluiceException} three times without getting further.
      *
      * @return the result, whose {@code response} and {@code error} are shown with its task
      */

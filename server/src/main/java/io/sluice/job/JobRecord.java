@@ -65,17 +65,37 @@ public record JobRecord(
      */
     public record Progress(byte[] state, ObjectNode status, long pausedUntilMillis) {}
 
-    public record Ending(long atMillis, ObjectNode result) {}
+    public record Ending(long atMillis, ObjectNode result) {
+        /** Of a job that no runner can bring to its end. */
+        static Ending givenUp(String cause) {
+            ObjectNode result = Json.object().put("status", 500);
+            result.putObject("error")
+                    .put("type", "illegal_state_exception")
+                    .put("reason", "the job cannot go on, and what it has done so far stays: " + cause);
+            result.putObject("response");
+            return new Ending(System.currentTimeMillis(), result);
+        }
+    }
 
     /** Takes the place of a record that its node has not stored, so that it never can. */
     static JobRecord neverBegun(long id, long nowMillis) {
+        return standIn(id, new Ending(nowMillis, Json.object()));
+    }
+
+    /** For a job of which nothing is known but its id, and how it ended. */
+    static JobRecord standIn(long id, Ending ending) {
         return new JobRecord(
                 0,
                 new Label(id, "", "", "", Caller.NONE),
                 new Runner("", 0),
-                new Wishes(Wishes.UNLIMITED, true),
+                new Wishes(Wishes.UNLIMITED, false),
                 new Progress(new byte[0], Json.object(), 0),
-                new Ending(nowMillis, Json.object()));
+                ending);
+    }
+
+    /** Whether it stands in for a record that was damaged or lost. */
+    public boolean reportsLoss() {
+        return label.action().isEmpty() && ending != null && ending.result().has("error");
     }
 
     JobRecord with(Runner next) {

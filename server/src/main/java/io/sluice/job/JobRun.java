@@ -29,6 +29,7 @@ public final class JobRun {
 
     private final JobStore store;
     private final JobRecord.Runner self;
+    private final boolean resumed;
     private final ReentrantLock writing = new ReentrantLock();
     private final Set<String> storedParts = ConcurrentHashMap.newKeySet();
     private volatile Stored<JobRecord> known;
@@ -40,6 +41,7 @@ public final class JobRun {
     /** The record was written after that moment. */
     JobRun(JobStore store, Stored<JobRecord> record, Moment before) {
         this.self = record.value().runner();
+        this.resumed = record.value().revision() > 0;
         this.known = record;
         this.progress = record.value().progress();
         this.confirmed = before;
@@ -48,6 +50,11 @@ public final class JobRun {
 
     public long id() {
         return known.value().label().id();
+    }
+
+    /** Whether the job has had another run before this one. */
+    public boolean isResumed() {
+        return resumed;
     }
 
     public JobRecord.Wishes wishes() {
@@ -144,7 +151,7 @@ public final class JobRun {
                 if (unsaved) write(null);
                 else if (confirmed.ageMillis() > LOOK_MILLIS) look();
             }
-        } catch (CancellationException _) {
+        } catch (CancellationException | CorruptDataException _) {
             stop();
         }
     }

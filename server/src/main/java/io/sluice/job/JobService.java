@@ -1,5 +1,7 @@
 package io.sluice.job;
 
+import java.util.ArrayList;
+import io.sluice.binary.CorruptDataException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -66,6 +68,11 @@ public final class JobService implements AutoCloseable {
     /** One for each run here. It is empty unless that run ends its job. */
     private final Map<JobRun, CompletableFuture<Optional<JobRecord.Ending>>> awaited = new ConcurrentHashMap<>();
 
+    /** Unfinished jobs that this node was asked about. Nothing else would tell of one whose order is lost. */
+    private final Set<Long> askedAbout = ConcurrentHashMap.newKeySet();
+
+    private final Setbacks failedRuns = new Setbacks();
+    private final Setbacks damagedReads = new Setbacks();
     private volatile boolean closed;
 
     /** Asking for the ending waits for it, whichever node then has the job. */
@@ -187,9 +194,7 @@ public final class JobService implements AutoCloseable {
             try {
                 if (!stored.value().runner().equals(runner)) return false;
                 Thread.startVirtualThread(run::keepRecord);
-                ObjectNode result = kind.run(order, run);
-                ended.complete(Optional.ofNullable(run.write(new JobRecord.Ending(System.currentTimeMillis(), result))
-                        .ending()));
+                ended.complete(Optional.ofNullable(run.write(endingOf(kind, order, run)).ending()));
                 store.deleteWork(run.id(), run.storedParts());
             } catch (RuntimeException | Error e) {
                 if (Failures.unwrap(e) instanceof CancellationException)
@@ -206,6 +211,19 @@ public final class JobService implements AutoCloseable {
         return ended;
     }
 
+    private JobRecord.Ending endingOf(JobKind kind, byte[] order, JobRun run) {
+        try {
+            ObjectNode result = kind.run(order, run);
+            return new JobRecord.Ending(System.currentTimeMillis(), result);
+        } catch (RuntimeException | Error e) {
+            Throwable cause = Failures.unwrap(e);
+            boolean mayPass = closed || cause instanceof CancellationException || cause instanceof SluiceException;
+            if (mayPass || !failedRuns.isLast(run.id(), run.state())) throw e;
+            LOG.error("job {} keeps failing, and is given up", run.id(), e);
+            return JobRecord.Ending.givenUp("it failed " + Setbacks.MOST + " times in a row with " + cause);
+        }
+    }
+
     private JobStore within(Duration patience) {
         Moment start = Moment.now(Clock.SYSTEM);
         return store.onlyWhile(() -> start.ageMillis() < patience.toMillis());
@@ -213,7 +231,9 @@ public final class JobService implements AutoCloseable {
 
     /** Like the next three, it throws {@link CancellationException} if the store does not answer in time. */
     public Optional<JobRecord> find(long id) {
-        return within(READ_PATIENCE).record(id).map(Stored::value);
+        Optional<JobRecord> found = within(READ_PATIENCE).record(id).map(Stored::value);
+        if (found.isPresent() && found.get().ending() == null && !running.containsKey(id)) askedAbout.add(id);
+        return found;
     }
 
     /** What a job that has not ended was started with. */
@@ -221,14 +241,23 @@ public final class JobService implements AutoCloseable {
         return within(READ_PATIENCE).order(id);
     }
 
-    /** Those that have not ended. */
+    /** Those that have not ended, and whose records can be read. */
     public List<JobRecord> unfinished() {
         return Stream.concat(within(READ_PATIENCE).withOrders().stream(), running.keySet().stream())
                 .distinct()
-                .gather(Gatherers.mapConcurrent(16, this::find))
+                .gather(Gatherers.mapConcurrent(16, this::findIfWhole))
                 .flatMap(Optional::stream)
                 .filter(job -> job.ending() == null)
                 .toList();
+    }
+
+    private Optional<JobRecord> findIfWhole(long id) {
+        try {
+            return find(id);
+        } catch (CorruptDataException e) {
+            LOG.warn("job {} cannot be listed: {}", id, e.getMessage());
+            return Optional.empty();
+        }
     }
 
     /** Gives the changed job, unless it has ended. */
@@ -252,6 +281,7 @@ public final class JobService implements AutoCloseable {
         Moment looked = Moment.now(Clock.SYSTEM);
         Moment swept = looked;
         for (; !closed; JobRun.sleep(TEND_MILLIS)) {
+            endThoseWithoutOrders();
             if (!isController.getAsBoolean() || (!due.getAndSet(false) && looked.ageMillis() < IDLE_TEND_MILLIS))
                 continue;
             looked = Moment.now(Clock.SYSTEM);
@@ -273,26 +303,59 @@ public final class JobService implements AutoCloseable {
     boolean resumeOrphans() {
         List<Long> ids = within(WRITE_PATIENCE).withOrders();
         if (running.keySet().containsAll(ids)) return !ids.isEmpty();
+        Set<Long> claimed = claimed();
+        each(ids.stream().filter(id -> !claimed.contains(id)).toList(), endingIfDamaged(this::resume));
+        return true;
+    }
+
+    void endThoseWithoutOrders() {
+        if (askedAbout.isEmpty()) return;
+        List<Long> ids = new ArrayList<>(askedAbout);
+        ids.forEach(askedAbout::remove);
+        try {
+            ids.removeAll(within(READ_PATIENCE).withOrders());
+            // A runner has the order in its memory.
+            if (!ids.isEmpty()) ids.removeAll(claimed());
+            each(ids, endingIfDamaged(JobStore::requireOrder));
+        } catch (RuntimeException e) {
+            LOG.warn("the jobs' orders cannot be listed: {}", e.toString());
+        }
+    }
+
+    /** A job whose record or order stays damaged or lost ends with the key's name, since no runner could go on with it. */
+    private BiConsumer<JobStore, Long> endingIfDamaged(BiConsumer<JobStore, Long> chore) {
+        return (patient, id) -> {
+            try {
+                chore.accept(patient, id);
+                damagedReads.forget(id);
+            } catch (CorruptDataException e) {
+                if (!damagedReads.isLast(id, new byte[0])) throw e;
+                LOG.error("job {} is given up: {}", id, e.getMessage());
+                patient.end(id, JobRecord.Ending.givenUp(String.valueOf(e.getMessage())));
+            }
+        };
+    }
+
+    /** The jobs that live nodes say they run. */
+    private Set<Long> claimed() {
         Layout layout = cluster.layout();
         List<String> nodes =
                 layout.nodes().keySet().stream().filter(layout::isAlive).toList();
-        Set<Long> claimed = Broadcast.call(transport, nodes, RUNNING, new byte[0]).join().values().stream()
+        return Broadcast.call(transport, nodes, RUNNING, new byte[0]).join().values().stream()
                 .flatMap(reply -> new Decoder(reply).list(Decoder::number).stream())
                 .collect(Collectors.toSet());
-        each(ids.stream().filter(id -> !claimed.contains(id)).toList(), this::resume);
-        return true;
     }
 
     private void resume(JobStore patient, long id) {
         // Its node may be only cut off, and a record that it stored after the order had gone would never end.
-        Stored<JobRecord> found = patient.record(id)
+        Stored<JobRecord> found = patient.requireRecord(id)
                 .orElseGet(() -> patient.createRecord(JobRecord.neverBegun(id, System.currentTimeMillis())));
         if (found.value().ending() != null) {
             patient.deleteWork(id, List.of());
             return;
         }
         JobKind kind = kinds.get(found.value().label().action());
-        byte[] order = patient.order(id).orElse(null);
+        byte[] order = patient.requireOrder(id).orElse(null);
         if (kind == null || order == null || running.putIfAbsent(id, Optional.empty()) != null) return;
         try {
             LOG.info(

@@ -1,5 +1,6 @@
 package io.sluice.job;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
@@ -94,6 +95,42 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
 
     Optional<byte[]> order(long id) {
         return content(ORDERS + id);
+    }
+
+    /** Throws if it is damaged or lost, unless the job has ended meanwhile. */
+    Optional<byte[]> requireOrder(long id) {
+        Optional<byte[]> order = order(id);
+        // An order is stored before its record, and goes only once that has an ending.
+        if (order.isEmpty() && record(id).filter(job -> job.value().ending() == null).isPresent())
+            throw missing(ORDERS + id);
+        return order;
+    }
+
+    /** Throws if it is damaged, or if it is missing though the job has begun. */
+    Optional<Stored<JobRecord>> requireRecord(long id) {
+        // The record is read again, since a slow node may have stored both meanwhile.
+        return record(id)
+                .or(() -> ask(requests -> requests.list(PARTS + id + "/")).isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(record(id).orElseThrow(() -> missing(RECORDS + id))));
+    }
+
+    private static CorruptDataException missing(String key) {
+        return new CorruptDataException(key + " is missing from the bucket");
+    }
+
+    /** Ends a job whatever has become of its record. */
+    void end(long id, JobRecord.Ending ending) {
+        BlobStore.Blob blob = get(RECORDS + id).orElse(null);
+        if (blob == null) {
+            createRecord(JobRecord.standIn(id, ending));
+            return;
+        }
+        try {
+            update(Stored.of(blob, JobRecord::decode), _ -> true, job -> job.with(job.progress(), ending));
+        } catch (CorruptDataException _) {
+            write(JobRecord.standIn(id, ending), new BlobStore.Condition.Matches(blob.etag()));
+        }
     }
 
     Optional<byte[]> part(long id, String name) {

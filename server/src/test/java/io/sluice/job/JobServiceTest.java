@@ -1,5 +1,10 @@
 package io.sluice.job;
 
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.sluice.error.SluiceException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -117,5 +122,77 @@ class JobServiceTest {
         assertThat(second.find(job.label().id())).isPresent();
         second.sweepResults(expiry + 1);
         assertThat(store.keys()).isEmpty();
+    }
+
+    /** A job that has begun on the first node, which then goes away. */
+    private long orphan() {
+        CompletableFuture<Long> begun = new CompletableFuture<>();
+        start(first, (_, run) -> {
+            run.putPart("part", new byte[1]);
+            begun.complete(run.id());
+            throw new CancellationException();
+        });
+        return begun.join();
+    }
+
+    private void damage(String key) {
+        store.put(key, BlobStore.Body.of(new byte[9]), BlobStore.Condition.NONE).join();
+    }
+
+    /** Tends as a controller would, until the job has ended. */
+    private ObjectNode resultOf(long id) {
+        for (int round = 0; round < 3_000; round++, JobRun.sleep(10)) {
+            second.resumeOrphans();
+            second.endThoseWithoutOrders();
+            if (round < Setbacks.MOST) continue;
+            JobRecord.Ending ending = second.find(id).orElseThrow().ending();
+            if (ending != null) return ending.result();
+        }
+        throw new AssertionError("the job does not end");
+    }
+
+    @Test
+    void aDamagedRecordHidesNoOtherJob() {
+        damage("jobs/records/" + orphan());
+        long healthy = orphan();
+        assertThat(second.unfinished()).extracting(job -> job.label().id()).containsExactly(healthy);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"records,true", "records,false", "orders,true", "orders,false"})
+    void aJobWhoseObjectIsDamagedOrLostEndsWithItsKey(String folder, boolean lost) {
+        long id = orphan();
+        second.register("count", (_, _) -> Json.object());
+        String key = "jobs/" + folder + "/" + id;
+        if (lost) store.delete(List.of(key)).join();
+        else damage(key);
+        assertThat(resultOf(id).at("/error/reason").asText()).contains(key + (lost ? " is missing" : " is damaged"));
+        second.resumeOrphans();
+        second.sweepParts();
+        assertThat(store.keys()).containsExactly("jobs/records/" + id);
+    }
+
+    @Test
+    void aJobThatKeepsFailingEndsWithTheReason() {
+        long id = orphan();
+        second.register("count", (_, _) -> {
+            throw new StackOverflowError();
+        });
+        assertThat(resultOf(id).at("/error/reason").asText()).contains("3 times in a row", "StackOverflowError");
+    }
+
+    @Test
+    void aJobThatOnlyLosesRunnersOrGetsFurtherIsNeverGivenUp() {
+        long id = orphan();
+        AtomicInteger runs = new AtomicInteger();
+        second.register("count", (_, run) -> {
+            int number = runs.incrementAndGet();
+            if (number <= 5) throw new CancellationException();
+            if (number <= 10) throw SluiceException.rejected("busy");
+            run.save(new JobRecord.Progress(new byte[] {(byte) number}, Json.object(), 0));
+            if (number <= 15) throw new IllegalStateException();
+            return Json.object().put("runs", number);
+        });
+        assertThat(resultOf(id)).hasToString("{\"runs\":16}");
     }
 }

@@ -43,6 +43,16 @@ final class Copying implements Treatment {
 
     private record Addressed(String index, Operation operation) {}
 
+    /** @param failure of the match after the last that was made */
+    private record Copies(List<@Nullable Addressed> made, @Nullable SluiceException failure) {
+        /** Null if the match needs no write. */
+        @Nullable
+        Addressed get(int match) {
+            if (failure != null && match == made.size()) throw failure;
+            return made.get(match);
+        }
+    }
+
     Copying(JobMeans means, QueryOrder order, List<MatchSource> sources, JobProgress progress) {
         this.means = means;
         this.order = order;
@@ -68,15 +78,13 @@ final class Copying implements Treatment {
     public WriteRound prepare(List<ListedMatch> matches, long firstPosition) {
         try (MemoryClaim memory = means.memory().open()) {
             List<Outcome> found = read(matches, memory);
+            Copies copies = copiesOf(matches, found, firstPosition, memory);
             Map<String, IndexTarget> targets = new HashMap<>();
             List<PlacedWrite> writes = new ArrayList<>(matches.size());
             JobCounts unwritten = JobCounts.NONE;
             for (int i = 0; i < matches.size() && !unwritten.hasFailed(); i++) {
-                String from = sources.get(matches.get(i).source()).index();
                 try {
-                    Addressed write = found.get(i) instanceof Outcome.Found(Document document)
-                            ? copyOf(from, document, firstPosition + i, memory)
-                            : null;
+                    Addressed write = copies.get(i);
                     if (write == null) unwritten = unwritten.plus(JobCounts.ofNoops(1));
                     else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of()));
                 } catch (SluiceException e) {
@@ -89,6 +97,26 @@ final class Copying implements Treatment {
                     writes,
                     unwritten,
                     found.stream().mapToLong(Outcome::contentBytes).sum());
+        }
+    }
+
+    /** All the work on sources and scripts, with no wait for another node in between. */
+    private Copies copiesOf(List<ListedMatch> matches, List<Outcome> found, long firstPosition, MemoryClaim memory) {
+        List<@Nullable Addressed> made = new ArrayList<>(matches.size());
+        try {
+            for (int i = 0; i < matches.size(); i++) {
+                progress.losses.enter(firstPosition + i);
+                String from = sources.get(matches.get(i).source()).index();
+                made.add(
+                        found.get(i) instanceof Outcome.Found(Document document)
+                                ? copyOf(from, document, firstPosition + i, memory)
+                                : null);
+            }
+            return new Copies(made, null);
+        } catch (SluiceException e) {
+            return new Copies(made, e);
+        } finally {
+            progress.losses.leave();
         }
     }
 
@@ -146,7 +174,8 @@ final class Copying implements Treatment {
         if (!Objects.equals(key, document.routing())) routing = key == null ? null : key.toString();
         boolean deletes = rewrite.op().equals("delete");
         byte[] left = rewrite.changesSource() ? rewrite.source() : source;
-        memory.add(left.length);
+        long metadataLength = ctx.values().stream().mapToLong(value -> value instanceof String text ? text.length() : 0).sum();
+        memory.add(left.length + Character.BYTES * metadataLength);
         return new Addressed(
                 index.equals(from) ? copy.index() : index.toString(),
                 new Operation(

@@ -1,5 +1,6 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.binary.Formats;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
@@ -47,6 +48,8 @@ final class JobProgress {
     /** Of a reindex's matches that are not done with. */
     final Placements placements = new Placements();
 
+    final RunnerLosses losses = new RunnerLosses();
+
     /**
      * A match that one runner copied may be gone when the next comes to it, and would then count as a no-op too. So no-ops are at most
      * what the other counts leave.
@@ -68,6 +71,10 @@ final class JobProgress {
         return HexFormat.of().toHexDigits(listing) + "-" + number;
     }
 
+    static boolean hasRoomForLosses() {
+        return Formats.written() >= 5;
+    }
+
     static JobProgress decode(byte[] state) {
         JobProgress progress = new JobProgress();
         if (state.length == 0) return progress;
@@ -85,6 +92,7 @@ final class JobProgress {
         for (int left = in.count(); left > 0; left--) progress.shards.put(ShardId.readFrom(in), JobCounts.readFrom(in));
         for (int left = in.count(); left > 0; left--) progress.destinations.put(in.string(), in.string());
         progress.placements.readFrom(in);
+        if (in.remaining() > 0) progress.losses.readFrom(in);
         return progress;
     }
 
@@ -99,6 +107,7 @@ final class JobProgress {
         });
         out.list(destinations.entrySet(), (to, _) -> out.string(to.getKey()).string(to.getValue()));
         placements.writeTo(out);
+        if (hasRoomForLosses()) losses.writeTo(out);
         return out.toBytes();
     }
 }

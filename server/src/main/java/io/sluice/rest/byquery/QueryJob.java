@@ -73,6 +73,8 @@ final class QueryJob {
         this.sources = sources;
         this.run = run;
         progress = JobProgress.decode(run.state());
+        if (run.isResumed() && JobProgress.hasRoomForLosses())
+            progress.losses.watchFrom(progress.done, () -> run.save(snapshot()));
         treatment = Treatment.of(means, order, sources, progress);
         writes = new TalliedWrites(means, run, order.proceeds());
         // What a copy takes is known only once some have been read.
@@ -98,7 +100,7 @@ final class QueryJob {
             if (progress.phase == Phase.WRITING) write();
         } catch (CancellationException e) {
             throw e;
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             progress.fail(order, Errors.explain(e));
         }
         land();

@@ -57,24 +57,27 @@ public record JobTasks(JobService jobs) implements TaskSource {
                     try {
                         Stream<JobRecord> found = id == null ? jobs.unfinished().stream() : jobs.find(id).stream();
                         return new Found(
-                                found.filter(job -> filter.matches(describe(job)))
+                                found.filter(job -> job.reportsLoss() || filter.matches(describe(job, filter)))
                                         .flatMap(job -> step.apply(job).stream())
-                                        .map(JobTasks::describe)
+                                        .map(job -> describe(job, filter))
                                         .toList(),
                                 List.of());
-                    } catch (CancellationException | CorruptDataException _) {
+                    } catch (CancellationException _) {
                         return new Found(List.of(), List.of(STORE));
+                    } catch (CorruptDataException e) {
+                        throw new SluiceException(503, "blob_store_exception", String.valueOf(e.getMessage()));
                     }
                 },
                 Thread::startVirtualThread);
     }
 
-    private static TaskState describe(JobRecord job) {
+    private static TaskState describe(JobRecord job, TaskFilter filter) {
         JobRecord.Label label = job.label();
         JobRecord.Ending ending = job.ending();
         long untilMillis = ending == null ? System.currentTimeMillis() : ending.atMillis();
         return new TaskState(
-                label.origin(),
+                // Such a job is found only by its task's id, which has the node.
+ job.reportsLoss() ? String.join(",", filter.nodes()) : label.origin(),
                 label.id(),
                 label.action(),
                 label.description(),
