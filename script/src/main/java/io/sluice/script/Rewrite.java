@@ -1,14 +1,13 @@
 package io.sluice.script;
 
-import java.util.HashMap;
-import io.sluice.script.runtime.Texts;
 import io.sluice.error.SluiceException;
 import io.sluice.json.RawJson;
 import io.sluice.script.runtime.Run;
+import io.sluice.script.runtime.Texts;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param before the members of the source that it was given
  * @param after the members of the source that it left. What it did not change has the same bytes
  */
-public record Rewrite(Map<String, @Nullable Object> ctx, @Nullable String unknownKey, Map<String, RawJson> before, Map<String, RawJson> after) {
+public record Rewrite(
+        Map<String, @Nullable Object> ctx,
+        @Nullable String unknownKey,
+        Map<String, RawJson> before,
+        Map<String, RawJson> after) {
     private static final List<String> METADATA = List.of("op", "_index", "_id", "_version", "_routing");
 
     /** Lucene takes no longer id or routing key. */
@@ -86,8 +89,8 @@ public record Rewrite(Map<String, @Nullable Object> ctx, @Nullable String unknow
             throw SluiceException.illegalArgument("Invalid fields added to context [" + unknownKey + "]");
         List<String> known = List.of("noop", "index", "delete");
         if (!known.contains(op()))
-            throw SluiceException.illegalArgument(
-                    "Operation type [" + ScriptErrors.shortened(op()) + "] not allowed, only " + known + " are allowed");
+            throw SluiceException.illegalArgument("Operation type [" + ScriptErrors.shortened(op())
+                    + "] not allowed, only " + known + " are allowed");
     }
 
     public boolean changesSource() {

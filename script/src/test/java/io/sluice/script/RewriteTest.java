@@ -61,9 +61,13 @@ final class RewriteTest {
     /** The list takes a few hundred bytes, and its text 16 million parts. */
     @Test
     void whatIsLeftInTheContextIsPaidForByTheScript() {
-        String doubled = "def k = []; Map all = ctx; %s; def a = [1]; for (int i = 0; i < 24; i++) a = [a, a]; k.add(a)";
-        for (String place : List.of("ctx._id = k", "ctx._index = k", "ctx._routing = k", "ctx._version = k", "all.put(k, 1)")) {
-            assertThatThrownBy(() -> rewrite(doubled.replace("%s", place))).as(place).hasMessageContaining("painless_error");
+        String doubled =
+                "def k = []; Map all = ctx; %s; def a = [1]; for (int i = 0; i < 24; i++) a = [a, a]; k.add(a)";
+        for (String place :
+                List.of("ctx._id = k", "ctx._index = k", "ctx._routing = k", "ctx._version = k", "all.put(k, 1)")) {
+            assertThatThrownBy(() -> rewrite(doubled.replace("%s", place)))
+                    .as(place)
+                    .hasMessageContaining("painless_error");
             assertThatThrownBy(() -> rewrite("def k = []; Map all = ctx; " + place + "; k.add([k])"))
                     .as(place)
                     .hasMessageContaining("holds itself");
@@ -72,8 +76,12 @@ final class RewriteTest {
 
     @Test
     void theContextLeavesAsShortTextsAndNumbers() {
-        Rewrite rewrite = rewrite("ctx._id = [1, 2]; ctx._routing = new StringBuilder('r'); ctx._version = 3L; ctx.put([7], [])");
-        assertThat(rewrite.ctx()).containsEntry("_id", "[1, 2]").containsEntry("_routing", "r").containsEntry("_version", 3L);
+        Rewrite rewrite =
+                rewrite("ctx._id = [1, 2]; ctx._routing = new StringBuilder('r'); ctx._version = 3L; ctx.put([7], [])");
+        assertThat(rewrite.ctx())
+                .containsEntry("_id", "[1, 2]")
+                .containsEntry("_routing", "r")
+                .containsEntry("_version", 3L);
         assertThatThrownBy(rewrite::requireKnownContext).hasMessage("Invalid fields added to context [[7]]");
         assertThatThrownBy(() -> rewrite("String s = 'a'; for (int i = 0; i < 20; i++) s += s; ctx.op = s"))
                 .hasMessageContaining("[ctx.op] may have at most");

@@ -1,8 +1,7 @@
 package io.sluice.job;
 
-import java.util.ArrayList;
-import io.sluice.binary.CorruptDataException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.Bucket;
@@ -18,6 +17,7 @@ import io.sluice.runtime.Moment;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -194,7 +194,8 @@ public final class JobService implements AutoCloseable {
             try {
                 if (!stored.value().runner().equals(runner)) return false;
                 Thread.startVirtualThread(run::keepRecord);
-                ended.complete(Optional.ofNullable(run.write(endingOf(kind, order, run)).ending()));
+                ended.complete(Optional.ofNullable(
+                        run.write(endingOf(kind, order, run)).ending()));
                 store.deleteWork(run.id(), run.storedParts());
             } catch (RuntimeException | Error e) {
                 if (Failures.unwrap(e) instanceof CancellationException)

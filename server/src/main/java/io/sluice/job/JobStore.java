@@ -101,8 +101,8 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
     Optional<byte[]> requireOrder(long id) {
         Optional<byte[]> order = order(id);
         // An order is stored before its record, and goes only once that has an ending.
-        if (order.isEmpty() && record(id).filter(job -> job.value().ending() == null).isPresent())
-            throw missing(ORDERS + id);
+        if (order.isEmpty()
+                && record(id).filter(job -> job.value().ending() == null).isPresent()) throw missing(ORDERS + id);
         return order;
     }
 

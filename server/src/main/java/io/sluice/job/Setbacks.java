@@ -25,8 +25,9 @@ final class Setbacks {
                 .merge(
                         job,
                         new Streak(Arrays.hashCode(state), 1),
-                        (old, next) ->
-                                old.stateHash() == next.stateHash() ? new Streak(old.stateHash(), old.length() + 1) : next);
+                        (old, next) -> old.stateHash() == next.stateHash()
+                                ? new Streak(old.stateHash(), old.length() + 1)
+                                : next);
         return streak != null && streak.length() >= MOST;
     }
 

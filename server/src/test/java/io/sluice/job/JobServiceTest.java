@@ -1,10 +1,5 @@
 package io.sluice.job;
 
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.sluice.error.SluiceException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.cluster.FakeView;
+import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.load.Caller;
 import io.sluice.runtime.Fibers;
@@ -20,10 +16,14 @@ import io.sluice.sim.InstantStore;
 import io.sluice.transport.Transport;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two nodes that share a bucket, and cannot reach each other. */
 class JobServiceTest {

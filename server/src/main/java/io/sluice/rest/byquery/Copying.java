@@ -44,7 +44,8 @@ final class Copying implements Treatment {
     private record Addressed(String index, Operation operation) {}
 
     /** @param failure of the match after the last that was made */
-    private record Copies(List<@Nullable Addressed> made, @Nullable SluiceException failure) {
+    private record Copies(
+            List<@Nullable Addressed> made, @Nullable SluiceException failure) {
         /** Null if the match needs no write. */
         @Nullable
         Addressed get(int match) {
@@ -174,7 +175,9 @@ final class Copying implements Treatment {
         if (!Objects.equals(key, document.routing())) routing = key == null ? null : key.toString();
         boolean deletes = rewrite.op().equals("delete");
         byte[] left = rewrite.changesSource() ? rewrite.source() : source;
-        long metadataLength = ctx.values().stream().mapToLong(value -> value instanceof String text ? text.length() : 0).sum();
+        long metadataLength = ctx.values().stream()
+                .mapToLong(value -> value instanceof String text ? text.length() : 0)
+                .sum();
         memory.add(left.length + Character.BYTES * metadataLength);
         return new Addressed(
                 index.equals(from) ? copy.index() : index.toString(),

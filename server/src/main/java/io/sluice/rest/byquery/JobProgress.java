@@ -1,8 +1,8 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.binary.Formats;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.write.JobCounts;

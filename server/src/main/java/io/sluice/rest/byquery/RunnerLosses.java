@@ -61,7 +61,8 @@ final class RunnerLosses {
             throw new SluiceException(
                     500,
                     "illegal_state_exception",
-                    MOST + " nodes in a row went away while they prepared this document's copy, so it is not tried again");
+                    MOST
+                            + " nodes in a row went away while they prepared this document's copy, so it is not tried again");
         acquit();
         long end = isSuspect ? position + 1 : (position / MATCHES_PER_MARK + 1) * MATCHES_PER_MARK;
         mark = new Span(position, suspects.from() > position ? Math.min(end, suspects.from()) : end);

@@ -77,7 +77,7 @@ public record JobTasks(JobService jobs) implements TaskSource {
         long untilMillis = ending == null ? System.currentTimeMillis() : ending.atMillis();
         return new TaskState(
                 // Such a job is found only by its task's id, which has the node.
- job.reportsLoss() ? String.join(",", filter.nodes()) : label.origin(),
+                job.reportsLoss() ? String.join(",", filter.nodes()) : label.origin(),
                 label.id(),
                 label.action(),
                 label.description(),
