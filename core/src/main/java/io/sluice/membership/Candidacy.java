@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * two sides of a partition from taking the office in turns.
  *
  * <ul>
- *   <li>A node bids at once if the controller invites it, or if most members miss the controller too.
+ *   <li>A node bids at once if the controller invites it and it can call other nodes, or if most members miss the controller too.
  *   <li>With less support it bids if the roll still counts it as alive, when any controller would have counted it out.
  *   <li>Otherwise it marks the roll, and bids if no controller removes the mark.
  * </ul>
@@ -94,7 +94,7 @@ final class Candidacy implements Poller.Caller {
         if (!node.settings().worksAt(roll.office().level())) return null;
         if (roll.epoch() < subordinate.highestEpoch()
                 && seen.endedAt() - seen.tookMillis() <= subordinate.epochLearnedAt()) return null;
-        if (invited) return bid(seen, roll);
+        if (invited) return reachesAnother(roll) ? bid(seen, roll) : null;
         // Nodes that the roll does not name may be a thousand, and do not know of each other.
         boolean named = roll.entry(node.name()) != null;
         if (named) canvass(roll);
@@ -129,6 +129,12 @@ final class Candidacy implements Poller.Caller {
         if (node.now() >= quietSince() + Timing.SILENCE && (named || drawsLot(roll)))
             replace(seen, roll.challenged(node.fibers().random().nextLong() | 1));
         return null;
+    }
+
+    /** An heir that can be called but cannot call would count every other node out. */
+    private boolean reachesAnother(Roll roll) {
+        canvass(roll);
+        return count(roll, response -> !response.process().name().equals(node.name())) > 0;
     }
 
     private long quietSince() {
@@ -196,12 +202,7 @@ final class Candidacy implements Poller.Caller {
     }
 
     private static boolean says(Contact contact, Predicate<Response> answer) {
-        Moment askedAt = contact.askedAt;
-        return contact.answering
-                && contact.response != null
-                && answer.test(contact.response)
-                && askedAt != null
-                && askedAt.ageMillis() < Timing.SILENCE;
+        return contact.answersNow() && contact.response != null && answer.test(contact.response);
     }
 
     private void canvass(Roll roll) {

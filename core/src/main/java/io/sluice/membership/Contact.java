@@ -52,6 +52,11 @@ final class Contact {
         return refusals >= 2;
     }
 
+    /** Whether it answered its last probe, which left within a silence of real time. */
+    boolean answersNow() {
+        return answering && askedAt != null && askedAt.ageMillis() < Timing.SILENCE;
+    }
+
     boolean holdsPrimaries() {
         return response != null && !response.status().primaries().isEmpty();
     }

@@ -54,10 +54,9 @@ public final class Participant implements ClusterView {
             requireOffice().onNudge(from);
             return MemberContext.EMPTY;
         });
-        node.serve(MemberContext.JOIN, (_, in) -> {
-            requireOffice().onJoin(Registration.readFrom(in));
-            return MemberContext.EMPTY;
-        });
+        node.serve(
+                MemberContext.JOIN,
+                (_, in) -> requireOffice().onJoin(Registration.readFrom(in)).toBytes());
         node.fibers().start(watch::run);
         node.fibers().start(this::serveTerms);
     }

@@ -98,10 +98,14 @@ final class Presidency implements Poller.Caller {
     }
 
     /** A name that is in use stays with its process. */
-    void onJoin(Registration process) {
+    Reception onJoin(Registration process) {
+        long heard = poller.contacts().stream().filter(Contact::answersNow).count();
+        boolean hearsEnough = 2 * heard >= roll.stored().processes().size();
         Contact known = poller.contact(process.name());
-        if (known != null && !known.gone && !known.address.equals(process.transportAddress())) return;
+        if (known != null && !known.gone && !known.address.equals(process.transportAddress()))
+            return new Reception(hearsEnough, known.answersNow());
         poller.probeNow(poller.add(process.name(), process.transportAddress(), false));
+        return new Reception(hearsEnough, false);
     }
 
     /** A bug in the planner ends the term and not the process, or it would end every successor's too. */

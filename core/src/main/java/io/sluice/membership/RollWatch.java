@@ -16,7 +16,7 @@ final class RollWatch {
     /** Longer than any wait that a slow read adds to, so that a store which stays slow ends those waits too. */
     private static final long SLOW_READ_KEPT_MILLIS = 20_000;
 
-    /** By then a controller has counted out a dead process that had the name. */
+    /** A namesake that still runs so long after this process first saw it is not merely ending. */
     private static final long NAME_CONFLICT_MILLIS = 6_000;
 
     /** What a read found, when it ended and how long it took. */
@@ -132,28 +132,47 @@ final class RollWatch {
                             + settings.highestLevel() + ". Run a release that has that level.");
             return false;
         }
+        return true;
+    }
+
+    /** The entry of a process that has this one's name at another address, if the roll counts it as alive. */
+    private Roll.@Nullable Entry noteNamesake(Roll roll) {
         Roll.Entry own = roll.entry(node.name());
         long other =
                 own == null || !own.alive() || own.incarnation() == node.self().incarnation() ? 0 : own.incarnation();
         if (other != namesake) namesakeSeenAt = node.now();
         namesake = other;
-        if (own == null || other == 0 || own.address().equals(node.self().transportAddress())) return true;
-        // A slow store may keep the controller from noting that the other has gone.
-
-        if (controllerSeenAt - namesakeSeenAt < NAME_CONFLICT_MILLIS + (slowest() == null ? 0 : SLOW_READ_KEPT_MILLIS))
-            return true;
-        node.surroundings()
-                .onExpelled("a running node at " + own.address() + " is already named [" + node.name() + "]");
-        return false;
+        return own == null || other == 0 || own.address().equals(node.self().transportAddress()) ? null : own;
     }
 
+    /** An entry outlives its process. So this one gives way only to a namesake that has answered a probe, or worked as controller. */
     private void join(Roll roll) {
+        Roll.Entry rival = noteNamesake(roll);
+        long settledAt = namesakeSeenAt + NAME_CONFLICT_MILLIS;
         Roll.Entry controller = roll.entry(roll.office().controller());
-        if (controller == null || controller.name().equals(node.name())) return;
+        if (controller == null) return;
+        if (controller.name().equals(node.name())) {
+            // A slow read may show work from long before.
+            if (rival != null && controllerSeenAt >= settledAt + (slowest() == null ? 0 : SLOW_READ_KEPT_MILLIS))
+                giveWayTo(rival);
+            return;
+        }
         node.redirect(controller.name(), controller.address());
         Encoder request = new Encoder();
         node.self().writeTo(request);
+        boolean settled = node.now() >= settledAt;
         var _ = node.call(controller.name(), MemberContext.JOIN, request.toBytes())
-                .thenRunAsync(this::onControllerAtWork, node.fibers()::start);
+                .thenApply(Reception::fromBytes)
+                .thenAcceptAsync(
+                        reception -> {
+                            if (reception.hearsEnough()) onControllerAtWork();
+                            if (rival != null && settled && reception.nameInUse()) giveWayTo(rival);
+                        },
+                        node.fibers()::start);
+    }
+
+    private void giveWayTo(Roll.Entry rival) {
+        node.surroundings()
+                .onExpelled("a running node at " + rival.address() + " is already named [" + node.name() + "]");
     }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -32,6 +33,9 @@ final class Wires {
 
     /** What happens to a message between two addresses. */
     BiFunction<String, String, Fault> faults = (_, _) -> Fault.NONE;
+
+    /** Whether a call from one address to another is lost, while calls the other way are answered. A firewall does that. */
+    BiPredicate<String, String> losesCall = (_, _) -> false;
 
     /** How long a call is held up on its way. It arrives even if its sender has given up. */
     ToLongFunction<Transport.Action> delay = _ -> 0;
@@ -90,6 +94,7 @@ final class Wires {
             String to = node.equals(name) ? address : addresses.addressOf(node);
             Fault fault = to == null ? Fault.REFUSED : to.equals(address) ? Fault.NONE : faults.apply(address, to);
             if (fault == Fault.SILENT || unpowered.contains(to)) return reply;
+            if (to != null && !to.equals(address) && losesCall.test(address, to)) return reply;
             Plug target = listening.get(to);
             if (target == null || fault == Fault.REFUSED) {
                 process.deliver(1, () -> reply.completeExceptionally(refused()));

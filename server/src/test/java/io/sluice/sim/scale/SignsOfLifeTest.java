@@ -1,0 +1,90 @@
+package io.sluice.sim.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.format.Keys;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** New addresses and one-way cuts, each with a bound on the time to recover. {@code -Dsim.count} runs more seeds. */
+final class SignsOfLifeTest {
+    private ElectedCluster cluster;
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("sim.count", 10));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void nodesThatAllReturnAtNewAddressesServeAgain(int seed) {
+        start(1 + seed % 5, seed);
+        List<ElectedNode> before = cluster.nodes();
+        before.forEach(seed % 2 == 0 ? cluster::kill : cluster::cutPower);
+        List<ElectedNode> after = before.stream().map(this::startElsewhere).toList();
+        cluster.await("all are vouched for", 30_000, cluster::allAreVouchedFor);
+        assertThat(after).extracting(node -> node.expulsion).containsOnlyNulls();
+    }
+
+    @Test
+    void aNodeAtANewAddressWaitsForARollThatTakesNoWrites() {
+        start(4, 1);
+        ElectedNode moved = others(cluster.controller()).getLast();
+        cluster.kill(moved);
+        ElectedNode again = startElsewhere(moved);
+        long until = cluster.world.now() + 40_000;
+        cluster.nodes()
+                .forEach(node -> node.sized.storeFaults.unwritable =
+                        key -> cluster.world.now() < until && Keys.ROLL.contains(key));
+        cluster.world.runFor(40_000);
+        cluster.await("all are vouched for", 30_000, cluster::allAreVouchedFor);
+        assertThat(again.expulsion).isNull();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aControllerThatCannotCallOutIsReplacedForGood(int seed) {
+        start(3 + seed % 5, seed);
+        ElectedNode mute = cluster.controller();
+        cluster.wires.losesCall = (from, _) -> from.equals(mute.address());
+        cluster.world.runFor(8_000);
+        assertStayInService(others(mute));
+    }
+
+    /** It would count the others out, until they had replaced it. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aNodeThatCannotCallOutDoesNotFollowAnInvitation(int seed) {
+        start(4, seed);
+        ElectedNode leaving = cluster.controller();
+        ElectedNode mute = others(leaving).get(seed % 3);
+        cluster.wires.losesCall = (from, _) -> from.equals(mute.address());
+        var _ = leaving.participant.leave();
+        cluster.world.every(
+                10, () -> assertThat(mute.participant.isController()).isFalse());
+        assertStayInService(others(leaving));
+        assertThat(leaving.participant.isController()).isFalse();
+    }
+
+    private void assertStayInService(List<ElectedNode> nodes) {
+        cluster.world.every(100, () -> assertThat(nodes).allMatch(node -> node.participant.isMember()));
+        cluster.await("they take writes", 5_000, () -> cluster.takesWrites(nodes, List.of()));
+        cluster.world.runFor(40_000);
+    }
+
+    private void start(int nodes, long seed) {
+        cluster = new ElectedCluster(new Shape(nodes, 2, 10, 3_000, 10), seed);
+        var _ = new MembershipPromises(cluster);
+        cluster.settled();
+    }
+
+    private ElectedNode startElsewhere(ElectedNode node) {
+        return cluster.start(node.name(), node.address() + "-elsewhere");
+    }
+
+    private List<ElectedNode> others(ElectedNode node) {
+        return cluster.nodes().stream().filter(other -> !other.equals(node)).toList();
+    }
+}
