@@ -58,6 +58,15 @@ public record Rebuild(
                         + "] is being built from another, and takes no writes before the switch. Write to its source");
     }
 
+    /** For a change to a source that cannot be passed on. */
+    public static SluiceException cannotTake(IndexMetadata source, IndexMetadata target, SluiceException cause) {
+        return new SluiceException(
+                cause.status(),
+                cause.type(),
+                "[" + source.name() + "] is being rebuilt into [" + target.name() + "], which cannot take this change: "
+                        + cause.reason());
+    }
+
     static Rebuild readFrom(Decoder in) {
         return new Rebuild(
                 in.number(),

@@ -80,6 +80,16 @@ public final class Schema {
         IndexRules rules = IndexRules.of(settings);
         Schema schema = new Schema(rules, merged(rules, Json.object(), mappings, false));
         schema.refuseCopyFaultsBeyond(List.of());
+        return requireSortable(rules, schema);
+    }
+
+    /** For a new index with the stored mapping of another. Only its settings are new. */
+    public static Schema ofInherited(ObjectNode settings, ObjectNode mappings) {
+        IndexRules rules = IndexRules.of(settings);
+        return requireSortable(rules, of(rules, mappings));
+    }
+
+    private static Schema requireSortable(IndexRules rules, Schema schema) {
         rules.order().requireFieldsOf(schema.fields::get);
         for (IndexOrder.Level level : rules.order().levels()) {
             if (!schema.levelOf(level.field()).isEmpty())

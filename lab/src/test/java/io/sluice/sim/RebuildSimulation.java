@@ -16,7 +16,9 @@ import io.sluice.json.Json;
 import io.sluice.replication.follow.Copy;
 import io.sluice.shard.Freshness;
 import io.sluice.write.FirstSeqNo;
+import io.sluice.write.Lineage;
 import io.sluice.write.Operation;
+import io.sluice.write.Outcome;
 import io.sluice.write.Routing;
 import io.sluice.write.WriteCondition;
 import io.sluice.write.message.FeedState;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -60,6 +63,8 @@ final class RebuildSimulation {
     private final Nemesis<LuceneNode> nemesis;
     private final IndexMetadata source;
     private final IndexMetadata target;
+    private final boolean remembers;
+    private final TwinVersions twins;
 
     /** As the job's record has them. */
     private List<FeedState> saved;
@@ -70,13 +75,17 @@ final class RebuildSimulation {
 
     private record Row(String id, String routing, long version, String source) {}
 
-    RebuildSimulation(long seed, Path directory) {
+    /** @param remembers whether no marker expires, so that the target's versions can be compared with those of its twin, the source */
+    RebuildSimulation(long seed, Path directory, boolean remembers) {
+        this.remembers = remembers;
         world = new World(seed);
         SimNetwork network = new SimNetwork(world);
         var site = new LuceneNode.Site(world, threads, new SimBucket(), network, directory, 1 << 20, 1 << 26);
         for (int i = world.random().nextInt(2, 5); i > 0; i--) nodes.add(new LuceneNode(site, "node" + i));
         source = index("old", "keyword").withAliases(Json.object().set(ALIAS, Json.object()));
-        target = FirstSeqNo.beyond(source, index("new", "long"));
+        IndexMetadata plain = FirstSeqNo.beyond(source, index("new", "long"));
+        target = remembers ? Lineage.descend(source, plain) : plain;
+        twins = new TwinVersions(source, target);
         saved = Collections.nCopies(source.shards(), FeedState.START);
         controller = new SimController(
                 world,
@@ -97,7 +106,7 @@ final class RebuildSimulation {
                 world.random().nextInt(1, 4),
                 1,
                 world.pick(List.of(500L, 3_000L)),
-                Json.object().put("gc_deletes", world.pick(List.of("1ms", "60s"))),
+                Json.object().put("gc_deletes", remembers ? "1h" : world.pick(List.of("1ms", "60s"))),
                 mappings,
                 1,
                 Json.object());
@@ -129,6 +138,7 @@ final class RebuildSimulation {
             // Whatever was sent before has landed by then.
             world.runFor(WriteRouter.MAX_WAIT.toMillis() * 3 / 2);
             judge();
+            if (remembers) twins.judge(this::outcomesOf);
         } finally {
             world.end();
             threads.release();
@@ -167,14 +177,22 @@ final class RebuildSimulation {
     }
 
     private void write(Feeds.Means node) {
-        var _ = node.router()
-                .execute(
-                        Stream.generate(() -> WriteRouter.Item.of(source, anyOperation())
-                                        .through(ALIAS))
-                                .limit(world.random().nextInt(1, 4))
-                                .toList(),
-                        WriteRouter.Refresh.NO,
-                        WriteRouter.MAX_WAIT);
+        List<WriteRouter.Item> items = Stream.generate(
+                        () -> WriteRouter.Item.of(source, anyOperation()).through(ALIAS))
+                .limit(world.random().nextInt(1, 4))
+                .toList();
+        twins.onSent(items);
+        var _ = send(node.router(), items).thenAccept(results -> twins.onAnswered(items, results.outcomes()));
+    }
+
+    private CompletableFuture<WriteRouter.Results> send(WriteRouter router, List<WriteRouter.Item> items) {
+        return router.execute(items, WriteRouter.Refresh.NO, WriteRouter.MAX_WAIT);
+    }
+
+    private List<Outcome> outcomesOf(List<WriteRouter.Item> items) {
+        var results = send(nodes.getFirst().run().writes, items);
+        require(results::isDone, "the comparison");
+        return results.join().outcomes();
     }
 
     private Operation anyOperation() {
@@ -198,7 +216,8 @@ final class RebuildSimulation {
                     node.catalog().update(catalog -> catalog.rebuilds().isEmpty() ? catalog.with(rebuild) : catalog));
         }
         Parties parties = Parties.of(node.catalog().current(), JOB);
-        if (parties != null) saved = parties.drive(node.router(), saved, world.pick(List.of(-1.0, 10.0)));
+        if (parties != null)
+            saved = Parties.statesAfter(saved, parties.drive(node.router(), saved, world.pick(List.of(-1.0, 10.0))));
     }
 
     private void tryToSwitch(Feeds.Means node) {

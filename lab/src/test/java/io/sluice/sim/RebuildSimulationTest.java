@@ -19,8 +19,17 @@ final class RebuildSimulationTest {
 
     @Test
     void theTargetShowsExactlyItsSourceFromTheSwitchOn() {
+        check(false);
+    }
+
+    @Test
+    void theTargetRefusesTheStaleWritesThatItsSourceDoes() {
+        check(true);
+    }
+
+    private void check(boolean remembers) {
         List<String> failures = Seeds.of(COUNT)
-                .mapToObj(this::failureOf)
+                .mapToObj(seed -> failureOf(seed, remembers))
                 .flatMap(Optional::stream)
                 .toList();
         assertThat(failures.stream().limit(6))
@@ -28,9 +37,9 @@ final class RebuildSimulationTest {
                 .isEmpty();
     }
 
-    private Optional<String> failureOf(long seed) {
+    private Optional<String> failureOf(long seed, boolean remembers) {
         try {
-            new RebuildSimulation(seed, directory.resolve("" + seed)).run();
+            new RebuildSimulation(seed, directory.resolve("" + seed), remembers).run();
             return Optional.empty();
         } catch (AssertionError | RuntimeException | IOException e) {
             return Optional.of("\nreplay with -Dtest=RebuildSimulationTest -Dsim.count=1 -Dsim.first=" + seed + ": "

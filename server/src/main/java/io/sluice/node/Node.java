@@ -44,6 +44,7 @@ import io.sluice.rest.Route;
 import io.sluice.rest.admin.AdminEndpoints;
 import io.sluice.rest.admin.cluster.StalenessSetting;
 import io.sluice.rest.admin.indices.WildcardDeletes;
+import io.sluice.rest.admin.rebuild.SwitchedTasks;
 import io.sluice.rest.admin.task.JobTasks;
 import io.sluice.rest.admin.task.SearchTasks;
 import io.sluice.rest.byquery.ByQueryEndpoints;
@@ -246,7 +247,9 @@ final class Node {
                 new SlotWaivers(fibers, bucket, context.logBytes()),
                 searches,
                 jobs,
-                List.of(new SearchTasks(cluster, transport, searches.answers().running()), new JobTasks(jobs)),
+                List.of(
+                        new SearchTasks(cluster, transport, searches.answers().running()),
+                        new SwitchedTasks(new JobTasks(jobs), new IndexResolver(catalog))),
                 staleness,
                 options.wildcardDeletes ? WildcardDeletes.ALLOWED : WildcardDeletes.REFUSED);
         List<Route> routes = routes(schemas, writes, searches);

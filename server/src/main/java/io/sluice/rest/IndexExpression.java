@@ -3,6 +3,7 @@ package io.sluice.rest;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
 import io.sluice.source.Wildcards;
 import java.util.ArrayList;
@@ -123,6 +124,25 @@ public record IndexExpression(
             return targets.stream().filter(target -> !target.index().closed()).toList();
         targets.forEach(IndexTarget::requireOpen);
         return targets;
+    }
+
+    /** As {@link #openTargets}, to find each document once. So a wildcard passes over a rebuild's target if its source is read too. */
+    public List<IndexTarget> searchedTargets(Catalog catalog) {
+        List<IndexTarget> targets = openTargets(catalog);
+        if (targets.size() == 1 || catalog.rebuilds().isEmpty()) return targets;
+        Set<String> uuids =
+                targets.stream().map(target -> target.index().uuid()).collect(Collectors.toSet());
+        return targets.stream()
+                .filter(target -> {
+                    Rebuild rebuild = catalog.rebuildInto(target.index().uuid());
+                    return rebuild == null || !uuids.contains(rebuild.source()) || names(target.index());
+                })
+                .toList();
+    }
+
+    private boolean names(IndexMetadata index) {
+        return parts.stream()
+                .anyMatch(part -> part.equals(index.name()) || index.aliases().has(part));
     }
 
     /** The indices, in name order. Throws {@code index_not_found} for what is missing and may not be. */

@@ -42,12 +42,12 @@ public final class IndexResolver {
     }
 
     public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression) {
-        return resolve(expression, Duration.ZERO);
+        return lookUp(expression::openTargets);
     }
 
-    /** For a search that has asked for an older view, and so accepts a catalog as old as that. */
+    /** For a search. One that has asked for an older view accepts a catalog as old as that. */
     public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression, Duration maxStaleness) {
-        return lookUp(expression::openTargets, maxStaleness);
+        return lookUp(expression::searchedTargets, maxStaleness);
     }
 
     /** The one index that a name or alias stands for, to get a document from. */

@@ -12,6 +12,26 @@ public final class Routing {
 
     private Routing() {}
 
+    /** How an index spreads keys: they are hashed into slots, and each shard has an equal range of those. */
+    public record Spread(int shards, int slots) {
+        public static Spread of(IndexMetadata index) {
+            return new Spread(index.shards(), slotsOf(index));
+        }
+
+        static Spread parse(String text) {
+            String[] numbers = text.split("/", -1);
+            return new Spread(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
+        }
+
+        String text() {
+            return shards + "/" + slots;
+        }
+
+        int shardOf(String key) {
+            return Routing.shardOf(shards, slots, key);
+        }
+    }
+
     /** The shard number for a key: the routing of a document, or its id if it has none. */
     public static int shardOf(IndexMetadata index, String key) {
         return shardOf(index.shards(), slotsOf(index), key);
@@ -29,6 +49,14 @@ public final class Routing {
                 .filter(number -> Math.floorMod(number * otherWidth - shard * width, common) < width
                         || Math.floorMod(shard * width - number * otherWidth, common) < otherWidth)
                 .toArray();
+    }
+
+    /** Whether keys of two shards of an index can lie in one shard of another. */
+    static boolean bringsShardsTogether(IndexMetadata index, IndexMetadata other) {
+        int reached = 0;
+        for (int shard = 0; shard < index.shards() && reached <= other.shards(); shard++)
+            reached += shardsSharingKeys(index, shard, other).length;
+        return reached > other.shards();
     }
 
     private static int slotsOf(IndexMetadata index) {

@@ -33,6 +33,10 @@ public record WriteCondition(Kind kind, long value, long term) {
         OUTDATED
     }
 
+    public static WriteCondition copied(long version) {
+        return new WriteCondition(Kind.COPIED, version, 0);
+    }
+
     /** It holds of any other state than that one. */
     public static WriteCondition outdatedBy(@Nullable Document latest) {
         return new WriteCondition(Kind.OUTDATED, latest == null ? 0 : fingerprint(latest), 0);
@@ -56,6 +60,10 @@ public record WriteCondition(Kind kind, long value, long term) {
         out.number(kind.ordinal()).number(value).number(term);
     }
 
+    boolean isExternal() {
+        return kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_GTE;
+    }
+
     /** Only an external version is compared with a delete marker; for the rest a deleted document is absent. */
     public boolean allows(@Nullable Document current) {
         if (current == null) return kind != Kind.SEQ_NO;
@@ -76,7 +84,7 @@ public record WriteCondition(Kind kind, long value, long term) {
     }
 
     public long versionAfter(@Nullable Document current) {
-        if (kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_GTE || kind == Kind.COPIED) return value;
+        if (isExternal() || kind == Kind.COPIED) return value;
         if (current == null) return 1;
         if (kind == Kind.OUTDATED) return current.revision().version();
         if (current.revision().version() == Long.MAX_VALUE) {

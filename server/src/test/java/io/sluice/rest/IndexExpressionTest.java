@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
 import io.sluice.json.Json;
 import java.util.Collections;
 import java.util.List;
@@ -38,6 +39,21 @@ class IndexExpressionTest {
                         .map(target -> target.index().name() + target.searchRouting(List.of()))
                         .collect(Collectors.joining(" ")))
                 .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            items-*         | items-1
+            _all            | items-1
+            items-2*        | items-2
+            items-*,items-2 | items-1 items-2
+            shop-a          | items-1 items-2
+            """)
+    void aWildcardFindsARebuildsDocumentsOnce(String expression, String expected) {
+        Catalog rebuilding = CATALOG.with(Rebuild.begun(7, "items-1", "items-2", "{}"));
+        assertThat(IndexExpression.of(List.of(expression.split(",", -1))).searchedTargets(rebuilding))
+                .extracting(target -> target.index().name())
+                .containsExactly(expected.split(" ", -1));
     }
 
     @Test

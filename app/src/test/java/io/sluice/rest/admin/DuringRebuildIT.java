@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.TestCluster;
 import io.sluice.launch.TestCluster.Response;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -88,18 +91,82 @@ class DuringRebuildIT {
     }
 
     @Test
-    void aTemplateAddsToTheSourcesFields() {
+    void aTemplateChangesNothing() {
         create("shaped", FIELDS);
         call(
                         "PUT",
                         "/_index_template/shaped",
-                        "{'index_patterns':['shaped-*'],'template':{'mappings':{'properties':{'code':{'type':'ip'}}}}}")
+                        "{'index_patterns':['shaped-*'],'template':{'settings':{'max_result_window':1},'aliases':{'stray':{}},"
+                                + "'mappings':{'properties':{'code':{'type':'ip'},'price':{'type':'integer'}}}}}")
                 .ok();
         writePrices("shaped");
         rebuild("shaped", "{}");
         switchOver("shaped");
         assertFindsPrices("shaped");
-        assertThat(mappingOf("shaped").findValuesAsText("type")).contains("ip");
+        assertThat(mappingOf("shaped")).isEqualTo(mappingOf("shaped-1"));
+        assertThat(CLUSTER.get("/shaped").body()).doesNotContain("stray", "max_result_window");
+    }
+
+    @Test
+    void anOptionThatTheSourceDropsGoesFromTheTargetToo() {
+        create("eased", "{'properties':{'size':{'type':'keyword','ignore_above':3}}}");
+        rebuild("eased", "{}");
+        call("PUT", "/eased/_mapping", "{'properties':{'size':{'type':'keyword'}}}")
+                .ok();
+        switchOver("eased");
+        assertThat(mappingOf("eased")).isEqualTo(mappingOf("eased-1"));
+    }
+
+    @Test
+    void eachRoutingKeyKeepsItsOwnDeleteThroughRebuildsThatMergeAndPartItsShards() {
+        call(
+                        "PUT",
+                        "/keys-1",
+                        "{'settings':{'number_of_shards':2,'number_of_replicas':0,'gc_deletes':'1h'},'aliases':{'keys':{}}}")
+                .ok();
+        String path = "/keys/_doc/%s?routing=%s&version=%d&version_type=external";
+        call("PUT", path.formatted("live", "a", 3), "{}").ok();
+        String other = Stream.of("b", "c", "d", "e")
+                .filter(key -> CLUSTER.get("/keys/_doc/live?routing=" + key).status() == 404)
+                .findFirst()
+                .orElseThrow();
+        for (String id : List.of("live", "gone")) call("DELETE", path.formatted(id, other, 100), "");
+        rebuild("keys", "{'settings':{'number_of_shards':1}}");
+        switchOver("keys");
+        assertThat(call("PUT", path.formatted("live", other, 50), "{}").status())
+                .isEqualTo(409);
+        call("POST", "/keys-2/_rebuild/keys-3", "{'settings':{'number_of_shards':3}}")
+                .ok();
+        call("POST", "/keys-2/_rebuild/keys-3/_switch?timeout=50s", "").ok();
+        assertThat(call("PUT", path.formatted("gone", other, 50), "{}").status())
+                .isEqualTo(409);
+        assertThat(call("PUT", path.formatted("gone", "a", 50), "{}").status()).isEqualTo(201);
+        assertThat(CLUSTER.get("/keys/_settings").body()).doesNotContain("lineage");
+    }
+
+    @Test
+    void theHistoryHasBegunWhenTheSwitchAnswers() {
+        create("past", FIELDS);
+        writePrices("past");
+        rebuild("past", "{'settings':{'history.retention':'1h'}}");
+        assertThat(CLUSTER.get("/past-*/_count").ok().at("/_shards/total").asInt())
+                .isOne();
+        switchOver("past");
+        Instant answered = Instant.now();
+        assertThat(Instant.parse(
+                        CLUSTER.get("/past/_history").ok().path("earliest").asText()))
+                .isBeforeOrEqualTo(answered);
+    }
+
+    @Test
+    void aSplitThatCannotEndFailsAndNamesTheDocument() {
+        create("tight", "{'dynamic':false}");
+        call("PUT", "/tight/_doc/odd", "{'size':1}").ok();
+        call("PUT", "/tight/_mapping", "{'dynamic':'strict'}").ok();
+        Response split = call("POST", "/tight-1/_split/tight-2?timeout=50s", "{'settings':{'number_of_shards':2}}");
+        assertThat(split.status()).isEqualTo(409);
+        assertThat(split.body()).contains("[odd]", "strict");
+        assertThat(CLUSTER.get("/tight-2").status()).isEqualTo(404);
     }
 
     @Test

@@ -91,7 +91,8 @@ public final class AdminEndpoints {
                                         jobs,
                                         editor,
                                         lifecycle,
-                                        health)
+                                        health,
+                                        snapshots.branches())
                                 .routes(),
                         new HistoryEndpoints(snapshots.branches(), resolver, editor, lifecycle, health, jobs).routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),

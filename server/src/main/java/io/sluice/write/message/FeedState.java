@@ -31,6 +31,10 @@ public record FeedState(long cursor, long done, long left, boolean following, Li
         return Math.max(100, 50_000 / sourceShards);
     }
 
+    public boolean isFull(int sourceShards) {
+        return refused.size() >= mostRefusals(sourceShards);
+    }
+
     public static FeedState readFrom(Decoder in) {
         return new FeedState(
                 in.number() - 1,

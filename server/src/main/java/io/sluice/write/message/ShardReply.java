@@ -13,6 +13,7 @@ import io.sluice.write.SeqNos;
 import io.sluice.write.ShardStats;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A primary's answer to one attempt at a {@link ShardRequest}. */
 public sealed interface ShardReply {
@@ -32,8 +33,12 @@ public sealed interface ShardReply {
     /** The answer to a {@link JobStep}, whether or not that was applied. */
     record Tallied(JobTally tally) implements ShardReply {}
 
-    /** The answer to a {@link ShardRequest.Feed}. */
-    record Fed(FeedState state, boolean caughtUp) implements ShardReply {}
+    /**
+     * The answer to a {@link ShardRequest.Feed}.
+     *
+     * @param obstacle why the feed has stood still for a while, if it has. Version 4 leaves it out
+     */
+    record Fed(FeedState state, boolean caughtUp, @Nullable String obstacle) implements ShardReply {}
 
     /**
      * A page of a query's matches.
@@ -76,7 +81,8 @@ public sealed interface ShardReply {
             case 4 -> new Unknown(in.string());
             case 5 -> new Chosen(SeqNos.readFrom(in), MatchPage.readFrom(in), in.fixedLong());
             case 6 -> new Tallied(JobTally.readFrom(in));
-            case 7 -> new Fed(FeedState.readFrom(in), in.flag());
+            case 7 -> new Fed(FeedState.readFrom(in), in.flag(), null);
+            case 8 -> new Fed(FeedState.readFrom(in), in.flag(), in.string());
             default -> throw new CorruptDataException("unknown reply");
         };
     }
@@ -93,8 +99,10 @@ public sealed interface ShardReply {
             }
             case Tallied tallied -> tallied.tally().writeTo(out.number(6));
             case Fed fed -> {
-                fed.state().writeTo(out.number(7));
+                String obstacle = out.atLevelTwo() ? fed.obstacle() : null;
+                fed.state().writeTo(out.number(obstacle == null ? 7 : 8));
                 out.flag(fed.caughtUp());
+                if (obstacle != null) out.string(obstacle);
             }
             case NotHere _ -> out.number(2);
             case Refused refused -> out.number(3).string(refused.reason());

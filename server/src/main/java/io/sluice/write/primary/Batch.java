@@ -263,7 +263,7 @@ final class Batch {
         IOSupplier<Document> unindexed = latest.get(operation.id());
         Document earlier = unindexed == null ? null : unindexed.get();
         if (isUpdate && earlier != null) loadedBytes.addAndGet(earlier.sourceBytes());
-        if (earlier != null) return decide(operation, Held.unindexed(earlier));
+        if (earlier != null) return decide(operation, orCarriedMarker(operation, Held.unindexed(earlier)));
         List<Amendment.Edit> edits = decider.plainEditsOf(operation);
         Held changed = edits == null ? null : documents.findChangedBy(operation.id(), edits);
         if (edits != null && changed != null && decider.isCurrent(changed))
@@ -272,7 +272,14 @@ final class Batch {
         if (current == null) current = Held.unindexed(ledger.markers().find(operation.id()));
         if (isUpdate && current != null)
             loadedBytes.addAndGet(current.document().sourceBytes());
-        return decide(operation, current);
+        return decide(operation, orCarriedMarker(operation, current));
+    }
+
+    private @Nullable Held orCarriedMarker(Operation operation, @Nullable Held current) throws IOException {
+        if (decider.copies() != null) return current;
+        Document marker = decider.lineage()
+                .markerAgainst(operation, current == null ? null : current.document(), ledger.markers()::find);
+        return marker == null ? current : Held.unindexed(marker);
     }
 
     private Decision decide(Operation operation, @Nullable Held current) {

@@ -11,6 +11,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.mapping.SourceEdits;
 import io.sluice.script.Rewrite;
 import io.sluice.write.Document;
+import io.sluice.write.Lineage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Outcome.Result;
@@ -34,6 +35,7 @@ record Decider(
         Schema schema,
         long mappingVersion,
         boolean mayAmend,
+        Lineage lineage,
         @Nullable CopyRules copies) {
     /** A whole document whose length has changed by more is not worth comparing with the one that it replaces. */
     private static final int MAX_GROWTH_BYTES = 64;
@@ -92,7 +94,12 @@ record Decider(
                 case Operation.Index index -> index(operation, index.source(), held);
                 case Operation.Update update -> update(operation, update, held);
                 case Operation.Scripted scripted -> scripted(operation, scripted, held, account);
-                case Operation.Delete _ -> delete(operation.condition(), documentOf(held));
+                case Operation.Delete _ ->
+                    delete(
+                            copies == null
+                                    ? operation.condition()
+                                    : copies.ofMarker(operation.condition(), documentOf(held)),
+                            documentOf(held));
                 case Operation.Get _ -> throw SluiceException.illegalArgument("a batch cannot both read and write");
             };
         } catch (SluiceException e) {

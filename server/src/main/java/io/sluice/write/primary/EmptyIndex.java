@@ -2,6 +2,7 @@ package io.sluice.write.primary;
 
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.write.Lineage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ public final class EmptyIndex {
 
     /** For the writes of one request. */
     public EmptyIndex(Schema schema, MemoryClaim memory) {
-        this.decider = new Decider(schema, 1, false, null);
+        this.decider = new Decider(schema, 1, false, Lineage.NONE, null);
         this.scripts = new ScriptAccount(memory);
     }
 

@@ -51,11 +51,7 @@ public record PassedMappings(Schemas schemas) {
                     .mappings();
             return merged.equals(target.mappings()) ? after : after.with(target.withMappings(merged));
         } catch (SluiceException e) {
-            throw new SluiceException(
-                    e.status(),
-                    e.type(),
-                    "[" + source.name() + "] is being rebuilt into [" + target.name()
-                            + "], which cannot take this change: " + e.reason());
+            throw Rebuild.cannotTake(source, target, e);
         }
     }
 
@@ -68,6 +64,10 @@ public record PassedMappings(Schemas schemas) {
             if (key.equals(isObject(own) ? "properties" : "fields"))
                 merged.set(key, children(was.path(key), value, own.path(key)));
             else if (sameType && own.path(key).equals(was.path(key)) && !was.isMissingNode()) merged.set(key, value);
+        });
+        // An option that went back to its default is no longer named.
+        was.forEachEntry((key, value) -> {
+            if (sameType && !now.has(key) && value.equals(own.path(key))) merged.remove(key);
         });
         return merged;
     }

@@ -19,6 +19,7 @@ import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.FirstSeqNo;
 import io.sluice.write.JobTally;
+import io.sluice.write.Lineage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.Addressing;
@@ -233,11 +234,13 @@ final class PrimaryShard implements Primary {
                 host.mappings().atLeast(Math.max(request.mappingVersion(), ledger.mappingVersion()));
         if (mapping == null) return new Turn.NeedsMapping(Map.of());
         ledger.startSeqNosAt(FirstSeqNo.of(index));
+        Lineage lineage = Lineage.of(index);
         Decider decider = new Decider(
                 mapping.schema(),
                 mapping.version(),
                 host.memory().hasRoomToAmend(),
-                CopyRules.of(request.addressing().copy(), catalog));
+                lineage,
+                CopyRules.of(request.addressing().copy(), catalog, lineage));
         try {
             return writeWhatFits(request, inDoubt, leftOut(request, failed, forbidden), decider, mapping.id());
         } catch (IOException | RuntimeException e) {

@@ -128,6 +128,7 @@ public final class ShardChanges implements AutoCloseable {
     /** The next changes, from a checkpoint. */
     public ChangeRun publishedAfter(long seqNo, ChangeRun.Size size) throws IOException {
         if (seqNo != scannedThrough) endScan();
+        dropOldScan();
         try {
             if (scan == null) scan = scanAfter(seqNo);
             ChangeRun run = scan.next(size);
@@ -142,7 +143,7 @@ public final class ShardChanges implements AutoCloseable {
         }
     }
 
-    /** Lets go of a checkpoint that has grown old. Call it before each read, and now and then while there is none. */
+    /** Lets go of a checkpoint that has grown old. Call it now and then while there is no read. */
     public void dropOldScan() {
         if (scan != null && (scheduler.millis() - scanBegunMillis > MAX_SCAN_MILLIS || scan.asOfSeqNo() < asOfSeqNo))
             endScan();

@@ -4,6 +4,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.write.Document;
+import io.sluice.write.Lineage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Routing;
@@ -11,7 +12,6 @@ import io.sluice.write.WriteCondition;
 import io.sluice.write.message.Addressing;
 import io.sluice.write.message.BatchStamp;
 import io.sluice.write.message.CopyStep;
-import io.sluice.write.message.FeedState;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.primary.ChangeRun;
@@ -28,6 +28,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a rebuild's target agree with runs of one source shard's changes, through any overload or failover. Thread-safe, and no call blocks. */
 final class Copier {
@@ -40,7 +41,9 @@ final class Copier {
     private final Feeds.Means means;
     private final long job;
     private final int sourceShard;
-    private final int sourceShards;
+    private final Routing.Spread sourceSpread;
+    private final boolean carriesMarkers;
+    private final Setback setback;
     private final BooleanSupplier wanted;
     private final long catalogVersion;
     private final IndexMetadata target;
@@ -48,24 +51,22 @@ final class Copier {
     /** The target's shards in which this shard's documents can lie. */
     private final int[] reach;
 
-    Copier(Feeds.Means means, long job, int sourceShard, BooleanSupplier wanted) {
+    Copier(Feeds.Means means, long job, int sourceShard, BooleanSupplier wanted, Setback setback) {
         this.means = means;
         this.job = job;
         this.sourceShard = sourceShard;
         this.wanted = wanted;
+        this.setback = setback;
         Parties parties = Parties.require(means.catalog().current(), job);
         catalogVersion = parties.catalogVersion();
         target = parties.target();
-        sourceShards = parties.source().shards();
+        sourceSpread = Routing.Spread.of(parties.source());
+        carriesMarkers = Lineage.of(target).carriesMarkersOf(parties.source());
         reach = Routing.shardsSharingKeys(parties.source(), sourceShard, target);
     }
 
     int sourceShards() {
-        return sourceShards;
-    }
-
-    int mostRefusals() {
-        return FeedState.mostRefusals(sourceShards);
+        return sourceSpread.shards();
     }
 
     /** Completes with the reason for each id that was refused. The target then has no older state of those either. */
@@ -92,21 +93,30 @@ final class Copier {
         Document document = change.document();
         byte[] source = document == null ? null : document.source();
         int home = -1;
-        Operation elsewhere = eviction(change.id(), WriteCondition.outdatedBy(null));
-        if (document != null) {
-            var version = new WriteCondition(
-                    WriteCondition.Kind.COPIED, document.revision().version(), 0);
-            if (source == null) {
-                elsewhere = eviction(change.id(), version);
-            } else {
-                home = homeOf(document);
-                add(home, new Operation(change.id(), document.routing(), version, new Operation.Index(source)), into);
-            }
+        if (document != null && source != null) {
+            home = homeOf(document);
+            var version = WriteCondition.copied(document.revision().version());
+            add(home, new Operation(change.id(), document.routing(), version, new Operation.Index(source)), into);
         }
         if (!change.mayHaveLeft()) return;
-        for (int shard : reach) {
-            if (shard != home) add(shard, elsewhere, into);
+        for (Operation operation : absenceOf(change.id(), document)) {
+            for (int shard : reach) {
+                if (shard != home) add(shard, operation, into);
+            }
         }
+    }
+
+    /**
+     * For the shards where an id's document is not. They get its version even if it lives on under another key, since the source refuses
+     * an older write under any key of this shard.
+     */
+    private List<Operation> absenceOf(String id, @Nullable Document latest) {
+        Operation anyCopy = eviction(id, WriteCondition.outdatedBy(null));
+        if (latest == null) return List.of(anyCopy);
+        var version = WriteCondition.copied(latest.revision().version());
+        return carriesMarkers && !Lineage.isCarriedName(id)
+                ? List.of(anyCopy, eviction(Lineage.carriedName(sourceSpread, sourceShard, id), version))
+                : List.of(eviction(id, version));
     }
 
     private static Operation eviction(String id, WriteCondition condition) {
@@ -144,12 +154,20 @@ final class Copier {
                                     .get(i)
                                     .exceptionally(ShardReply::of)
                                     .join();
-                            if (reply instanceof ShardReply.Done done)
-                                note(
-                                        own.get(i).operations(),
-                                        done.outcomes(),
-                                        Objects.requireNonNull(left.get(shard.number())),
-                                        reasons);
+                            String failure = switch (reply) {
+                                case ShardReply.Done done ->
+                                    note(
+                                            own.get(i).operations(),
+                                            done.outcomes(),
+                                            Objects.requireNonNull(left.get(shard.number())),
+                                            reasons);
+                                case ShardReply.Refused refused -> refused.reason();
+                                case ShardReply.Unknown unknown -> unknown.reason();
+                                default -> "it has no primary";
+                            };
+                            if (failure != null)
+                                setback.onFailure("shard " + shard.number() + " of [" + target.name()
+                                        + "] takes no copies: " + failure);
                         }
                     });
                     left.values().removeIf(Map::isEmpty);
@@ -161,20 +179,25 @@ final class Copier {
                 });
     }
 
-    private static void note(
+    /** Gives the reason why some are to be sent again, if it is a failure. */
+    private static @Nullable String note(
             List<Operation> sent,
             List<Outcome> outcomes,
             Map<String, Operation> left,
             Map<String, SluiceException> reasons) {
+        String failure = null;
         for (int i = 0; i < outcomes.size(); i++) {
             Operation operation = sent.get(i);
             if (outcomes.get(i) instanceof Outcome.Failed(SluiceException cause)) {
-                if (cause.status() == 429 || cause.status() >= 500 || operation.action() instanceof Operation.Delete)
+                if (cause.status() == 429 || cause.status() >= 500 || operation.action() instanceof Operation.Delete) {
+                    if (failure == null) failure = cause.reason();
                     continue;
+                }
                 reasons.put(operation.id(), cause);
             }
             left.remove(operation.id());
         }
+        return failure;
     }
 
     private List<ShardRequest.Writes> stepsOf(Collection<Operation> operations, Addressing addressing) {

@@ -47,6 +47,7 @@ final class Feed {
     private final ShardId shard;
     private final ShardChanges changes;
     private final LongSupplier windowBytes;
+    private final Setback setback;
     private final Deque<Flight> flights = new ArrayDeque<>();
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private volatile FeedState state;
@@ -67,13 +68,20 @@ final class Feed {
 
     private record Waiter(long seqNo, Aim aim, CompletableFuture<Boolean> reached) {}
 
-    Feed(Feeds.Means means, ShardId shard, ShardChanges changes, ShardRequest.Feed first, LongSupplier windowBytes) {
+    Feed(
+            Feeds.Means means,
+            ShardId shard,
+            ShardChanges changes,
+            ShardRequest.Feed first,
+            LongSupplier windowBytes,
+            Setback setback) {
         this.means = means;
         this.scheduler = means.scheduler();
         this.job = first.job();
         this.shard = shard;
         this.changes = changes;
         this.windowBytes = windowBytes;
+        this.setback = setback;
         state = first.from();
         sentThrough = first.from().cursor();
         allowedMillis = scheduler.millis();
@@ -94,7 +102,7 @@ final class Feed {
         askedMillis = scheduler.millis();
         if (request.aim() == Aim.GO_ON) {
             rate = request.rate();
-            return CompletableFuture.completedFuture(new ShardReply.Fed(state, false));
+            return CompletableFuture.completedFuture(new ShardReply.Fed(state, false, setback.lasting()));
         }
 
         return changes.barrier().thenCompose(barrier -> {
@@ -104,7 +112,8 @@ final class Feed {
             return scheduler
                     .completeOnTimeout(waiter.reached(), false, CATCH_UP_MILLIS)
                     .thenCombine(
-                            barrier.isFinal(), (reached, isFinal) -> new ShardReply.Fed(state, reached && isFinal));
+                            barrier.isFinal(),
+                            (reached, isFinal) -> new ShardReply.Fed(state, reached && isFinal, setback.lasting()));
         });
     }
 
@@ -112,7 +121,7 @@ final class Feed {
     void run() {
         try (changes) {
             changes.open();
-            Copier copier = new Copier(means, job, shard.number(), this::isWanted);
+            Copier copier = new Copier(means, job, shard.number(), this::isWanted, setback);
             while (isWanted()) {
                 woken = new CompletableFuture<>();
                 boolean advanced = advance(copier);
@@ -122,6 +131,7 @@ final class Feed {
                     scheduler.completeOnTimeout(woken, false, IDLE_MILLIS).join();
             }
         } catch (IOException | RuntimeException e) {
+            setback.onFailure(Failures.unwrap(e).toString());
             if (isWanted() && !(Failures.unwrap(e) instanceof DeposedException))
                 LOG.warn("{} stopped feeding its rebuild, and will go on: {}", shard, e.toString());
         } finally {
@@ -151,7 +161,7 @@ final class Feed {
             return true;
         }
         ChangeRun.Size size = runSize();
-        boolean stalled = state.refused().size() >= copier.mostRefusals();
+        boolean stalled = state.isFull(copier.sourceShards());
         if ((stalled || state.following()) && scheduler.millis() - retriedMillis > RETRY_REFUSED_MILLIS)
             retryAll(copier);
         if (stalled || rate == 0 || scheduler.millis() - askedMillis > UNWATCHED_MILLIS) return false;
@@ -162,6 +172,7 @@ final class Feed {
             run = changes.publishedAfter(sentThrough, new ChangeRun.Size(allowed, size.bytes()));
             allowance -= run.changes().size();
         } else if (run.changes().isEmpty() && (state.following() || !flights.isEmpty())) {
+            if (flights.isEmpty()) setback.onAdvance();
             return false;
         }
         launch(run, copier);
@@ -191,6 +202,7 @@ final class Feed {
             ChangeRun run = changes.latestOf(ids, sentThrough, runSize());
             ids = ids.subList(run.changes().size(), ids.size());
             state = Landing.ofRetry(state, run, copier.send(run).join(), copier.sourceShards());
+            setback.onAdvance();
         }
     }
 
@@ -223,6 +235,7 @@ final class Feed {
         Flight flight = flights.getFirst();
         state = Landing.of(state, flight.run(), flight.refusals().join(), copier.sourceShards());
         flights.removeFirst().memory().close();
+        setback.onAdvance();
         if (state.cursor() == flight.run().throughSeqNo()) return;
         // It has no room for more refusals, so all from there on is sent again later.
         for (; !flights.isEmpty(); flights.removeFirst().memory().close())

@@ -24,6 +24,11 @@ public final class Feeds implements Primaries.Feeder {
     private final Means means;
     private final Map<ShardChanges, Feed> feeds = new LinkedHashMap<>();
 
+    /** A feed that fails is started again, and may fail in the same way. */
+    private final Map<Task, Setback> setbacks = new LinkedHashMap<>();
+
+    private record Task(long job, ShardId shard) {}
+
     /** What the work of a rebuild has from its node. */
     public record Means(CatalogService catalog, WriteRouter router, Scheduler scheduler, MemoryBudget budget) {}
 
@@ -42,9 +47,12 @@ public final class Feeds implements Primaries.Feeder {
             ShardId shard, ShardChanges changes, ShardRequest.Feed request) {
         Feed feed = feeds.get(changes);
         if (feed == null) {
-            Feed started = new Feed(means, shard, changes, request, this::windowBytes);
+            setbacks.keySet().removeIf(task -> means.catalog().current().rebuild(task.job()) == null);
+            Setback setback = setbacks.computeIfAbsent(
+                    new Task(request.job(), shard), _ -> new Setback(shard, means.scheduler()::millis));
+            Feed started = new Feed(means, shard, changes, request, this::windowBytes, setback);
             if (request.aim() != ShardRequest.Feed.Aim.GO_ON || !started.isWanted())
-                return CompletableFuture.completedFuture(new ShardReply.Fed(request.from(), false));
+                return CompletableFuture.completedFuture(new ShardReply.Fed(request.from(), false, null));
             feeds.put(changes, started);
             means.scheduler()
                     .threads("rebuild")

@@ -30,14 +30,12 @@ final class Landing {
             if (cause == null || document == null) {
                 refused.remove(change.id());
             } else if (refused.size() < FeedState.mostRefusals(sourceShards) || refused.containsKey(change.id())) {
-                String reason = cause.reason();
-                String brief = reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS));
                 refused.put(
                         change.id(),
                         new FeedState.Refusal(
                                 change.id(),
                                 document.routing(),
-                                brief,
+                                brief(cause.reason()),
                                 cause.type().equals(FeedState.Refusal.COLLISION)));
             } else {
                 cursor = change.seqNo() - 1;
@@ -56,6 +54,10 @@ final class Landing {
         long left = run.left() + run.changes().size() - taken;
         return new FeedState(
                 cursor, before.done() + taken, left, before.following() || cursor == run.asOfSeqNo(), kept);
+    }
+
+    static String brief(String reason) {
+        return reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS));
     }
 
     /** For a run of documents that were refused before, which is no progress. */

@@ -57,27 +57,27 @@ public record Parties(long catalogVersion, Rebuild rebuild, IndexMetadata source
         return answers;
     }
 
-    /** Has the feeds go on from these states, and gives their newest. They share the rate, which is -1 for none and 0 to wait. */
-    public List<FeedState> drive(WriteRouter router, List<FeedState> states, double rate) {
-        double weights = states.stream().mapToLong(state -> state.left() + 1).sum();
+    /** The newest state of each feed, given the answers of some. */
+    public static List<FeedState> statesAfter(List<FeedState> states, Map<Integer, ShardReply.Fed> answers) {
         List<FeedState> next = new ArrayList<>(states);
-        ask(
-                        router,
-                        shard -> new ShardRequest.Feed(
-                                rebuild.job(),
-                                catalogVersion,
-                                ShardRequest.Feed.Aim.GO_ON,
-                                states.get(shard),
-                                rate < 0
-                                        ? rate
-                                        : rate
-                                                * ((1 - EVEN_PART)
-                                                                * (states.get(shard)
-                                                                                .left()
-                                                                        + 1)
-                                                                / weights
-                                                        + EVEN_PART / states.size())))
-                .forEach((shard, fed) -> next.set(shard, fed.state()));
+        answers.forEach((shard, fed) -> next.set(shard, fed.state()));
         return next;
+    }
+
+    /** Has the feeds go on from these states, and gives their answers. They share the rate, which is -1 for none and 0 to wait. */
+    public SortedMap<Integer, ShardReply.Fed> drive(WriteRouter router, List<FeedState> states, double rate) {
+        double weights = states.stream().mapToLong(state -> state.left() + 1).sum();
+        return ask(
+                router,
+                shard -> new ShardRequest.Feed(
+                        rebuild.job(),
+                        catalogVersion,
+                        ShardRequest.Feed.Aim.GO_ON,
+                        states.get(shard),
+                        rate < 0
+                                ? rate
+                                : rate
+                                        * ((1 - EVEN_PART) * (states.get(shard).left() + 1) / weights
+                                                + EVEN_PART / states.size())));
     }
 }

@@ -44,4 +44,21 @@ class ChangeScanTest {
         }
         assertThat(read).containsExactlyElementsOf(expected);
     }
+
+    /** The target would refuse it for ever. */
+    @Test
+    void noRunIsOlderThanARetryThatWasSentBeforeIt(@TempDir Path folder) throws IOException {
+        try (ShardRig rig = new ShardRig(folder, "{}", 64 << 20);
+                ShardChanges changes = rig.queue.changes()) {
+            var one = new ChangeRun.Size(1, Long.MAX_VALUE);
+            rig.write(Operations.index("refused", "{}"), Operations.index("next", "{}"));
+            rig.publish();
+            changes.open();
+            long cursor = changes.publishedAfter(-1, one).throughSeqNo();
+            rig.write(Operations.index("later", "{}"));
+            rig.publish();
+            ChangeRun retry = changes.latestOf(List.of("refused"), cursor, one);
+            assertThat(changes.publishedAfter(cursor, one).asOfSeqNo()).isEqualTo(retry.asOfSeqNo());
+        }
+    }
 }

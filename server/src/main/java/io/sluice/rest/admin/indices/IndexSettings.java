@@ -16,6 +16,7 @@ import io.sluice.snapshot.SnapshotSchedule;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.source.Wildcards;
 import io.sluice.write.FirstSeqNo;
+import io.sluice.write.Lineage;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +32,7 @@ import java.util.function.Predicate;
 record IndexSettings(SortedMap<String, JsonNode> values) {
     private static final String PREFIX = "index.";
     private static final int MAX_NAME_PARTS = 10;
-    private static final List<String> HIDDEN = List.of(Edition.SETTING, FirstSeqNo.SETTING);
+    private static final List<String> HIDDEN = List.of(Edition.SETTING, FirstSeqNo.SETTING, Lineage.SETTING);
 
     /** Reads any mix of nested and dotted names, and refuses unknown names and bad values. */
     static IndexSettings parse(JsonNode tree) {
@@ -94,13 +95,24 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
 
     /** An index with these settings and no aliases. */
     IndexMetadata newIndex(String name, String uuid, long createdMillis, ObjectNode mappings) {
-        ObjectNode own = Json.object().put(Edition.SETTING, Edition.NEWEST.stored());
+        return newIndex(name, uuid, createdMillis, mappings, Edition.NEWEST, Schema::ofNew);
+    }
+
+    /** The same, for a definition that may come from an older index. */
+    IndexMetadata newIndex(
+            String name,
+            String uuid,
+            long createdMillis,
+            ObjectNode mappings,
+            Edition edition,
+            BiFunction<ObjectNode, ObjectNode, Schema> compiler) {
+        ObjectNode own = Json.object().put(Edition.SETTING, edition.stored());
         SortedMap<String, JsonNode> kept = new TreeMap<>(values);
         kept.keySet().removeIf(CopiedSettings::describesTheOriginal);
         return new IndexSettings(kept)
                 .applyTo(
                         new IndexMetadata(name, uuid, createdMillis, 1, 0, 0, own, mappings, 0, Json.object()),
-                        Schema::ofNew);
+                        compiler);
     }
 
     /** The index with these changes to its settings. */
@@ -118,7 +130,12 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
             }
             if (!preserveExisting || !before.containsKey(name)) after.put(name, value);
         });
-        return after.equals(before) ? index : new IndexSettings(after).applyTo(index, Schema::of);
+        return new IndexSettings(after).inPlaceOfThoseOf(index);
+    }
+
+    /** The index with just these settings. It does not ask which of them may change. */
+    IndexMetadata inPlaceOfThoseOf(IndexMetadata index) {
+        return equals(of(index)) ? index : applyTo(index, Schema::of);
     }
 
     /** The index with all that follows from its settings worked out again, as after it was given an older definition. */

@@ -1,25 +1,22 @@
 package io.sluice.rest.admin.indices;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
-import io.sluice.catalog.StoredTemplates;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
+import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Edition;
 import io.sluice.write.FirstSeqNo;
+import io.sluice.write.Lineage;
 import io.sluice.write.rebuild.Parties;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * What a request to rebuild, split or shrink an index asks for, and what that does to the catalog.
@@ -51,6 +48,15 @@ public record RebuildOrder(
         return out.string(target).string(targetUuid).bytes(Json.toBytes(body)).toBytes();
     }
 
+    public String description() {
+        return kind.label() + " from [" + source + "] to [" + target + "]";
+    }
+
+    /** The name of an index has no space. */
+    public static String targetIn(String description) {
+        return description.substring(description.lastIndexOf(" [") + 2, description.length() - 1);
+    }
+
     public boolean repeats(RebuildOrder earlier) {
         return kind == earlier.kind && target.equals(earlier.target) && (body.isEmpty() || body.equals(earlier.body));
     }
@@ -59,16 +65,14 @@ public record RebuildOrder(
     public Catalog begin(Catalog catalog, long job, IndexLifecycle lifecycle) {
         if (catalog.rebuild(job) != null) return catalog;
         IndexMetadata from = fitSource(catalog);
-        Blueprint whole = over(
-                from,
-                TemplateRules.apply(
-                        kind == Kind.REBUILD ? catalog.templates() : StoredTemplates.NONE, target, asked()));
-        IndexMetadata index = FirstSeqNo.beyond(from, whole.newIndex(target, targetUuid, System.currentTimeMillis()));
+        Blueprint asked = asked();
+        IndexMetadata index = FirstSeqNo.beyond(from, successorOf(from, asked));
+        if (Formats.atLevelTwo()) index = Lineage.descend(from, index);
         checkShards(from.shards(), index.shards());
         if (kind != Kind.REBUILD) index = index.withClosed(true);
         Catalog next = lifecycle
                 .add(catalog, index, AliasChanges.forNewIndex(target, Json.object()))
-                .with(Rebuild.begun(job, sourceUuid, targetUuid, whole.aliases().toString()));
+                .with(Rebuild.begun(job, sourceUuid, targetUuid, asked.aliases().toString()));
         var _ = finish(next, Objects.requireNonNull(Parties.of(next, job)), kind == Kind.REBUILD);
         return next;
     }
@@ -92,34 +96,24 @@ public record RebuildOrder(
         return new Blueprint(asked.settings().with(Setting.SHARDS, "1"), asked.mappings(), asked.aliases());
     }
 
-    /** What is not asked for is as in the source: each setting, each part of the analysis as a whole, and each field, unless the body has a mapping. */
-    private Blueprint over(IndexMetadata from, Blueprint asked) {
-        SortedMap<String, JsonNode> values =
-                new TreeMap<>(IndexSettings.of(from).values());
-        Set<String> replaced = asked.settings().values().keySet().stream()
-                .map(RebuildOrder::unitOf)
-                .collect(Collectors.toSet());
-        values.keySet()
-                .removeIf(name ->
-                        replaced.contains(unitOf(name)) || (kind == Kind.REBUILD && name.startsWith("blocks.")));
-        values.putAll(asked.settings().values());
-        return new Blueprint(
-                new IndexSettings(values),
-                body.has("mappings") ? asked.mappings() : MappingLayers.overlay(from.mappings(), asked.mappings()),
-                asked.aliases());
-    }
-
-    /** Settings of one unit make sense only together. */
-    private static String unitOf(String setting) {
-        if (setting.equals(Setting.ROUTING_SHARDS)) return Setting.SHARDS;
-        List<String> parts = List.of(setting.split("\\.", -1));
-        int length = switch (parts.getFirst()) {
-            case "analysis" -> 3;
-            case "similarity" -> 2;
-            case "sort" -> 1;
-            default -> parts.size();
-        };
-        return String.join(".", parts.subList(0, Math.min(length, parts.size())));
+    /** What is not asked for is as in the source. So no template applies: even what it only adds would change answers. */
+    IndexMetadata successorOf(IndexMetadata from, Blueprint asked) {
+        IndexSettings settings = PassedSettings.atTheStart(from, asked.settings());
+        long now = System.currentTimeMillis();
+        Edition inherited = Edition.of(from.settings());
+        if (!body.hasNonNull("mappings"))
+            return settings.newIndex(target, targetUuid, now, from.mappings(), inherited, Schema::ofInherited);
+        // An index has one edition, and what it takes from the source must mean what it did there.
+        boolean inheritsAnalysis = settings.values().keySet().stream()
+                .anyMatch(name -> name.startsWith("analysis.")
+                        && !asked.settings().values().containsKey(name));
+        return settings.newIndex(
+                target,
+                targetUuid,
+                now,
+                asked.mappings(),
+                inheritsAnalysis ? inherited : Edition.NEWEST,
+                Schema::ofNew);
     }
 
     private void checkShards(int from, int to) {
@@ -135,6 +129,9 @@ public record RebuildOrder(
     public static Catalog finish(Catalog catalog, Parties parties, boolean movesAliases) {
         IndexMetadata source = parties.source();
         IndexMetadata target = parties.target();
+        // Its aliases would lead to an open index.
+        SluiceException closed = source.closedRefusal();
+        if (movesAliases && closed != null) throw closed;
         // A history begins here, and only a new definition makes an idle shard notice.
         Catalog next =
                 target.closed() || target.retentionMillis() > 0 ? catalog.with(target.withClosed(false)) : catalog;

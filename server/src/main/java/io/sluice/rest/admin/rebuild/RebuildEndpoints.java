@@ -6,6 +6,8 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.history.Retrospect;
+import io.sluice.history.WriteSeries;
 import io.sluice.id.Uuids;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
@@ -23,6 +25,7 @@ import io.sluice.rest.admin.task.JobTasks;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.security.Role;
+import io.sluice.snapshot.Branches;
 import io.sluice.write.message.FeedState;
 import io.sluice.write.rebuild.Feeds;
 import io.sluice.write.rebuild.Switch;
@@ -40,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code _rebuild} and its {@code _switch}, and {@code _split} and {@code _shrink}, which are rebuilds that end by themselves. */
 public final class RebuildEndpoints {
-    private static final String ACTION = "indices:admin/rebuild";
+    static final String ACTION = "indices:admin/rebuild";
     private static final long POLL_MILLIS = 100;
 
     /** For a task to record that it has ended. Its runner may be dead. */
@@ -55,17 +58,24 @@ public final class RebuildEndpoints {
     private final CatalogEditor editor;
     private final IndexLifecycle lifecycle;
     private final HealthWatch health;
+    private final Branches branches;
     private final SecureRandom random = new SecureRandom();
     private final Semaphore room = new Semaphore(MAX_REQUESTS);
 
     public RebuildEndpoints(
-            Feeds.Means means, JobService jobs, CatalogEditor editor, IndexLifecycle lifecycle, HealthWatch health) {
+            Feeds.Means means,
+            JobService jobs,
+            CatalogEditor editor,
+            IndexLifecycle lifecycle,
+            HealthWatch health,
+            Branches branches) {
         this.means = means;
         this.jobs = jobs;
         this.resolver = new IndexResolver(means.catalog());
         this.editor = editor;
         this.lifecycle = lifecycle;
         this.health = health;
+        this.branches = branches;
         jobs.register(ACTION, (order, run) -> job(order, run).run(new CompletableFuture<>()));
     }
 
@@ -146,7 +156,7 @@ public final class RebuildEndpoints {
         CompletableFuture<Void> begun = new CompletableFuture<>();
         JobService.Started job = jobs.start(
                 ACTION,
-                kind.label() + " from [" + order.source() + "] to [" + order.target() + "]",
+                order.description(),
                 request.caller(),
                 rate,
                 order.encode(),
@@ -180,11 +190,32 @@ public final class RebuildEndpoints {
         ObjectNode answer = Json.object();
         if (waits) {
             JobRecord.Ending ending = awaitEnding(task.id(), CatalogEditor.timeout(request), awaited);
-            boolean whole = ending != null
-                    && ending.result().at("/response/phase").asText().equals("switched");
+            if (ending != null) requireSuccess(ending.result());
+            boolean whole = ending != null && awaitHistory(request.required("target"), CatalogEditor.timeout(request));
             answer.put("acknowledged", true).put("shards_acknowledged", whole).put("index", request.required("target"));
         }
         return answer.put("task", task.taskId());
+    }
+
+    private static void requireSuccess(ObjectNode result) {
+        if (result.has("error"))
+            throw new SluiceException(
+                    result.path("status").asInt(500),
+                    result.at("/error/type").asText(),
+                    result.at("/error/reason").asText());
+        if (result.path("response").has("canceled"))
+            throw new SluiceException(409, "task_cancelled_exception", "its task was cancelled");
+    }
+
+    /** Has the history of a target that has been switched to begin, if it keeps one, and says whether that happened in time. */
+    private boolean awaitHistory(String target, Duration timeout) {
+        IndexMetadata index = means.catalog().current().indices().get(target);
+        return index == null
+                || index.retentionMillis() == 0
+                || branches.retrospects(index, new Retrospect.Span(0, 0, WriteSeries.MINUTE_MILLIS))
+                        .handle((_, failure) -> failure == null)
+                        .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
     }
 
     private JobRecord.@Nullable Ending awaitEnding(long job, Duration patience, BooleanSupplier awaited) {
@@ -224,7 +255,7 @@ public final class RebuildEndpoints {
         var change = new Switch(
                 means, job, (latest, parties) -> RebuildOrder.finish(latest, parties, true), acceptsLoss, maxWait);
         List<FeedState.Refusal> leftOut = new SwitchRequest(change, health, target).carryOut(timeout, awaited);
-        boolean acknowledged = Failures.await(editor.acknowledgment(timeout));
+        boolean acknowledged = Failures.await(editor.acknowledgment(timeout)) && awaitHistory(target, timeout);
         var _ = awaitEnding(job, END_PATIENCE, awaited);
         return Json.object()
                 .put("acknowledged", acknowledged)

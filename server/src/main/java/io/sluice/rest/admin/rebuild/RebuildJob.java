@@ -45,7 +45,9 @@ final class RebuildJob {
     private final HealthWatch health;
     private final RebuildOrder order;
     private final JobRun run;
+    private final FeedWatch watch;
     private RebuildProgress progress;
+    private @Nullable SluiceException givenUp;
     private @Nullable String shortage;
     private @Nullable String reportedObstacle;
     private @Nullable Moment disksChecked;
@@ -57,6 +59,7 @@ final class RebuildJob {
         this.health = health;
         this.order = order;
         this.run = run;
+        watch = new FeedWatch(order.source(), means.scheduler()::millis);
         progress = RebuildProgress.decode(run.state());
     }
 
@@ -77,6 +80,7 @@ final class RebuildJob {
             else JobRun.sleep(POLL_MILLIS);
         }
         while (!passes(this::end)) JobRun.sleep(POLL_MILLIS);
+        if (!progress.switched() && givenUp != null) return failure(givenUp);
         if (!progress.switched() && !run.wishes().cancelled())
             return failure(new SluiceException(
                     404,
@@ -90,6 +94,7 @@ final class RebuildJob {
 
     private static ObjectNode failure(SluiceException cause) {
         return Json.object()
+                .put("status", cause.status())
                 .set("error", Json.object().put("type", cause.type()).put("reason", cause.reason()));
     }
 
@@ -100,7 +105,7 @@ final class RebuildJob {
             step.run();
             return true;
         } catch (SluiceException e) {
-            if (e.status() == 429 || e.status() >= 500) return false;
+            if (SwitchRequest.mayPass(e)) return false;
             throw e;
         }
     }
@@ -128,7 +133,7 @@ final class RebuildJob {
     private void tend() {
         Parties parties = parties();
         if (parties == null) return;
-        if (run.wishes().cancelled()) {
+        if (run.wishes().cancelled() || givenUp != null) {
             edit(catalog -> RebuildOrder.cancel(catalog, run.id()));
             if (means.catalog().current().byUuid(order.targetUuid()) == null)
                 Failures.await(means.catalog().retire(parties.target().shardIds()));
@@ -139,19 +144,42 @@ final class RebuildJob {
                     health.now(IndexExpression.lenient(List.of(order.target())).andClosed())));
             disksChecked = Moment.now(Clock.SYSTEM);
         }
-        var next = new RebuildProgress(
-                parties.drive(
-                        means.router(),
-                        progress.feeds(),
-                        shortage == null ? run.wishes().rate() : 0),
-                false);
-        String obstacle = obstacle(parties);
+        var answers = parties.drive(
+                means.router(),
+                progress.feeds(),
+                shortage == null ? run.wishes().rate() : 0);
+        var next = new RebuildProgress(Parties.statesAfter(progress.feeds(), answers), false);
+        String obstacle =
+                obstacle(parties, watch.obstacleIn(answers, next.feeds().size()));
         if (!next.equals(progress) || !Objects.equals(obstacle, reportedObstacle)) run.report(next.toSave(obstacle));
         reportedObstacle = obstacle;
         progress = next;
-        if (order.kind() != RebuildOrder.Kind.REBUILD
-                && next.feeds().stream()
-                        .allMatch(feed -> feed.following() && feed.refused().isEmpty())) finishResize();
+        if (order.kind() != RebuildOrder.Kind.REBUILD) tendResize();
+    }
+
+    /** It must end by itself, so what would keep it waiting for an operator makes it fail. */
+    private void tendResize() {
+        List<FeedState.Refusal> refused = watch.lastingRefusalsIn(progress.feeds());
+        if (!refused.isEmpty()) {
+            giveUp(
+                    SwitchRequest.naming(refused)
+                            + ". Mend or delete them in the source, or use a _rebuild, which takes another mapping and can leave documents out");
+        } else if (progress.feeds().stream()
+                .allMatch(feed -> feed.following() && feed.refused().isEmpty())) {
+            try {
+                finishResize();
+            } catch (SluiceException e) {
+                if (SwitchRequest.mayPass(e)) throw e;
+                giveUp(e.reason());
+            }
+        }
+    }
+
+    private void giveUp(String why) {
+        givenUp = new SluiceException(
+                409,
+                "resize_failed_exception",
+                "the " + order.kind().label() + " into [" + order.target() + "] was given up, since " + why);
     }
 
     /** No operator is there to raise {@code max_wait}, and a hold that is too short for this cluster would be tried for ever. */
@@ -163,9 +191,10 @@ final class RebuildJob {
         JobRun.sleep(SwitchRequest.REST_MILLIS);
     }
 
-    private @Nullable String obstacle(Parties parties) {
+    private @Nullable String obstacle(Parties parties, @Nullable String ofFeeds) {
         if (shortage != null) return shortage;
         if (parties.source().closed()) return "[" + order.source() + "] is closed";
+        if (ofFeeds != null) return ofFeeds;
         return maxWait.equals(Switch.DEFAULT_MAX_WAIT)
                 ? null
                 : "the target did not show the last writes in time. The next try may hold writes for "

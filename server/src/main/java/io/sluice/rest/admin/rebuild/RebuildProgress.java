@@ -21,6 +21,7 @@ record RebuildProgress(List<FeedState> feeds, boolean switched) {
     static final RebuildProgress NONE = new RebuildProgress(List.of(), false);
 
     private static final int MOST_SHOWN = 100;
+    private static final String SWITCHED = "switched";
 
     static RebuildProgress decode(byte[] bytes) {
         Decoder in = new Decoder(bytes);
@@ -39,19 +40,31 @@ record RebuildProgress(List<FeedState> feeds, boolean switched) {
         List<FeedState.Refusal> refused =
                 feeds.stream().flatMap(feed -> feed.refused().stream()).toList();
         ObjectNode status = Json.object()
-                .put("phase", switched ? "switched" : following ? "following" : "copying")
+                .put("phase", switched ? SWITCHED : following ? "following" : "copying")
                 .put("done", done)
                 .put("total", done + left)
                 .put("refused", refused.size());
         status.set("failures", describe(explainedFirst(refused).limit(MOST_SHOWN)));
         if (obstacle != null) status.put("waiting", obstacle);
-        else if (feeds.stream().anyMatch(feed -> feed.refused().size() >= FeedState.mostRefusals(feeds.size())))
+        else if (feeds.stream().anyMatch(feed -> feed.isFull(feeds.size())))
             status.put(
                     "waiting",
                     "a shard has " + FeedState.mostRefusals(feeds.size())
                             + " refused documents. Mend or delete some, or cancel. The first: "
                             + status.at("/failures/0/reason").asText());
         return status;
+    }
+
+    static boolean hasSwitched(ObjectNode status) {
+        return status.path("phase").asText().equals(SWITCHED);
+    }
+
+    /** What becomes of a status at the switch. */
+    static ObjectNode onceSwitched(ObjectNode status) {
+        return status.deepCopy()
+                .put("phase", SWITCHED)
+                .put("total", status.path("done").asLong())
+                .without("waiting");
     }
 
     static Stream<FeedState.Refusal> explainedFirst(List<FeedState.Refusal> refused) {

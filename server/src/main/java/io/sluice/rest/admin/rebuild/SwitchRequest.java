@@ -41,7 +41,7 @@ record SwitchRequest(Switch change, HealthWatch health, String target) {
             String obstacle = "some of its copies are still loading";
             long pause = POLL_MILLIS;
             if (isServed()) {
-                Switch.Attempt attempt = change.attempt();
+                Switch.Attempt attempt = attempt();
                 List<FeedState.Refusal> refused = attempt.refused();
                 switch (attempt.result()) {
                     case SWITCHED -> {
@@ -50,7 +50,7 @@ record SwitchRequest(Switch change, HealthWatch health, String target) {
                     case ENDED -> throw notUnderWay(target);
                     case BEHIND ->
                         obstacle = refused.isEmpty()
-                                ? "it has not caught up"
+                                ? "it has not caught up. Its task says how far it is, and what it waits for"
                                 : "it has not caught up, and " + naming(refused);
                     case REFUSED_DOCUMENTS -> {
                         obstacle = naming(refused)
@@ -73,6 +73,18 @@ record SwitchRequest(Switch change, HealthWatch health, String target) {
         }
     }
 
+    private Switch.Attempt attempt() {
+        try {
+            return change.attempt();
+        } catch (SluiceException e) {
+            throw mayPass(e) ? e : notSwitched("it cannot take over from its source: " + e.reason());
+        }
+    }
+
+    static boolean mayPass(SluiceException failure) {
+        return failure.status() == 429 || failure.status() >= 500;
+    }
+
     /** Searches are about to move to its replicas. */
     private boolean isServed() {
         return Failures.await(health.now(IndexExpression.lenient(List.of(target))))
@@ -80,7 +92,7 @@ record SwitchRequest(Switch change, HealthWatch health, String target) {
                 == 0;
     }
 
-    private static String naming(List<FeedState.Refusal> refused) {
+    static String naming(List<FeedState.Refusal> refused) {
         return "it has refused " + refused.size() + (refused.size() == 1 ? " document: " : " documents: ")
                 + RebuildProgress.explainedFirst(refused)
                         .limit(MOST_NAMED)

@@ -31,8 +31,12 @@ public record TaskState(
 
     /** For one that has left no record. */
     TaskState ended() {
+        return ended(status, Json.object());
+    }
+
+    public TaskState ended(@Nullable ObjectNode lastStatus, ObjectNode result) {
         return new TaskState(
-                node, number, action, description, startMillis, runningNanos, caller, cancelled, status, Json.object());
+                node, number, action, description, startMillis, runningNanos, caller, cancelled, lastStatus, result);
     }
 
     ObjectNode toJson(boolean detailed) {

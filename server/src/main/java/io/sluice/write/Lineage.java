@@ -1,0 +1,92 @@
+package io.sluice.write;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Definition;
+import io.sluice.catalog.IndexMetadata;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.StringJoiner;
+import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an index that a rebuild made knows of the indices before it.
+ *
+ * <p>An id has a version of its own in each shard. Where a rebuild brings several shards into one, a single delete marker could keep only
+ * one of those, and a document would hide it. So such a target <i>carries</i> each marker under a name that also says which shard it came
+ * from, and a write meets the one that its routing key would have led to. They are logged, stored, copied and expired as any marker is.
+ *
+ * @param sourceUuid of the index that it was made from, or empty
+ * @param merged how the keys were spread in each earlier index whose shards a rebuild brought together
+ */
+public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
+    /** Users neither see nor give it. */
+    public static final String SETTING = "lineage";
+
+    public static final Lineage NONE = new Lineage("", List.of());
+
+    /** Unicode reserves U+FFFF for a program's own use, so no text that it is sent has one. */
+    private static final String CARRIED = "\uFFFF\0";
+
+    public static Lineage of(IndexMetadata index) {
+        if (!index.settings().has(SETTING)) return NONE;
+        List<String> words = List.of(index.settings().get(SETTING).asText().split(" ", -1));
+        return new Lineage(
+                words.getFirst(),
+                words.stream().skip(1).map(Routing.Spread::parse).toList());
+    }
+
+    /** A new index, as the target of a rebuild of another. */
+    public static IndexMetadata descend(IndexMetadata source, IndexMetadata target) {
+        Set<Routing.Spread> merged = new LinkedHashSet<>(of(source).merged);
+        if (Routing.bringsShardsTogether(source, target)) merged.add(Routing.Spread.of(source));
+        StringJoiner words = new StringJoiner(" ").add(source.uuid());
+        merged.forEach(spread -> words.add(spread.text()));
+        ObjectNode settings = target.settings().deepCopy().put(SETTING, words.toString());
+        return target.with(new Definition(target.mappingVersion(), settings, target.mappings()));
+    }
+
+    public boolean carriesMarkersOf(IndexMetadata source) {
+        return merged.contains(Routing.Spread.of(source));
+    }
+
+    public static String carriedName(Routing.Spread spread, int shard, String id) {
+        return CARRIED + spread.text() + " " + shard + " " + id;
+    }
+
+    public static boolean isCarriedName(String id) {
+        return id.startsWith(CARRIED);
+    }
+
+    /**
+     * The carried marker that decides a write, or null if what the shard has under its id does.
+     *
+     * @param current the document or marker with its id, if there is one
+     */
+    public @Nullable Document markerAgainst(
+            Operation write, @Nullable Document current, IOFunction<String, @Nullable Document> markers)
+            throws IOException {
+        if (merged.isEmpty()) return null;
+        String key = Objects.requireNonNullElse(write.routing(), write.id());
+        String liveKey = current == null || current.deleted()
+                ? null
+                : Objects.requireNonNullElse(current.routing(), current.id());
+        long highest =
+                current == null || liveKey != null ? -1 : current.revision().version();
+        Document found = null;
+        for (Routing.Spread spread : merged) {
+            int shard = spread.shardOf(key);
+            if (liveKey != null && spread.shardOf(liveKey) == shard) continue;
+            Document marker = markers.apply(carriedName(spread, shard, write.id()));
+            if (marker == null || marker.revision().version() <= highest) continue;
+            highest = marker.revision().version();
+            found = new Document(write.id(), marker.revision(), null, null);
+        }
+        // A write that is not too old for the marker meets the other key's document, as in any shard.
+        WriteCondition condition = write.condition();
+        return liveKey == null || (condition.isExternal() && !condition.allows(found)) ? found : null;
+    }
+}
