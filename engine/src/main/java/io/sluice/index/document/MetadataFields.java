@@ -82,15 +82,14 @@ public final class MetadataFields {
         BytesRef id = new BytesRef(document.id());
         fields.add(new StringField(ID, id, Field.Store.NO));
         fields.add(new SortedDocValuesField(ID, id));
-        if (document.routing() != null) {
-            fields.add(new StringField(ROUTING, document.routing(), Field.Store.NO));
-            fields.add(new NumericDocValuesField(ROUTING, document.routing().hashCode()));
-        }
+        if (document.routing() != null) fields.add(new StringField(ROUTING, document.routing(), Field.Store.NO));
         fields.add(new NumericDocValuesField(SEQ_NO, document.seqNo()));
         fields.add(new StoredField(HEADER, document.encodeHeader()));
         fields.add(new StoredField(SOURCE, spellings == null ? document.source() : spellings.source()));
         if (spellings != null) fields.add(new StoredField(SPELLINGS, spellings.notes()));
         fields.addAll(mapped);
+        // The keys of the order come last. A root that Lucene refuses then has none, and stays with its nested objects.
+        if (document.routing() != null) fields.add(new NumericDocValuesField(ROUTING, document.routing().hashCode()));
         return fields;
     }
 }

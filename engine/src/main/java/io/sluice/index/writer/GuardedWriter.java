@@ -66,7 +66,7 @@ final class GuardedWriter implements Closeable {
                 .setIndexDeletionPolicy(Promotion.KEEP_NO_COMMIT)
                 .setCommitOnClose(false)
                 .setCodec(new SluiceCodec(this::docsInShard, memory::onWritingVectors))
-                .setIndexSort(MetadataFields.ORDER)
+                .setIndexSort(RootlessFirst.in(MetadataFields.ORDER))
                 .setParentField(MetadataFields.PARENT)
                 .setUseCompoundFile(true)
                 .setRAMBufferSizeMB(RAM_BUFFER_MB)
