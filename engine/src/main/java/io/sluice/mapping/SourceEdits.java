@@ -9,8 +9,10 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedObject;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.lucene.index.IndexableField;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,8 @@ public final class SourceEdits {
 
     /** Past this, edits take longer to apply to each hit than indexing the document again takes once. */
     private static final int MAX_EDITED_PLACE = 1_000;
+    /** Each edit in the log has its field's whole path, which a source spells once for all the objects of a list. */
+    private static final int MAX_PATH_BYTES_FOR_A_SOURCE_BYTE = 4;
 
     private final Schema schema;
     private final boolean compacts;
@@ -44,7 +48,16 @@ public final class SourceEdits {
     public static @Nullable List<Edit> between(
             Map<String, RawJson> old, Map<String, RawJson> next, Schema schema, boolean compacts) {
         SourceEdits pass = new SourceEdits(schema, compacts);
-        return pass.compare(schema.root(), old, next) ? pass.edits : null;
+        return pass.compare(schema.root(), old, next) && !pass.dwarfs(next) ? pass.edits : null;
+    }
+
+    private boolean dwarfs(Map<String, RawJson> source) {
+        long pathBytes = 0;
+        for (Edit edit : edits) pathBytes += edit.field().length();
+        long sourceBytes = 0;
+        for (Map.Entry<String, RawJson> member : source.entrySet())
+            sourceBytes += member.getKey().length() + member.getValue().length();
+        return pathBytes > MAX_PATH_BYTES_FOR_A_SOURCE_BYTE * sourceBytes;
     }
 
     /** Null unless a partial update, which is valid JSON, has some changes, and each gives a top-level field a value that can be amended. */
@@ -65,6 +78,7 @@ public final class SourceEdits {
 
     private boolean compare(MappedObject object, Map<String, RawJson> old, Map<String, RawJson> next) {
         if (!object.enabled() || old.size() != next.size()) return false;
+        Set<String> dotted = startsOfDottedNames(old.keySet());
         for (Map.Entry<String, RawJson> member : next.entrySet()) {
             String name = member.getKey();
             RawJson was = old.get(name);
@@ -75,13 +89,22 @@ public final class SourceEdits {
                 case MappedField field -> edit(field, is) && docValue(field, was) != null;
                 // A dotted name beside the object could give one of its fields a second value.
                 case MappedObject inner ->
-                    old.keySet().stream().noneMatch(other -> other.startsWith(name + '.'))
+                    !dotted.contains(name)
                             && (inner.nesting() == null ? compare(inner, was, is) : compareNested(inner, was, is));
                 case null -> false;
             };
             if (!amendable) return false;
         }
         return true;
+    }
+
+    private static Set<String> startsOfDottedNames(Set<String> names) {
+        Set<String> starts = new HashSet<>();
+        for (String name : names) {
+            int dot = name.indexOf('.');
+            if (dot >= 0) starts.add(name.substring(0, dot));
+        }
+        return starts;
     }
 
     private boolean compare(MappedObject object, RawJson was, RawJson is) {

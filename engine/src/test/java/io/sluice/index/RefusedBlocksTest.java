@@ -1,6 +1,5 @@
 package io.sluice.index;
 
-import java.io.Closeable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.Snapshot;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,7 +65,8 @@ class RefusedBlocksTest {
         FakeLink link = new FakeLink();
         IndexResources resources = new IndexResources();
         LuceneStorage storage = LuceneStorage.open(folder, resources, link::fail);
-        try (resources; Closeable _ = storage::close) {
+        try (resources;
+                Closeable _ = storage::close) {
             ShardWriter writer = storage.openWriter(1, null, Analyzers.KEYWORD, link);
             for (int checkpoint = 1; checkpoint <= 60; checkpoint++) {
                 writer.setLoading(random.nextInt(4) == 0);
@@ -94,7 +95,9 @@ class RefusedBlocksTest {
     private void put(ShardWriter writer, int offers, boolean refused) throws IOException {
         String id = "" + random.nextInt(40);
         String source = "{\"rank\":%d,\"offers\":%s}"
-                .formatted(random.nextInt(5), Stream.generate(this::offer).limit(offers).toList());
+                .formatted(
+                        random.nextInt(5),
+                        Stream.generate(this::offer).limit(offers).toList());
         String routing = random.nextInt(3) == 0 ? null : "seller-" + random.nextInt();
         StoredDocument document = Unmapped.document(id, routing, 1, ++seqNo, 1, source.getBytes(UTF_8));
         List<IndexableField> fields = new ArrayList<>(DocumentParser.parseLenient(schema, id, document.source()));

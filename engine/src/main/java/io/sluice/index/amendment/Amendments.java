@@ -130,6 +130,12 @@ public final class Amendments {
         return has(doc) ? pages[doc >>> PAGE_SHIFT].row(doc) : null;
     }
 
+    /** Without the edits of its nested objects, which only its source needs. */
+    public @Nullable Amendment findOwn(int doc) {
+        Row row = row(doc);
+        return row == null ? null : decode(row);
+    }
+
     /** With the edits of its nested objects. */
     public @Nullable Amendment find(int doc) {
         Row row = row(doc);

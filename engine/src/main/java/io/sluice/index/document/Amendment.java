@@ -3,8 +3,10 @@ package io.sluice.index.document;
 import io.sluice.json.RawJson;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * or boolean each. Applying it twice is the same as once, so it is still right after a merge has folded in a part of it.
  */
 public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> edits) {
+    /** An edit, its place in a list, and its two strings without their characters. */
+    private static final int EDIT_BYTES = 128;
+    /** So many are quicker to scan than to hash. */
+    private static final int FEW_EDITS = 8;
+
     /**
      * One field's new value.
      *
@@ -32,13 +39,36 @@ public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> e
             return child != OF_THE_ROOT;
         }
 
-        private boolean hasTargetOf(Edit other) {
-            return child == other.child && field.equals(other.field);
+        private Target target() {
+            return new Target(field, child);
+        }
+
+        private Edit then(Edit later) {
+            return compacts && !later.compacts ? later.compacting(true) : later;
         }
 
         private Edit compacting(boolean now) {
             return new Edit(field, value, json, now, child);
         }
+    }
+
+    private record Target(String field, int child) {
+        /** The usual factor of 31 would give a thousand objects with fields such as {@code size1} and {@code size2} few hashes. */
+        @Override
+        public int hashCode() {
+            return field.hashCode() * 0x9E3779B9 + child;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Target that && child == that.child && field.equals(that.field);
+        }
+    }
+
+    public static long heapBytesOf(List<Edit> edits) {
+        long bytes = 0;
+        for (Edit edit : edits) bytes += EDIT_BYTES + edit.field.length() + edit.json.length();
+        return bytes;
     }
 
     public Amendment with(List<Edit> others) {
@@ -47,14 +77,33 @@ public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> e
 
     /** One amendment that does what this one and then the later one do. */
     public Amendment then(Amendment later) {
-        List<Edit> all = new ArrayList<>(edits);
-        for (Edit edit : later.edits) {
-            int at = 0;
-            while (at < all.size() && !all.get(at).hasTargetOf(edit)) at++;
-            if (at == all.size()) all.add(edit);
-            else all.set(at, edit.compacting(edit.compacts || all.get(at).compacts));
+        return later.with(joined(edits, later.edits));
+    }
+
+    /** One edit for each value that either list changes. The result may be one of the two. */
+    public static List<Edit> joined(List<Edit> earlier, List<Edit> later) {
+        if (earlier.isEmpty() || later.isEmpty()) return earlier.isEmpty() ? later : earlier;
+        Map<Target, Edit> all = LinkedHashMap.newLinkedHashMap(Math.max(earlier.size(), later.size()));
+        for (Edit edit : earlier) all.put(edit.target(), edit);
+        for (Edit edit : later) all.merge(edit.target(), edit, Edit::then);
+        return new ArrayList<>(all.values());
+    }
+
+    public List<Edit> nestedEdits() {
+        return editsWhere(true);
+    }
+
+    public Amendment ofTheRoot() {
+        List<Edit> own = editsWhere(false);
+        return own.size() == edits.size() ? this : with(own);
+    }
+
+    private List<Edit> editsWhere(boolean nested) {
+        List<Edit> chosen = new ArrayList<>(0);
+        for (Edit edit : edits) {
+            if (edit.isNested() == nested) chosen.add(edit);
         }
-        return new Amendment(later.version, later.seqNo, later.primaryTerm, all);
+        return chosen;
     }
 
     public long valueOf(String field, long unedited) {
@@ -88,7 +137,18 @@ public record Amendment(long version, long seqNo, long primaryTerm, List<Edit> e
     private static RawJson edited(RawJson object, String prefix, List<Edit> edits) {
         boolean compacts = false;
         for (Edit edit : edits) compacts |= edit.compacts;
-        return object.withValues((name, old) -> edited(prefix, name, old, edits), compacts);
+        if (edits.size() <= FEW_EDITS)
+            return object.withValues((name, old) -> edited(prefix, name, old, edits), compacts);
+        Map<String, List<Edit>> byName =
+                edits.stream().collect(Collectors.groupingBy(edit -> nameAt(prefix.length(), edit.field)));
+        return object.withValues(
+                (name, old) -> edited(prefix, name, old, byName.getOrDefault(nameAt(0, name), List.of())), compacts);
+    }
+
+    /** The part of a path from there to the next dot. */
+    private static String nameAt(int start, String path) {
+        int dot = path.indexOf('.', start);
+        return path.substring(start, dot < 0 ? path.length() : dot);
     }
 
     private static @Nullable RawJson edited(String prefix, String name, RawJson old, List<Edit> edits) {

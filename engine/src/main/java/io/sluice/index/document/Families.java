@@ -72,19 +72,19 @@ public final class Families {
         return doc == 0 ? 0 : level.prevSetBit(doc - 1) + 1;
     }
 
-    /** The document that an edit of a root's nested object applies to. */
-    public int childOf(int root, Amendment.Edit edit, LeafReader segment) throws IOException {
-        String field = edit.field();
+    /** The documents of a root's objects, in their order, at the outermost level around a field. */
+    public int[] childrenAround(String field, int root, LeafReader segment) throws IOException {
         for (int dot = field.indexOf('.'); dot > 0; dot = field.indexOf('.', dot + 1)) {
             String path = field.substring(0, dot);
             if (!levels.containsKey(path) && segment.docFreq(new Term(MetadataFields.NESTED_PATH, path)) == 0) continue;
-            FixedBitSet siblings = at(path, segment);
-            int doc = startOf(root, roots) - 1;
-            for (int i = 0; i <= edit.child() && doc < root; i++) doc = siblings.nextSetBit(doc + 1);
-            if (doc < root) return doc;
-            break;
+            FixedBitSet level = at(path, segment);
+            int start = startOf(root, roots);
+            int[] children = new int[level.cardinality(start, root)];
+            for (int i = 0; i < children.length; i++)
+                children[i] = level.nextSetBit(i == 0 ? start : children[i - 1] + 1);
+            return children;
         }
-        throw new IllegalStateException("an amended document has no object " + edit.child() + " with [" + field + "]");
+        throw new IllegalStateException("an amended document has no object with [" + field + "]");
     }
 
     public long heapBytes() {

@@ -89,7 +89,8 @@ public final class MetadataFields {
         if (spellings != null) fields.add(new StoredField(SPELLINGS, spellings.notes()));
         fields.addAll(mapped);
         // The keys of the order come last. A root that Lucene refuses then has none, and stays with its nested objects.
-        if (document.routing() != null) fields.add(new NumericDocValuesField(ROUTING, document.routing().hashCode()));
+        if (document.routing() != null)
+            fields.add(new NumericDocValuesField(ROUTING, document.routing().hashCode()));
         return fields;
     }
 }

@@ -28,9 +28,11 @@ import org.jspecify.annotations.Nullable;
  * checked. Rot in a doc value would lose an amendment, or give it to another document.
  */
 final class Amender {
-    private static final int WAITING_BYTES = 400;
+    /** Without the edits. */
+    private static final int WAITING_BYTES = 200;
 
     private List<Waiting> waiting = new ArrayList<>();
+    private long waitingBytes;
     private long lastSeqNo = -1;
 
     /** For each segment of the last flush. The map is replaced and never changed. */
@@ -59,12 +61,14 @@ final class Amender {
         if (next.amendment.seqNo() <= lastSeqNo) throw new IllegalStateException("amendments came out of order");
         lastSeqNo = next.amendment.seqNo();
         waiting.add(next);
+        waitingBytes += WAITING_BYTES + next.id.length() + Amendment.heapBytesOf(next.amendment.edits());
     }
 
     /** Called before the flush begins, so that the flush has the document of each. */
     synchronized List<Waiting> takeWaiting() {
         List<Waiting> taken = waiting;
         waiting = new ArrayList<>();
+        waitingBytes = 0;
         return taken;
     }
 
@@ -73,7 +77,7 @@ final class Amender {
     }
 
     synchronized long waitingBytes() {
-        return (long) waiting.size() * WAITING_BYTES;
+        return waitingBytes;
     }
 
     long heapBytes() {
@@ -147,10 +151,11 @@ final class Amender {
 
     private final class Target {
         /** A long merge can leave millions to carry over, and unpacked they take ten times the heap. */
-        private static final int MAX_UNPACKED = 1 << 14;
+        private static final int MAX_UNPACKED_EDITS = 1 << 15;
 
         private final SegmentReader segment;
         private final SortedMap<Integer, Amendment> unpacked = new TreeMap<>();
+        private int unpackedEdits;
         private Amendments packed;
         private @Nullable StoredDocuments documents;
 
@@ -162,6 +167,7 @@ final class Amender {
         Amendments pack() {
             packed = packed.then(unpacked);
             unpacked.clear();
+            unpackedEdits = 0;
             return packed;
         }
 
@@ -172,15 +178,28 @@ final class Amender {
 
         void amend(int doc, Amendment amendment) throws IOException {
             if (!isLive(segment, doc)) return;
-            List<Amendment.Edit> own = new ArrayList<>(amendment.edits().size());
-            for (Amendment.Edit edit : amendment.edits()) {
-                if (edit.isNested())
-                    unpacked.merge(
-                            families().childOf(doc, edit, segment), amendment.with(List.of(edit)), Amendment::then);
-                else own.add(edit);
+            List<Amendment.Edit> nested = amendment.nestedEdits();
+            if (!nested.isEmpty())
+                byChild(doc, nested)
+                        .forEach((child, edits) -> unpacked.merge(child, amendment.with(edits), Amendment::then));
+            unpacked.merge(doc, amendment.ofTheRoot(), Amendment::then);
+            unpackedEdits += Math.max(1, amendment.edits().size());
+            if (unpackedEdits >= MAX_UNPACKED_EDITS) pack();
+        }
+
+        private Map<Integer, List<Amendment.Edit>> byChild(int root, List<Amendment.Edit> nested) throws IOException {
+            Map<Integer, List<Amendment.Edit>> byChild = new HashMap<>();
+            Map<String, int[]> childrenByField = new HashMap<>();
+            for (Amendment.Edit edit : nested) {
+                int[] children = childrenByField.get(edit.field());
+                if (children == null) {
+                    children = families().childrenAround(edit.field(), root, segment);
+                    childrenByField.put(edit.field(), children);
+                }
+                byChild.computeIfAbsent(children[edit.child()], _ -> new ArrayList<>(2))
+                        .add(edit);
             }
-            unpacked.merge(doc, amendment.with(own), Amendment::then);
-            if (unpacked.size() >= MAX_UNPACKED) pack();
+            return byChild;
         }
 
         private Families families() throws IOException {

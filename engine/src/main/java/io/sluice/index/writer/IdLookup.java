@@ -48,7 +48,7 @@ final class IdLookup {
         StoredDocument written = leaf.documents.read(place.doc(), withSource);
         if (!new BytesRef(written.id()).equals(term))
             throw new CorruptIndexException("an id leads to another document", place.segment());
-        Amendment amendment = leaf.amendments.find(place.doc());
+        Amendment amendment = withSource ? leaf.amendments.find(place.doc()) : leaf.amendments.findOwn(place.doc());
         List<Long> values = new ArrayList<>(fields.size());
         for (String field : fields) {
             SortedNumericDocValues column = leaf.segment.getSortedNumericDocValues(field);

@@ -32,6 +32,8 @@ import org.slf4j.LoggerFactory;
 final class Batch {
     /** A small update can stand for a large document, so the request's own size does not bound a batch's. */
     static final long MAX_DOCUMENT_BYTES = 32 << 20;
+    /** So few take about as much heap as their operation, which its request has claimed. */
+    private static final int UNCLAIMED_EDITS = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(Batch.class);
 
@@ -267,7 +269,9 @@ final class Batch {
         List<Amendment.Edit> edits = decider.plainEditsOf(operation);
         Held changed = edits == null ? null : documents.findChangedBy(operation.id(), edits);
         if (edits != null && changed != null && decider.isCurrent(changed))
-            return decider.amend(operation, changed, edits);
+            return edits.size() <= UNCLAIMED_EDITS
+                    ? decider.amend(operation, changed, edits)
+                    : memory.decide(operation, null, _ -> decider.amend(operation, changed, edits));
         Held current = documents.findHeld(operation.id(), decider.wantsSource(operation));
         if (current == null) current = Held.unindexed(ledger.markers().find(operation.id()));
         if (isUpdate && current != null)

@@ -24,6 +24,11 @@ record Held(
         return document.revision().seqNo();
     }
 
+    Held withoutSource() {
+        return new Held(
+                new Document(document.id(), document.revision(), document.routing(), new byte[0]), indexedBy, place);
+    }
+
     Held amendedBy(@Nullable Amendment later) {
         if (later == null) return this;
         Revision revision = new Revision(later.version(), later.seqNo(), later.primaryTerm());

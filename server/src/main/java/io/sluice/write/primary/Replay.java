@@ -2,6 +2,7 @@ package io.sluice.write.primary;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.error.SluiceException;
+import io.sluice.index.document.Amendment;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
@@ -70,7 +71,7 @@ final class Replay {
                 if (ledger.hasGap() && write.edits() != null) {
                     apply(steps, documents, memory, budget);
                     steps.clear();
-                    if (!followsItsDocument(write, documents)) continue;
+                    if (!followsItsDocument(write.document().id(), write.edits(), documents)) continue;
                 }
                 steps.add(new Step(write, mapping, named == null));
             }
@@ -85,8 +86,8 @@ final class Replay {
     }
 
     /** Edits that were made to a lost version of a document are lost with it. On another they would give one that never was. */
-    private static boolean followsItsDocument(Logged change, ShardDocuments documents) throws IOException {
-        String id = change.document().id();
+    private static boolean followsItsDocument(String id, LoggedEdits change, ShardDocuments documents)
+            throws IOException {
         Document present = documents.find(id, false);
         if (present != null && present.revision().seqNo() == change.editedSeqNo()) return true;
         LOG.warn("the change to [{}] is given up, since it may build on a write that was", id);
@@ -132,10 +133,16 @@ final class Replay {
             }
             lane.relieve();
         });
+        ReplayRoom.Lane inOrder = memory.replayRoom().new Lane(documents, budget);
         for (Step step : steps) {
             Document document = step.write.document();
-            if (step.write.edits() == null) documents.remember(document, step.indexedBy);
-            else documents.amend(document.id(), null, document.revision(), step.write.edits());
+            if (step.write.edits() == null) {
+                documents.remember(document, step.indexedBy);
+            } else {
+                List<Amendment.Edit> edits = step.write.edits().decode();
+                documents.amend(document.id(), null, document.revision(), edits);
+                inOrder.took(Amendment.heapBytesOf(edits));
+            }
         }
         if (!whole.isEmpty()) documents.requireRoomToGoOn();
         memory.relieve(documents, true);

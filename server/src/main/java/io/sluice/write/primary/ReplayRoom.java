@@ -46,12 +46,17 @@ final class ReplayRoom {
                         work.run();
                         return true;
                     });
-                    unrelievedBytes += meter.bytes() + (long) PrimaryMemory.MOST_BYTES_FOR_A_CHARACTER * sourceBytes;
-                    if (unrelievedBytes > LARGE_BYTES) relieve();
+                    took(meter.bytes() + (long) PrimaryMemory.MOST_BYTES_FOR_A_CHARACTER * sourceBytes);
                 } finally {
                     if (claim.bytes() > 0) oneLarge.unlock();
                 }
             }
+        }
+
+        /** Notes about how much heap a write has left unflushed, and may flush. */
+        void took(long bytes) {
+            unrelievedBytes += bytes;
+            if (unrelievedBytes > LARGE_BYTES) relieve();
         }
 
         private void cover(long bytes, MemoryClaim claim) {

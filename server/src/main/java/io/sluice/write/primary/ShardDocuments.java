@@ -47,9 +47,10 @@ final class ShardDocuments {
 
     @Nullable
     Held findHeld(String id, boolean withSource) throws IOException {
-        Amendment later = unflushed.amendment(id);
+        Amendment later = unflushed.amendment(id, withSource);
         Held recent = unflushed.whole(id);
-        if (recent != null) return recent.document().deleted() ? null : recent.amendedBy(later);
+        if (recent != null && recent.document().deleted()) return null;
+        if (recent != null) return (withSource ? recent : recent.withoutSource()).amendedBy(later);
         ShardWriter.Found found = writer.find(id, withSource, List.of());
         return found == null ? null : held(found).amendedBy(later);
     }
@@ -60,7 +61,7 @@ final class ShardDocuments {
      */
     @Nullable
     Held findChangedBy(String id, List<Amendment.Edit> edits) throws IOException {
-        Amendment later = unflushed.amendment(id);
+        Amendment later = unflushed.amendment(id, false);
         if (unflushed.whole(id) != null) return null;
         List<String> fields = new ArrayList<>(edits.size());
         for (Amendment.Edit edit : edits) fields.add(edit.field());

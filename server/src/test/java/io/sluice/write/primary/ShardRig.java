@@ -66,10 +66,10 @@ final class ShardRig implements AutoCloseable {
     }
 
     private void promote(List<byte[]> records) throws IOException {
-        promote(records, List.of());
+        promote(List.of(records), List.of());
     }
 
-    private void promote(List<byte[]> records, List<byte[]> afterGap) throws IOException {
+    private void promote(List<List<byte[]>> slots, List<byte[]> afterGap) throws IOException {
         link = new FakeLink();
         primary = PrimaryShard.open(
                 ++term,
@@ -77,7 +77,7 @@ final class ShardRig implements AutoCloseable {
                 published == null ? null : published.snapshot(),
                 link,
                 new PrimaryShard.Host(mappings, memory, budget, helpers, new StoppedClock(() -> nowMillis), _ -> {}));
-        primary.replay(records);
+        for (List<byte[]> records : slots) primary.replay(records);
         if (!afterGap.isEmpty()) {
             primary.allowGap();
             primary.replay(afterGap);
@@ -108,11 +108,18 @@ final class ShardRig implements AutoCloseable {
         promote(link.records);
     }
 
+    /** As if each record were in a slot of its own. */
+    void failOverRecordByRecord() throws IOException {
+        link.seal();
+        primary.close();
+        promote(link.records.stream().map(List::of).toList(), List.of());
+    }
+
     /** A failover after an operator has given up that record of the term's log. */
     void failOverWithout(int record) throws IOException {
         link.seal();
         primary.close();
-        promote(link.records.subList(0, record), link.records.subList(record + 1, link.records.size()));
+        promote(List.of(link.records.subList(0, record)), link.records.subList(record + 1, link.records.size()));
     }
 
     void pass(long millis) {

@@ -34,7 +34,12 @@ class WriteFormatFuzzTest {
         Encoder out = new Encoder();
         Logged.amended("a", new Revision(2, 300, 1), List.of(new Amendment.Edit("ship.days", -5, "\"-5\"", true)), 7)
                 .writeTo(out);
-        Fuzzer.run(List.of(out.toBytes()), bytes -> Logged.readFrom(new Decoder(bytes)));
+        Fuzzer.run(List.of(out.toBytes()), bytes -> {
+            LoggedEdits edits = Logged.readFrom(new Decoder(bytes)).edits();
+            if (edits == null) return;
+            edits.decode();
+            edits.editedSeqNo();
+        });
     }
 
     @Test
