@@ -131,20 +131,23 @@ public final class BucketCatalog {
 
     /** Applies a change exactly once. Those that wait on this node are stored together. For fibers only. */
     public void update(UnaryOperator<Catalog> change) {
-        store(change);
+        store(change, ChangeTerms.NONE);
     }
 
     /** As {@link #update}. Changes that were stored together get the same delta. */
-    CatalogDelta store(UnaryOperator<Catalog> change) {
+    CatalogDelta store(UnaryOperator<Catalog> change, ChangeTerms terms) {
         if (waiting.size() >= MAX_WAITING_CHANGES)
             throw SluiceException.rejected("too many catalog changes are waiting");
         long queuedAt = fibers.millis();
-        CompletableFuture<CatalogDelta> outcome = waiting.add(catalog -> {
-            // After a pause its client is long gone, and its names may stand for other indices.
-            if (fibers.millis() - queuedAt > PATIENCE_MILLIS)
-                throw unavailable("the change to the catalog was not saved");
-            return change.apply(catalog);
-        });
+        CompletableFuture<CatalogDelta> outcome = waiting.add(
+                catalog -> {
+                    // By now its names may stand for other indices.
+                    terms.requireInTime();
+                    if (fibers.millis() - queuedAt > PATIENCE_MILLIS)
+                        throw unavailable("the change to the catalog was not saved");
+                    return change.apply(catalog);
+                },
+                terms);
         if (!storing) fibers.start(this::storeWaiting);
         storing = true;
         return fibers.await(outcome);
@@ -180,19 +183,31 @@ public final class BucketCatalog {
         while (true) {
             Catalog old = latest.value().catalog();
             Catalog changed = fibers.call(() -> batch.applyTo(old));
-            if (changed.equals(old) && latest.value().format() >= Formats.written())
+            if (changed.equals(old) && !batch.settlesDoubt() && latest.value().format() >= Formats.written())
                 return CatalogDelta.between(old, old);
             CatalogObject next = latest.value().next(definitions.upload(changed), id);
             bucket.testConditions();
-            latest = remember(
-                    switch (requests.write(Keys.CATALOG, fibers.call(next::encode), latest.unchanged())) {
-                        case Requests.Outcome.Won won -> new Stored<>(next, won.etag());
-                        case Requests.Outcome.Lost lost -> load(fibers, requests, lost.stored(), current);
-                    });
+            try {
+                latest = replace(latest, next, requests.onlyWhile(batch::isInTime));
+            } catch (CancellationException _) {
+                // A try may yet land. Writing the catalog as it was decides that, and the changes that have time left
+                // go on.
+                latest =
+                        replace(latest, latest.value().next(old, fibers.random().nextLong()), requests);
+            }
             if (latest.value().recentChanges().contains(id)) return CatalogDelta.between(old, next.catalog());
             if (latest.value().catalog().version() - old.version() > CatalogObject.CHANGES_KEPT)
                 throw new CancellationException();
         }
+    }
+
+    /** Returns what the bucket holds afterwards, which may be another's object. */
+    private Stored<CatalogObject> replace(Stored<CatalogObject> old, CatalogObject next, Requests requests) {
+        return remember(
+                switch (requests.write(Keys.CATALOG, fibers.call(next::encode), old.unchanged())) {
+                    case Requests.Outcome.Won won -> new Stored<>(next, won.etag());
+                    case Requests.Outcome.Lost lost -> load(fibers, requests, lost.stored(), current);
+                });
     }
 
     private Stored<CatalogObject> read(Requests requests) {

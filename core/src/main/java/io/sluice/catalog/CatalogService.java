@@ -60,6 +60,14 @@ public interface CatalogService {
      */
     CompletableFuture<Change> update(UnaryOperator<Catalog> change);
 
+    /** The same for a change that a request causes. This default suits a catalog in memory, which has no write in doubt. */
+    default CompletableFuture<Change> update(UnaryOperator<Catalog> change, ChangeTerms terms) {
+        return update(catalog -> {
+            terms.requireInTime();
+            return change.apply(catalog);
+        });
+    }
+
     /** Completes once the deleted shards can never take another write. */
     CompletableFuture<Void> retire(List<ShardId> deleted);
 

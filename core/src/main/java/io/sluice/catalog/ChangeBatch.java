@@ -31,13 +31,15 @@ final class ChangeBatch {
 
     private static final class Change {
         final UnaryOperator<Catalog> function;
+        final ChangeTerms terms;
         final CompletableFuture<CatalogDelta> outcome = new CompletableFuture<>();
 
         @Nullable
         RuntimeException refusal;
 
-        Change(UnaryOperator<Catalog> function) {
+        Change(UnaryOperator<Catalog> function, ChangeTerms terms) {
             this.function = function;
+            this.terms = terms;
         }
     }
 
@@ -46,7 +48,11 @@ final class ChangeBatch {
     }
 
     CompletableFuture<CatalogDelta> add(UnaryOperator<Catalog> function) {
-        changes.add(new Change(function));
+        return add(function, ChangeTerms.NONE);
+    }
+
+    CompletableFuture<CatalogDelta> add(UnaryOperator<Catalog> function, ChangeTerms terms) {
+        changes.add(new Change(function, terms));
         return changes.getLast().outcome;
     }
 
@@ -65,6 +71,20 @@ final class ChangeBatch {
             }
         }
         return catalog;
+    }
+
+    /** Whether the last run's result must be written even if it is no change. */
+    boolean settlesDoubt() {
+        return changes.stream()
+                .anyMatch(change -> change.terms.settlesDoubt()
+                        && (change.refusal == null || ChangeTerms.findsItDone(change.refusal)));
+    }
+
+    /** Whether the last run's result may still be sent. */
+    boolean isInTime() {
+        return changes.stream()
+                .noneMatch(change ->
+                        change.refusal == null && change.terms.deadline().hasPassed());
     }
 
     /** A refusal may rest on an earlier change of the batch, so it holds only once that is stored. */

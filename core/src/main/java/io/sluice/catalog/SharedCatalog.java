@@ -216,14 +216,19 @@ public final class SharedCatalog implements CatalogService {
 
     @Override
     public CompletableFuture<Change> update(UnaryOperator<Catalog> change) {
-        return offFiber(() -> apply(change));
+        return update(change, ChangeTerms.NONE);
+    }
+
+    @Override
+    public CompletableFuture<Change> update(UnaryOperator<Catalog> change, ChangeTerms terms) {
+        return offFiber(() -> apply(change, terms));
     }
 
     @Override
     public CompletableFuture<Void> retire(List<ShardId> deleted) {
         return offFiber(() -> {
                     retirement.accept(deleted);
-                    return apply(catalog -> catalog.withRetired(deleted));
+                    return apply(catalog -> catalog.withRetired(deleted), ChangeTerms.NONE);
                 })
                 .thenAccept(_ -> {});
     }
@@ -249,8 +254,8 @@ public final class SharedCatalog implements CatalogService {
         }
     }
 
-    private Change apply(UnaryOperator<Catalog> change) {
-        CatalogDelta delta = stored.store(change);
+    private Change apply(UnaryOperator<Catalog> change, ChangeTerms terms) {
+        CatalogDelta delta = stored.store(change, terms);
         if (lastTold == null || !lastTold.isOf(delta)) lastTold = new Telling(delta, fibers.supply(() -> tell(delta)));
         return fibers.await(lastTold.outcome());
     }

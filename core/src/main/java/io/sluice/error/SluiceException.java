@@ -2,6 +2,7 @@ package io.sluice.error;
 
 /** An error that a client is told about, with OpenSearch's HTTP status and error type. It crosses nodes intact. */
 public class SluiceException extends RuntimeException {
+    public static final String AFTER_SAVING = "saved_write_exception";
     public static final String INDEX_NOT_FOUND = "index_not_found_exception";
 
     private final int status;
@@ -30,6 +31,17 @@ public class SluiceException extends RuntimeException {
     /** A mapping, or a document that does not fit one. */
     public static SluiceException mapping(String reason) {
         return new SluiceException(400, "mapper_parsing_exception", reason);
+    }
+
+    /** For a write that was not saved, but may have left an index or a field behind, which a 4xx would deny. */
+    public static SluiceException unfinishedWrite(String why) {
+        return new SluiceException(
+                503, "unavailable_shards_exception", "the write was not saved, and is unfinished: " + why);
+    }
+
+    /** For a failure that follows a saved write. It is no 503, which clients send again by themselves, so that a script would run twice. */
+    public static SluiceException afterSaving(String reason) {
+        return new SluiceException(500, AFTER_SAVING, reason);
     }
 
     public static SluiceException indexNotFound(String index) {

@@ -5,6 +5,7 @@ import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
@@ -143,7 +144,7 @@ public final class Branches {
             if (catalog.byUuid(source.uuid()) == null) throw SluiceException.indexNotFound(source.name());
             return catalog;
         };
-        return jobs.run(job, start, () -> {
+        return jobs.run(job, start, ChangeTerms.NONE, () -> {
             Past past = find.apply(job);
             IndexMetadata index = past.source().copy(target.name(), target.uuid(), now);
             UnaryOperator<Catalog> add = fibers.call(() -> target.adding().apply(index));

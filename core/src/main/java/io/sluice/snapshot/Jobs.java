@@ -4,6 +4,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.error.SluiceException;
@@ -58,14 +59,19 @@ final class Jobs {
     /**
      * Enters a job into the catalog along with a change, does it, and stores the change that it returns if the job is still
      * listed by then. If any of that throws, the job is given up.
+     *
+     * @param terms of the first change. A job that has begun in time may take longer.
      */
-    CatalogService.Change run(Holds.Job job, UnaryOperator<Catalog> start, Supplier<UnaryOperator<Catalog>> work) {
+    CatalogService.Change run(
+            Holds.Job job, UnaryOperator<Catalog> start, ChangeTerms terms, Supplier<UnaryOperator<Catalog>> work) {
         running.put(job.id(), fibers.millis());
         try {
-            fibers.await(catalogs.update(catalog -> {
-                Catalog started = start.apply(catalog);
-                return started.with(started.holds().with(job));
-            }));
+            fibers.await(catalogs.update(
+                    catalog -> {
+                        Catalog started = start.apply(catalog);
+                        return started.with(started.holds().with(job));
+                    },
+                    terms));
             UnaryOperator<Catalog> finish = work.get();
             long now = fibers.wallMillis();
             return fibers.await(catalogs.update(catalog -> {

@@ -10,6 +10,7 @@ import io.sluice.blob.Requests;
 import io.sluice.blob.StoreHealth;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.GlobalState;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
@@ -64,11 +65,22 @@ public final class Snapshots {
         this.jobs = new Jobs(fibers, catalogs, transport, cluster.localNode());
     }
 
-    /** Takes a snapshot of the indices that the function chooses. It has every write acknowledged before this call. */
+    /** As below, where no client has asked for it. */
     public Taking take(
             String name, Function<Catalog, List<IndexMetadata>> choice, String metadata, boolean withGlobalState) {
+        return take(name, choice, metadata, withGlobalState, ChangeTerms.NONE);
+    }
+
+    /** Takes a snapshot of the indices that the function chooses. It has every write acknowledged before this call. */
+    public Taking take(
+            String name,
+            Function<Catalog, List<IndexMetadata>> choice,
+            String metadata,
+            boolean withGlobalState,
+            ChangeTerms terms) {
         CompletableFuture<Void> listed = new CompletableFuture<>();
-        CompletableFuture<SnapshotEntry> ended = offFiber(() -> take(name, choice, metadata, withGlobalState, listed));
+        CompletableFuture<SnapshotEntry> ended =
+                offFiber(() -> take(name, choice, metadata, withGlobalState, terms, listed));
         return new Taking(
                 listed.applyToEitherAsync(ended.thenAccept(_ -> {}), Function.identity(), fibers::offload), ended);
     }
@@ -78,6 +90,7 @@ public final class Snapshots {
             Function<Catalog, List<IndexMetadata>> choice,
             String metadata,
             boolean withGlobalState,
+            ChangeTerms terms,
             CompletableFuture<Void> listed) {
         Holds.Job job = jobs.newJob(List.of());
         long now = fibers.wallMillis();
@@ -104,7 +117,7 @@ public final class Snapshots {
         };
         RuntimeException failure = missing(name);
         try {
-            jobs.run(job, start, () -> {
+            jobs.run(job, start, terms, () -> {
                 listed.complete(null);
                 store(job, indices, withGlobalState);
                 return UnaryOperator.identity();
@@ -179,7 +192,7 @@ public final class Snapshots {
      * @param add adds them to a catalog, or throws if it cannot take them
      */
     public CompletableFuture<CatalogService.Change> restore(
-            SnapshotEntry from, List<Restored> indices, UnaryOperator<Catalog> add) {
+            SnapshotEntry from, List<Restored> indices, UnaryOperator<Catalog> add, ChangeTerms terms) {
         UnaryOperator<Catalog> checked = catalog -> {
             if (!catalog.holds().lists(from.uuid())) throw missing(from.name());
             return add.apply(catalog);
@@ -192,7 +205,7 @@ public final class Snapshots {
                 var _ = checked.apply(catalog);
                 return catalog;
             };
-            return jobs.run(job, trial, () -> {
+            return jobs.run(job, trial, terms, () -> {
                 Restoration restoration = new Restoration(fibers, requestsFor(job));
                 List<Holds.Loan> loans = indices.stream()
                         .map(restored -> restoration.prepare(

@@ -75,7 +75,8 @@ final class BareNode implements LocalCopies, Closeable {
                 new SearchService(this, node, node, catalog, schemas, new SimpleMeterRegistry(), memory);
         parts.push(searches::close);
         IndexResolver resolver = new IndexResolver(catalog);
-        DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, resolver::forWrite, schemas);
+        DocumentEndpoints documents =
+                new DocumentEndpoints(writes, resolver, (name, _) -> resolver.forWrite(name), schemas);
         for (Route route : documents.routes()) routes.put(route.name(), route);
         for (Route route : new SearchEndpoints(searches, resolver, documents::source).routes())
             routes.put(route.name(), route);

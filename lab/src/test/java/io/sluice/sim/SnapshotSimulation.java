@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.blob.BlobStore;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SnapshotEntry;
@@ -181,7 +182,10 @@ final class SnapshotSimulation implements SimBucket.Observer {
                             .get(entry.name())
                             .getOrDefault(source.metadata().uuid(), Set.of())));
             return run.snapshots.restore(
-                    entry, List.of(new Snapshots.Restored(source, index)), catalog -> catalog.with(index));
+                    entry,
+                    List.of(new Snapshots.Restored(source, index)),
+                    catalog -> catalog.with(index),
+                    ChangeTerms.NONE);
         });
     }
 

@@ -1,5 +1,7 @@
 package io.sluice.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.check.history.Event;
@@ -32,6 +34,7 @@ import java.util.stream.Stream;
 final class WriteSimulation {
     private static final long FAULT_MILLIS = 40_000;
     private static final long RECOVERY_MILLIS = 90_000;
+    private static final long LATEST_EFFECT_MILLIS = 32_000;
 
     private final World world;
     private final SimThreads threads = new SimThreads();
@@ -73,11 +76,59 @@ final class WriteSimulation {
             recover();
             return Judge.judge(record.finish(), new Limits(0, 0));
         } finally {
-            record.finish();
-            world.end();
-            threads.release();
-            for (LuceneNode node : nodes) node.close();
+            end();
         }
+    }
+
+    /**
+     * A schedule in which faults hold up {@link LateRequests}. What another node reads once their time is over must stand, whatever their own node
+     * does when it wakes. Returns whether the bulk was cut short.
+     */
+    boolean runLateRequests() throws IOException {
+        try {
+            start();
+            LuceneNode asked = world.pick(nodes);
+            LuceneNode other = world.pick(
+                    nodes.stream().filter(node -> !node.equals(asked)).toList());
+            LateRequests requests = new LateRequests(world);
+            requests.sendTo(asked.run());
+            holdUp(asked, other, world.now() + LATEST_EFFECT_MILLIS);
+            asked.fibers().pause(RECOVERY_MILLIS, false);
+            nemesis.heal();
+            String catalog = requests.confirmCatalog(other::run);
+            nodes.forEach(node -> node.storeFaults().addedMillis = 0);
+            List<Boolean> saved = requests.readItems(other::run);
+            world.runFor(RECOVERY_MILLIS + LATEST_EFFECT_MILLIS);
+            assertThat(requests.readItems(other::run))
+                    .as("the items that are saved")
+                    .isEqualTo(saved);
+            assertThat(requests.confirmCatalog(other::run)).isEqualTo(catalog);
+            return requests.checkAnswers(saved);
+        } finally {
+            end();
+        }
+    }
+
+    /** Besides the usual faults, either the node that was asked stutters, or the store is slow for all but one. */
+    private void holdUp(LuceneNode asked, LuceneNode spared, long until) {
+        nemesis.begin();
+        boolean stutters = world.chance(0.5);
+        long delay = world.random().nextLong(1_500, 9_000);
+        double faultRate = world.pick(List.of(0.0, 0.01));
+        for (LuceneNode node : nodes) node.storeFaults().addedMillis = stutters || node.equals(spared) ? 0 : delay;
+        while (world.now() < until) {
+            boolean ran = asked.fibers().responsive();
+            world.runFor(50);
+            if (stutters && ran) asked.fibers().pause(delay, false);
+            if (world.chance(faultRate)) nemesis.strike();
+        }
+    }
+
+    private void end() throws IOException {
+        record.finish();
+        world.end();
+        threads.release();
+        for (LuceneNode node : nodes) node.close();
     }
 
     /** Differs between runs that differ in anything. */

@@ -39,6 +39,20 @@ final class WriteSimulationTest {
     }
 
     @Test
+    void nothingThatARequestCausesBeginsAfterItsDeadline() {
+        long cutShort = Seeds.of(COUNT / 2)
+                .filter(seed -> {
+                    try {
+                        return new WriteSimulation(seed, directory.resolve("" + seed)).runLateRequests();
+                    } catch (AssertionError | RuntimeException | IOException e) {
+                        throw new AssertionError("replay with -Dsim.count=2 -Dsim.first=" + seed, e);
+                    }
+                })
+                .count();
+        assertThat(cutShort).as("bulks that were cut short").isPositive();
+    }
+
+    @Test
     void aSeedReplaysExactly() throws IOException {
         assertThat(steps(Seeds.FIRST, "first"))
                 .isEqualTo(steps(Seeds.FIRST, "again"))

@@ -1,8 +1,13 @@
 package io.sluice.rest;
 
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.error.SluiceException;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
+import io.sluice.runtime.Moment;
 import io.sluice.write.route.Age;
+import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -14,10 +19,18 @@ public final class Arrival {
 
     private static final long USUAL_TICK_MILLIS = 4;
 
+    /** A script may send a change and not wait for the answer. */
+    private static final long UNAWAITED_MILLIS = 1_000;
+
     private final long readNanos = System.nanoTime();
     private final LongSupplier stoodMillis;
     private final LongSupplier silentMillis;
     private final BooleanSupplier clientLeft;
+
+    /** Since its last byte reached this machine, at most. */
+    private volatile LongSupplier spentMillis = this::sinceReadMillis;
+
+    private volatile boolean repeatable = true;
 
     /**
      * For a request whose headers have just been read.
@@ -35,9 +48,44 @@ public final class Arrival {
         return new Arrival(() -> 0, () -> 0, () -> false);
     }
 
+    /** Its last byte has been read. Its time runs from then, since a large body may take minutes to come. */
+    void onWhole() {
+        Moment read = Moment.now(Clock.SYSTEM);
+        long silent = silentMillis.getAsLong();
+        // A closed socket no longer tells.
+        long waited = Math.max(stoodMillis(), silent < 0 && clientLeft.getAsBoolean() ? sinceReadMillis() : silent);
+        spentMillis = () -> waited + read.ageMillis();
+    }
+
+    /** The same instant, whenever it is asked for. */
+    public Deadline deadline() {
+        return () -> WriteRouter.MAX_WAIT.toMillis() - spentMillis.getAsLong();
+    }
+
+    /** An earlier one, for a change that is dropped once its client has left or has been told of a timeout. A negative timeout is none. */
+    public Deadline deadlineWhileAwaited(Duration timeout) {
+        long limit = (timeout.isNegative() || timeout.compareTo(WriteRouter.MAX_WAIT) > 0
+                        ? WriteRouter.MAX_WAIT
+                        : timeout)
+                .toMillis();
+        return () -> {
+            long spent = spentMillis.getAsLong();
+            return spent > UNAWAITED_MILLIS && clientLeft.getAsBoolean() ? 0 : limit - spent;
+        };
+    }
+
     /** At most how long its network thread has stood still since the request came. */
     public long stoodMillis() {
         return stoodMillis.getAsLong();
+    }
+
+    /** If its node stops under it, it must get no status that clients retry by themselves. */
+    public void forbidRepeating() {
+        repeatable = false;
+    }
+
+    boolean isRepeatable() {
+        return repeatable;
     }
 
     /** Since its headers were read, or since the whole of it lay in the socket if that was earlier. */
@@ -50,12 +98,25 @@ public final class Arrival {
     }
 
     public ClusterAdmin.Origin asOrigin() {
+        return this::isSurelyAwaited;
+    }
+
+    public boolean isSurelyAwaited() {
         // A node that has stood still may not have seen the client leave.
-        return () -> !clientLeft.getAsBoolean() && stoodMillis() == 0;
+        return !clientLeft.getAsBoolean() && stoodMillis() == 0;
     }
 
     private long sinceReadMillis() {
         return Duration.ofNanos(System.nanoTime() - readNanos).toMillis();
+    }
+
+    /** Throws a 503 once its deadline has passed. Call it just before the request starts a job. */
+    public void requireInTime() {
+        if (deadline().hasPassed())
+            throw new SluiceException(
+                    503,
+                    ChangeTerms.TIMED_OUT,
+                    "the request's time ran out before its job could start. It was not carried out.");
     }
 
     /** Throws a 503 if it may have stood for longer. Call it before the request changes anything. */

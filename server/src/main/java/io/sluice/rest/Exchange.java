@@ -74,7 +74,7 @@ final class Exchange {
     private final Arrival arrival;
     private Stage stage = Stage.AUTHENTICATING;
     private String routeName = "none";
-    private boolean unrepeatable;
+
     private Presentation presentation = Presentation.PLAIN;
     private @Nullable RequestBody body;
     private boolean awaitsContinue;
@@ -135,7 +135,7 @@ final class Exchange {
             Router.Found found = checks.route(services.router());
             Route route = found.route();
             routeName = route.name();
-            unrepeatable = route.unrepeatable();
+            if (route.unrepeatable()) arrival.forbidRepeating();
             RequestChecks.requireRole(route, user);
             checks.checkParameters(route, head);
             head.params().putAll(found.variables());
@@ -208,6 +208,7 @@ final class Exchange {
     private void onEnd(Route route, RestRequest head, RequestBody incoming) {
         if (stage != Stage.READING) return;
         leaveReading(Stage.RUNNING);
+        if (route.role() != Role.READ) arrival.onWhole();
         services.running().add(this);
         try {
             if (incoming.needsWorker()) services.workers().execute(() -> run(route, head, incoming));
@@ -222,7 +223,7 @@ final class Exchange {
         try {
             RestRequest request = checks.withBody(route, head, incoming.decode());
             memory.arrived();
-            // Writes count the wait for each batch, and answer item by item.
+            // Writes are refused item by item.
             if (route.role() == Role.ADMIN && !http.method().equals(HttpMethod.GET))
                 arrival.requireWithin(WriteRouter.MAX_WAIT);
             if (route.role() != Role.WRITE)
@@ -261,7 +262,7 @@ final class Exchange {
     /** Its connection is about to be closed, and a client can do more with an answer than with a reset. Any thread may call it. */
     void giveUp() {
         context.runOnContext(_ -> refuse(new SluiceException(
-                unrepeatable ? 500 : 503,
+                arrival.isRepeatable() ? 503 : 500,
                 "node_closed_exception",
                 "this node is stopping and could not finish the request, which may or may not have taken effect")));
     }

@@ -71,7 +71,8 @@ final class Stage implements Closeable {
                     new SearchService(shard, alone, alone, catalog, schemas, new SimpleMeterRegistry(), memory);
             parts.push(searches::close);
             IndexResolver resolver = new IndexResolver(catalog);
-            DocumentEndpoints documents = new DocumentEndpoints(writes, resolver, resolver::forWrite, schemas);
+            DocumentEndpoints documents =
+                    new DocumentEndpoints(writes, resolver, (name, _) -> resolver.forWrite(name), schemas);
             offer(documents.routes());
             offer(new SearchEndpoints(searches, resolver, documents::source).routes());
         } catch (IOException | RuntimeException e) {

@@ -9,6 +9,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
+import io.sluice.runtime.Deadline;
 import io.sluice.sim.SimBucket;
 import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimStore;
@@ -24,6 +25,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BucketCatalogTest {
     private static final int NODES = 3;
@@ -263,6 +267,42 @@ final class BucketCatalogTest {
         fibers.start(() -> catalog.update(append(later)));
         world.runFor(1_000);
         assertThat(read(world, objects).deleted()).containsExactly(later);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aChangeIsDroppedAtItsDeadlineAndThoseBesideItGoOn(boolean readsFail) {
+        World world = new World(1);
+        SharedCatalog catalog = share(world, "a", List.of());
+        faults.unwritable = key -> key.equals(Keys.CATALOG) && world.now() < 8_000;
+        if (readsFail) faults.cutOffUntil = 8_000;
+
+        var hasty = catalog.update(create("hasty"), ChangeTerms.asked(() -> 4_000 - world.now()));
+        var patient = catalog.update(create("patient"), ChangeTerms.asked(() -> 30_000 - world.now()));
+        world.runFor(30_000);
+
+        assertThat(patient).isCompleted();
+        assertThat(read(world, objects).indices()).containsOnlyKeys("patient");
+        assertThatThrownBy(hasty::join).hasMessageContaining("was not saved");
+    }
+
+    /** A PUT that is still on its way names the object's tag, and lands unless that has changed. */
+    @ParameterizedTest
+    @CsvSource({"200, true", "404, true", "403, false"})
+    void anAnswerThatThingsAreAsAskedRulesOutAnyPutInDoubt(int status, boolean isWritten) {
+        World world = new World(1);
+        SharedCatalog catalog = share(world, "a", List.of());
+        String tag = objects.objects().get(Keys.CATALOG).etag();
+
+        var answer = catalog.update(
+                same -> {
+                    if (status != 200) throw new SluiceException(status, "refused", "no");
+                    return same;
+                },
+                ChangeTerms.asked(Deadline.NONE));
+        world.runUntil(answer::isDone, 5_000);
+
+        assertThat(!objects.objects().get(Keys.CATALOG).etag().equals(tag)).isEqualTo(isWritten);
     }
 
     @Test

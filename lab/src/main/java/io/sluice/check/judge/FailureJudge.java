@@ -2,6 +2,7 @@ package io.sluice.check.judge;
 
 import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.ServerError;
+import io.sluice.error.SluiceException;
 import java.util.List;
 import java.util.Set;
 
@@ -23,9 +24,9 @@ record FailureJudge(Verdict verdict) {
             "alias_changed_exception",
             NODE_NOT_CONNECTED,
             "node_closed_exception");
-    private static final List<String> FATES_OF_A_WRITE = List.of("was not saved", "may have been saved", "was saved");
+    private static final List<String> FATES_OF_A_WRITE = List.of("was not saved", "may have been saved");
 
-    /** No other 4xx is right, such as that the index does not exist, and no 500 is. */
+    /** No other 4xx is right, such as that the index does not exist, and no 500 but that for a saved write. */
     void judge(Call call) {
         verdict.check(Rule.DOCUMENTED_STATUS, isDocumented(call), call);
     }
@@ -48,6 +49,7 @@ record FailureJudge(Verdict verdict) {
     private static boolean isDocumented(Call call) {
         return call.status() <= 0
                 || call.status() == 429
+                || (call.status() == 500 && call.error().startsWith(SluiceException.AFTER_SAVING))
                 || (call.status() == 503 && TYPES_OF_503.contains(call.error().split(":", 2)[0]));
     }
 }

@@ -17,6 +17,7 @@ import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.security.Role;
 import io.sluice.write.route.Age;
+import io.sluice.write.route.Hold;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.List;
@@ -82,7 +83,9 @@ public final class ByQueryEndpoints {
         long startMillis = System.currentTimeMillis();
         double rate = JobTasks.rate(request);
         boolean waits = request.flag("wait_for_completion", true);
-        Duration timeout = request.duration("timeout", WriteRouter.MAX_WAIT);
+        Hold hold = new Hold(
+                request.duration("timeout", WriteRouter.MAX_WAIT),
+                request.arrival().deadline());
         // A node that was paused or cut off may not have heard that an alias has moved.
         QueryOrder order =
                 new OrderParser(request, JobMeans.await(means.resolver().latest()), startMillis).parse(verb);
@@ -93,8 +96,7 @@ public final class ByQueryEndpoints {
         boolean isShort = waits
                 && needed <= Math.min(QueryJob.FEW_MATCHES, order.maxDocs())
                 && (rate == JobRecord.Wishes.UNLIMITED || needed <= order.batchSize());
-        ObjectNode result =
-                isShort ? new ShortJob(means, order, timeout).run(choice.sources(), choice.listing()) : null;
+        ObjectNode result = isShort ? new ShortJob(means, order, hold).run(choice.sources(), choice.listing()) : null;
         if (result != null) return JobAnswers.toClient(verb, result);
         try {
             return answerByJob(order, choice.sources(), isShort ? null : choice.listing(), request);
@@ -112,6 +114,7 @@ public final class ByQueryEndpoints {
         order.writeTo(stored);
         JobProgress none = new JobProgress();
         none.total = begun == null ? 0 : begun.total();
+        request.arrival().requireInTime();
         JobService.Started job = jobs.start(
                 verb.action,
                 order.description(),

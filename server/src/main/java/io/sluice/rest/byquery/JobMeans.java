@@ -10,6 +10,7 @@ import io.sluice.memory.MemoryBudget;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.Survivors;
+import io.sluice.runtime.Deadline;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.route.WriteRouter;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** What a job has from its node. */
 public record JobMeans(
         WriteRouter router, IndexResolver resolver, IndexCreator creator, Schemas schemas, MemoryBudget memory) {
+    /** For a job that must end with its request. */
+    JobMeans until(Deadline deadline) {
+        return new JobMeans(router, resolver, (name, _) -> creator.createForWrite(name, deadline), schemas, memory);
+    }
+
     /** Null if it has been deleted. */
     @Nullable
     IndexMetadata indexOf(ShardId shard) {

@@ -11,9 +11,9 @@ import io.sluice.write.JobCounts;
 import io.sluice.write.MatchPage;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.Addressing;
+import io.sluice.write.route.Hold;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,18 +25,18 @@ import org.jspecify.annotations.Nullable;
  * in the bucket and in its shards' tallies would cost more than its work.
  */
 final class ShortJob {
-    /** For how long it waits out a primary that is overloaded. */
-    private static final int MAX_REFUSED_SECONDS = 90;
+    /** Between tries at a primary that is overloaded. */
+    private static final long PAUSE_MILLIS = 1_000;
 
     private final JobMeans means;
     private final QueryOrder order;
-    private final Duration timeout;
+    private final Hold hold;
     private final JobProgress progress = new JobProgress();
 
-    ShortJob(JobMeans means, QueryOrder order, Duration timeout) {
-        this.means = means;
+    ShortJob(JobMeans means, QueryOrder order, Hold hold) {
+        this.means = means.until(hold.deadline());
         this.order = order;
-        this.timeout = timeout;
+        this.hold = hold;
     }
 
     /** Null, with nothing written, if the documents are too large to take at once. */
@@ -59,6 +59,7 @@ final class ShortJob {
                 if (e.status() == 429 || e.status() == 413 || e.type().equals(MatchPage.LOST)) return null;
                 throw e;
             }
+            if (!round.writes().isEmpty()) hold.requireTimeLeft();
             progress.done = matches.size();
             progress.unwritten = round.unwritten();
             try {
@@ -78,16 +79,15 @@ final class ShortJob {
         for (int waited = 0; !left.isEmpty(); waited++) {
             if (waited > 0) {
                 progress.retries++;
-                JobRun.sleep(1_000);
+                JobRun.sleep(PAUSE_MILLIS);
             }
-            List<Outcome> outcomes = JobMeans.await(
-                            means.router().execute(left, views, WriteRouter.Refresh.NO, timeout))
+            List<Outcome> outcomes = JobMeans.await(means.router().execute(left, views, WriteRouter.Refresh.NO, hold))
                     .outcomes();
             List<Item> refused = new ArrayList<>();
+            boolean mayTryAgain = hold.deadline().leftMillis() > 2 * PAUSE_MILLIS;
             for (int i = 0; i < left.size(); i++) {
                 Outcome outcome = outcomes.get(i);
-                if (outcome.isRefusal() && !WriteRouter.isMisdirected(outcome) && waited < MAX_REFUSED_SECONDS)
-                    refused.add(left.get(i));
+                if (outcome.isRefusal() && !WriteRouter.isMisdirected(outcome) && mayTryAgain) refused.add(left.get(i));
                 else count(left.get(i), outcome);
             }
             left = refused;

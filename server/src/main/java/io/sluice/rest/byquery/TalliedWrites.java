@@ -6,6 +6,7 @@ import io.sluice.id.ShardId;
 import io.sluice.job.JobRun;
 import io.sluice.rest.byquery.Treatment.PlacedWrite;
 import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Moment;
 import io.sluice.write.JobCounts;
 import io.sluice.write.JobTally;
@@ -141,11 +142,11 @@ final class TalliedWrites {
     private @Nullable SluiceException exchange(
             Map<ShardId, List<ShardRequest.Writes>> steps, Map<ShardId, JobCounts> counts) {
         // Their time runs from before the lease is checked, or a pause here could outlast a closed tally.
-        Moment checked = Moment.now(Clock.SYSTEM);
+        Deadline deadline = Deadline.after(Moment.now(Clock.SYSTEM), WriteRouter.MAX_WAIT);
         run.requireLease();
         SluiceException refusal = null;
         for (var shard : means.router()
-                .advance(steps, new Hold(WriteRouter.MAX_WAIT, checked::ageMillis))
+                .advance(steps, new Hold(WriteRouter.MAX_WAIT, deadline))
                 .entrySet()) {
             for (CompletableFuture<ShardReply> pending : shard.getValue()) {
                 try {

@@ -68,7 +68,7 @@ final class Dispatcher {
             hold.requireTimeLeft();
             FirstWrites first = new FirstWrites(name, own);
             firsts.add(first);
-            return first.create(creator, resolver.cached(), memory);
+            return first.create(creator, resolver.cached(), hold.deadline(), memory);
         })));
         return send(writes, targets, items -> router.execute(items, refresh, hold, memory), MAX_REDIRECTS)
                 .whenComplete((_, _) -> firsts.forEach(FirstWrites::amend));
@@ -141,7 +141,7 @@ final class Dispatcher {
 
     CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
         Function<List<Item>, CompletableFuture<WriteRouter.Results>> read =
-                items -> router.execute(items, Refresh.NO, new Hold(WriteRouter.MAX_WAIT), memory);
+                items -> router.execute(items, Refresh.NO, Hold.FOR_READS, memory);
         return get(
                 gets,
                 resolver.forOneRequest()::single,

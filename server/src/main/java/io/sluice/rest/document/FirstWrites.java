@@ -6,6 +6,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexTarget;
+import io.sluice.runtime.Deadline;
 import io.sluice.write.Outcome;
 import io.sluice.write.primary.EmptyIndex;
 import java.util.ArrayList;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** One request's writes to an index that does not exist. A 4xx says that nothing was changed, so it creates no index. */
 record FirstWrites(String name, List<WriteRequest> writes) {
     /** Creates the index if it would take one of the writes. If not, each gets the answer that it would have given. */
-    CompletableFuture<IndexTarget> create(IndexCreator creator, Catalog catalog, MemoryClaim memory) {
+    CompletableFuture<IndexTarget> create(
+            IndexCreator creator, Catalog catalog, Deadline deadline, MemoryClaim memory) {
         List<Outcome> refusals = new ArrayList<>();
         List<WriteRequest> creating =
                 writes.stream().filter(WriteRequest::createsIndex).toList();
@@ -26,7 +28,7 @@ record FirstWrites(String name, List<WriteRequest> writes) {
         EmptyIndex index = new EmptyIndex(schema, memory);
         for (WriteRequest write : creating) {
             Outcome refusal = refusalOf(write, index, schema, catalog);
-            if (refusal == null) return creator.createForWrite(name);
+            if (refusal == null) return creator.createForWrite(name, deadline);
             refusals.add(refusal);
         }
         for (int i = 0; i < refusals.size(); i++) creating.get(i).outcome = refusals.get(i);
@@ -49,11 +51,8 @@ record FirstWrites(String name, List<WriteRequest> writes) {
             if (write.item != null
                     && write.outcome instanceof Outcome.Failed failed
                     && (failed.isRefusal() || failed.cause().status() == 413)) {
-                write.outcome = new Outcome.Failed(new SluiceException(
-                        503,
-                        "unavailable_shards_exception",
-                        "the write was not saved, and is unfinished: [" + name + "] was created, and then "
-                                + failed.cause().reason()));
+                write.outcome = new Outcome.Failed(SluiceException.unfinishedWrite(
+                        "[" + name + "] was created, and then " + failed.cause().reason()));
             }
         }
     }

@@ -132,7 +132,12 @@ final class WriteEndpoints {
         // A write is in the remote log before it is acknowledged, however many copies are active.
         if (!request.param("wait_for_active_shards", "all").equals("all")) request.integer("wait_for_active_shards", 1);
         Token presented = request.token();
-        Hold hold = new Hold(request.duration("timeout", WriteRouter.MAX_WAIT), request.arrival()::stoodMillis);
+        Hold hold = new Hold(
+                request.duration("timeout", WriteRouter.MAX_WAIT),
+                request.arrival().deadline());
+        // It may be saved long before it is answered.
+        if (refresh(request) != Refresh.NO && !writes.stream().allMatch(WriteRequest::isRepeatable))
+            request.arrival().forbidRepeating();
         return dispatcher
                 .write(writes, refresh(request), hold, request.memory())
                 .thenApply(token -> {
@@ -140,13 +145,21 @@ final class WriteEndpoints {
                     try {
                         return answer.apply(presented == null ? null : presented.merge(token));
                     } catch (SluiceException e) {
-                        // A 4xx would say that nothing was applied.
-                        throw new SluiceException(
-                                503,
-                                "unavailable_shards_exception",
-                                "the writes may have been saved, but their answer could not be made: " + e.reason());
+                        throw unanswered(writes, e);
                     }
                 });
+    }
+
+    /** What to say in place of an answer that could not be made. A 4xx would say that nothing was applied. */
+    static SluiceException unanswered(List<WriteRequest> writes, SluiceException cause) {
+        String problem = ", but the answer could not be made: " + cause.reason();
+        long saved = writes.stream().filter(WriteRequest::wasSaved).count();
+        if (saved == 0)
+            return new SluiceException(503, "unavailable_shards_exception", "the writes may have been saved" + problem);
+        return SluiceException.afterSaving((saved == writes.size()
+                        ? "every write was saved"
+                        : "at least " + saved + " of " + writes.size() + " writes were saved")
+                + problem);
     }
 
     private static WriteRequest fromUrl(Verb verb, RestRequest request, @Nullable SourceFilter filter) {

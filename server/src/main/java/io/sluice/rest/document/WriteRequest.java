@@ -62,6 +62,7 @@ final class WriteRequest extends DocumentRequest {
     private @Nullable Long ifSeqNo;
     private @Nullable Long ifPrimaryTerm;
     private boolean requireAlias;
+    private boolean hasGeneratedId;
 
     WriteRequest(Verb verb, MemoryClaim memory) {
         this.memory = memory;
@@ -149,6 +150,7 @@ final class WriteRequest extends DocumentRequest {
         if (version != null || ifSeqNo != null)
             throw SluiceException.invalid("an id must be provided if version type or value are set");
         condition = WriteCondition.ABSENT;
+        hasGeneratedId = true;
         return GeneratedIds.next();
     }
 
@@ -192,6 +194,17 @@ final class WriteRequest extends DocumentRequest {
             throw SluiceException.invalid("compare and write operations can not be used with upsert");
         }
         return new WriteCondition(WriteCondition.Kind.SEQ_NO, ifSeqNo, ifPrimaryTerm);
+    }
+
+    boolean wasSaved() {
+        return outcome instanceof Outcome.Written
+                || (outcome instanceof Outcome.Failed failed
+                        && failed.cause().type().equals(SluiceException.AFTER_SAVING));
+    }
+
+    /** Whether sending it a second time leaves the same documents. */
+    boolean isRepeatable() {
+        return !hasGeneratedId && !(action instanceof Operation.Scripted);
     }
 
     /** A delete does so only to leave the marker of an external version. */
@@ -248,18 +261,6 @@ final class WriteRequest extends DocumentRequest {
     @Nullable
     SluiceException error() {
         return switch (Objects.requireNonNull(outcome)) {
-            case Outcome.Written written
-            when written.source() == null
-                    && action instanceof Operation.Change change
-                    && change.returnSource()
-                    && written.result() != Outcome.Result.DELETED
-                    && !written.revision().equals(Revision.NONE) ->
-                new SluiceException(
-                        503,
-                        "unavailable_shards_exception",
-                        "the update of [" + id
-                                + "] was saved, but the source that it made cannot be shown: the node had to"
-                                + " retry, and the document has changed again since");
             case Outcome.Written _, Outcome.Found _ -> null;
             case Outcome.Missing _ ->
                 new SluiceException(404, "document_missing_exception", "[" + id + "]: document missing");
@@ -268,7 +269,10 @@ final class WriteRequest extends DocumentRequest {
         };
     }
 
-    /** Writes the fields of an answer that is no error, and returns its status. */
+    /**
+     * Writes the fields of an answer that is no error, and returns its status. An update has no source to show if it was retried and
+     * its document had changed again by then, since a receipt holds none.
+     */
     int writeFields(JsonGenerator out, boolean forcedRefresh) throws IOException {
         Outcome.Written written = (Outcome.Written) Objects.requireNonNull(outcome);
         Revision revision = written.revision();

@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
@@ -10,6 +11,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.mapping.CostlyRefusalException;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.message.Addressing;
 import java.io.IOException;
@@ -154,25 +156,28 @@ final class Mappings {
      * after the first of them that is unsettled, since the first type wins.
      */
     CompletableFuture<Extended> extend(
-            Map<Integer, Mappings.Need> needs, Dependents dependents, Addressing addressing) {
+            Map<Integer, Mappings.Need> needs, Dependents dependents, Addressing addressing, Deadline deadline) {
         Extended outcome =
                 new Extended(ConcurrentHashMap.newKeySet(), new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
-        return catalog.update(current -> {
-                    outcome.added().clear();
-                    outcome.refused().clear();
-                    outcome.unexpected().clear();
-                    IndexMetadata index = current.byUuid(indexUuid);
-                    if (index == null) return current;
-                    SluiceException forbidden = addressing.refusalBy(current, indexUuid);
-                    if (forbidden != null) {
-                        needs.keySet().forEach(position -> outcome.refused().put(position, forbidden));
-                        return current;
-                    }
-                    Schema schema = extend(schemas.of(index), needs, dependents, outcome);
-                    if (outcome.added().isEmpty()) return current;
-                    return new PassedMappings(schemas)
-                            .guessed(current, current.with(index.withMappings(schema.mappings())), indexUuid);
-                })
+        return catalog.update(
+                        current -> {
+                            outcome.added().clear();
+                            outcome.refused().clear();
+                            outcome.unexpected().clear();
+                            IndexMetadata index = current.byUuid(indexUuid);
+                            if (index == null) return current;
+                            SluiceException forbidden = addressing.refusalBy(current, indexUuid);
+                            if (forbidden != null) {
+                                needs.keySet()
+                                        .forEach(position -> outcome.refused().put(position, forbidden));
+                                return current;
+                            }
+                            Schema schema = extend(schemas.of(index), needs, dependents, outcome);
+                            if (outcome.added().isEmpty()) return current;
+                            return new PassedMappings(schemas)
+                                    .guessed(current, current.with(index.withMappings(schema.mappings())), indexUuid);
+                        },
+                        ChangeTerms.onTheWay(deadline))
                 .thenApply(_ -> outcome);
     }
 

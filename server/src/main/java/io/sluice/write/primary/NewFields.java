@@ -5,6 +5,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -53,7 +54,7 @@ final class NewFields implements Mappings.Dependents {
     }
 
     /** Stores the fields, or if there are none, reads a newer catalog. It fails with a 429 only if it has stored nothing. */
-    CompletableFuture<Void> learn(Map<Integer, Mappings.Need> needs, Addressing addressing) {
+    CompletableFuture<Void> learn(Map<Integer, Mappings.Need> needs, Addressing addressing, Deadline deadline) {
         if (rounds++ == MAX_ROUNDS) {
             return CompletableFuture.failedFuture(
                     SluiceException.rejected("the index's mapping keeps changing, or the index is being deleted"));
@@ -67,10 +68,10 @@ final class NewFields implements Mappings.Dependents {
                     });
         }
         return scheduler
-                .orTimeout(mappings.extend(needs, this, addressing), TIMEOUT_MILLIS)
+                .orTimeout(mappings.extend(needs, this, addressing, deadline), TIMEOUT_MILLIS)
                 .exceptionally(failure -> {
                     if (Failures.unwrap(failure) instanceof SluiceException known) throw known;
-                    throw unfinished("the blob store has not confirmed its new fields");
+                    throw SluiceException.unfinishedWrite("the blob store has not confirmed its new fields");
                 })
                 .thenAccept(outcome -> {
                     added.addAll(outcome.added());
@@ -135,15 +136,16 @@ final class NewFields implements Mappings.Dependents {
                 List<Outcome> outcomes = new ArrayList<>(done.outcomes());
                 for (int position : added) {
                     while (outcomes.size() <= position)
-                        outcomes.add(new Outcome.Failed(unfinished("the mapping changed under its batch")));
+                        outcomes.add(new Outcome.Failed(
+                                SluiceException.unfinishedWrite("the mapping changed under its batch")));
                     if (outcomes.get(position) instanceof Outcome.Written) continue;
                     String why = outcomes.get(position) instanceof Outcome.Failed(SluiceException cause)
                             ? cause.reason()
                             : "the document was not as it had expected";
                     outcomes.set(
                             position,
-                            new Outcome.Failed(
-                                    unfinished("its new fields were added to the mapping, and then " + why)));
+                            new Outcome.Failed(SluiceException.unfinishedWrite(
+                                    "its new fields were added to the mapping, and then " + why)));
                 }
                 yield new ShardReply.Done(outcomes, done.maxSeqNo());
             }
@@ -153,10 +155,5 @@ final class NewFields implements Mappings.Dependents {
                     ShardReply.Fed _,
                     ShardReply.Unknown _ -> reply;
         };
-    }
-
-    private static SluiceException unfinished(String why) {
-        return new SluiceException(
-                503, "unavailable_shards_exception", "the write was not saved, and is unfinished: " + why);
     }
 }

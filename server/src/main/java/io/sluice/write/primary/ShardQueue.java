@@ -4,6 +4,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
 import io.sluice.write.Operation;
@@ -173,7 +174,11 @@ final class ShardQueue {
     }
 
     private boolean isGivenUp(WriteEnvelope envelope) {
-        return scheduler.wallMillis() > envelope.wantedUntilMillis();
+        return deadlineOf(envelope).hasPassed();
+    }
+
+    private Deadline deadlineOf(WriteEnvelope envelope) {
+        return () -> envelope.wantedUntilMillis() - scheduler.wallMillis();
     }
 
     private WriteEnvelope older(WriteEnvelope envelope, long sinceMillis) {
@@ -205,7 +210,7 @@ final class ShardQueue {
 
     private CompletableFuture<Turn.Answered> learnAndTryAgain(
             WriteEnvelope envelope, ShardRequest.Writes writes, NewFields fields, Turn.NeedsMapping needed) {
-        return fields.learn(needed.additions(), writes.addressing())
+        return fields.learn(needed.additions(), writes.addressing(), deadlineOf(envelope))
                 .thenCompose(_ -> tryAgain(envelope, writes, fields));
     }
 

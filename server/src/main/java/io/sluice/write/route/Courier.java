@@ -205,7 +205,7 @@ final class Courier implements AutoCloseable {
                     .list(
                             contents,
                             (attempt, out) -> attempt.envelope()
-                                    .wantedUntil(postmark + attempt.delivery().remainingMillis())
+                                    .wantedUntil(postmark + attempt.delivery().wantedMillis())
                                     .writeTo(out))
                     .fixedLong(postmark)
                     .toBytes();

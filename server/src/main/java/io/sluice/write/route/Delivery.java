@@ -3,6 +3,7 @@ package io.sluice.write.route;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
@@ -32,8 +33,8 @@ final class Delivery {
     /** Another try helps if a message was held up on the wire, and not if a new primary cannot date what it inherited. */
     private static final int MAX_DOUBTFUL_CHOICES = 5;
 
-    static final String STOOD_STILL =
-            "this node has stood still, and the write may have been waiting for it since then";
+    static final String OUT_OF_TIME = "the request's " + WriteRouter.MAX_WAIT.toSeconds()
+            + " s were over before this part of it could begin. Its earlier steps took that long, or this node has stood still";
 
     static final String ENDED_NODES = " each went away while they had it, so it is sent to no other";
 
@@ -63,19 +64,19 @@ final class Delivery {
      *
      * @param hold for a primary to appear, while it is certain that nothing was applied
      * @param limit for anything
+     * @param deadline for an attempt to be sent, and begun by its primary. Its answer is still awaited afterwards.
      */
-    record Patience(Clock clock, long startMillis, Duration hold, Duration limit) {
-        static Patience from(Clock clock, Duration hold, Duration limit) {
-            return new Patience(
-                    clock, clock.millis(), hold.isNegative() || hold.compareTo(limit) > 0 ? limit : hold, limit);
+    record Patience(Clock clock, long startMillis, Duration hold, Duration limit, Deadline deadline) {
+        Patience {
+            if (hold.isNegative() || hold.compareTo(limit) > 0) hold = limit;
         }
 
-        /** Time that is spent already takes from the limit, and not from a shorter hold. */
+        static Patience from(Clock clock, Duration hold, Duration limit) {
+            return new Patience(clock, clock.millis(), hold, limit, Deadline.NONE);
+        }
+
         static Patience of(Clock clock, Hold hold) {
-            long spentMillis = hold.spentMillis().getAsLong();
-            Duration time = hold.time().isNegative() ? hold.time() : hold.time().plusMillis(spentMillis);
-            Patience whole = from(clock, time, WriteRouter.MAX_WAIT);
-            return new Patience(clock, whole.startMillis - spentMillis, whole.hold, whole.limit);
+            return new Patience(clock, clock.millis(), hold.time(), WriteRouter.MAX_WAIT, hold.deadline());
         }
 
         long remainingMillis(Duration total) {
@@ -114,8 +115,14 @@ final class Delivery {
         return !unaccounted.isEmpty();
     }
 
+    /** For how long an answer is still awaited. */
     long remainingMillis() {
         return patience.remainingMillis(patience.limit());
+    }
+
+    /** For how long a primary may still begin it. */
+    long wantedMillis() {
+        return Math.min(remainingMillis(), patience.deadline().leftMillis());
     }
 
     /**
@@ -140,8 +147,8 @@ final class Delivery {
             } else if (doubtfulChoices == MAX_DOUBTFUL_CHOICES) {
                 lastProblem = "it cannot tell whether some matches were written before the request began, as after a"
                         + " change of primary. The change was not saved";
-            } else if (latest == null && request instanceof ShardRequest.Writes && remainingMillis() <= 0) {
-                lastProblem = STOOD_STILL;
+            } else if (request instanceof ShardRequest.Writes && wantedMillis() <= 0) {
+                if (latest == null) lastProblem = OUT_OF_TIME;
             } else if (latest == null || patience.remainingMillis(inDoubt ? patience.limit() : patience.hold()) > 0) {
                 awaitingReply = true;
                 latest = new Attempt(this, latest == null ? 0 : latest.number() + 1, node, envelope());
@@ -195,7 +202,10 @@ final class Delivery {
                     doubtfulChoices++;
                     lastProblem = "its query was held up on the way, and may have chosen newer documents";
                 }
-                case ShardReply.NotHere _ -> {}
+                case ShardReply.NotHere _ -> {
+                    if (attempt.number() == 0 && attempt.node() != null && wantedMillis() <= 0)
+                        lastProblem = OUT_OF_TIME;
+                }
                 case ShardReply.Refused refused -> {
                     // A 429 tells the client that nothing was applied, which an earlier attempt may have made untrue.
                     finished = request instanceof ShardRequest.Reads

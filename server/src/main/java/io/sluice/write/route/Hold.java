@@ -1,22 +1,25 @@
 package io.sluice.write.route;
 
+import io.sluice.runtime.Deadline;
 import java.time.Duration;
-import java.util.function.LongSupplier;
 
 /**
- * How long each batch of a request may wait for its primary.
+ * How long a request may be held on its way to its primaries.
  *
- * @param time for a shard that has none, up to {@link WriteRouter#MAX_WAIT}
- * @param spentMillis what is gone of that limit already, since the node has stood still with the request
+ * @param time how long each batch may wait for a shard that has none, up to {@link WriteRouter#MAX_WAIT}
+ * @param deadline of the whole request. No batch is sent after it, and no primary begins one.
  */
-public record Hold(Duration time, LongSupplier spentMillis) {
+public record Hold(Duration time, Deadline deadline) {
+    /** A read does no harm, however late it is. */
+    public static final Hold FOR_READS = new Hold(WriteRouter.MAX_WAIT, Deadline.NONE);
+
+    /** For reads only. */
     public Hold(Duration time) {
-        this(time, () -> 0);
+        this(time, Deadline.NONE);
     }
 
-    /** Throws a 503 if no time is left. It is for what a write does before it is sent, such as creating its index. */
+    /** Throws a 503 once the deadline has passed. It is for a write of which nothing has been sent. */
     public void requireTimeLeft() {
-        if (spentMillis.getAsLong() >= WriteRouter.MAX_WAIT.toMillis())
-            throw Delivery.unavailable("the write was not saved: " + Delivery.STOOD_STILL);
+        if (deadline.hasPassed()) throw Delivery.unavailable("the write was not saved: " + Delivery.OUT_OF_TIME);
     }
 }

@@ -98,7 +98,8 @@ final class Share {
     }
 
     private void take(ShardReply.Done done, boolean wrote, boolean mayHaveLeftFields) {
-        maxSeqNo = done.maxSeqNo();
+        // A batch that is turned away has no number.
+        maxSeqNo = Math.max(maxSeqNo, done.maxSeqNo());
         long bytes = done.outcomes().stream().mapToLong(Outcome::contentBytes).sum();
         boolean room = bytes == 0 || memory.tryAdd((1 + ANSWER_COPIES) * bytes);
         // What came of a write must be told, but no more are sent.
@@ -166,8 +167,11 @@ final class Share {
                 Delivery.Patience.from(router.clock(), WriteRouter.MAX_WAIT, WriteRouter.MAX_WAIT));
         router.courier().deliver(List.of(delivery));
         return delivery.reply().handle((_, failure) -> {
-            if (failure != null) {
-                Outcome unseen = new Outcome.Failed(Delivery.unavailable(
+            // A deleted index has no copy left to wait for, and a switch has refreshed the one that took its place.
+            if (failure != null
+                    && !(failure instanceof SluiceException gone
+                            && gone.type().equals(SluiceException.INDEX_NOT_FOUND))) {
+                Outcome unseen = new Outcome.Failed(SluiceException.afterSaving(
                         "the write was saved, but searches may not show it yet: " + failure.getMessage()));
                 for (int i : positions) {
                     if (outcomes[i] instanceof Outcome.Written) outcomes[i] = unseen;

@@ -10,6 +10,8 @@ import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
+import io.sluice.runtime.Moment;
 import io.sluice.runtime.Scheduler;
 import io.sluice.transport.Transport;
 import io.sluice.write.Operation;
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes document requests on any node and has the primaries carry them out. Thread-safe, and no call blocks. */
 public final class WriteRouter implements AutoCloseable {
-    /** The longest that a request is held for a primary. A primary's receipts must outlast it. */
+    /** From a request's arrival to its deadline. A primary's receipts must outlast it. */
     public static final Duration MAX_WAIT = Duration.ofSeconds(30);
 
     private static final Duration MAX_MERGE_WAIT = Duration.ofDays(1);
@@ -95,18 +97,18 @@ public final class WriteRouter implements AutoCloseable {
         services = new Share.Services(catalog, courier, stamps, new DoubtfulRefusals(new Schemas(catalog)), clock);
     }
 
-    /** As below, for a caller that has not counted the items' memory. It fails, with a 429, only if none was sent. */
+    /** As below, for a request that arrives now and has not counted the items' memory. It fails, with a 429, only if none was sent. */
     public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, Duration hold) {
-        return execute(items, List.of(), refresh, hold);
+        return execute(items, List.of(), refresh, new Hold(hold, Deadline.after(Moment.now(clock), MAX_WAIT)));
     }
 
-    /** As above, for writes to documents of one index that were chosen through its aliases. They are misdirected once one has changed. */
+    /** For writes to documents of one index that were chosen through its aliases. They are misdirected once one has changed. */
     public CompletableFuture<Results> execute(
-            List<Item> items, List<Addressing.View> views, Refresh refresh, Duration hold) {
+            List<Item> items, List<Addressing.View> views, Refresh refresh, Hold hold) {
         try (MemoryClaim memory = budget.open()) {
             if (memory.tryAdd(items.stream()
                     .mapToLong(item -> item.operation().costBytes())
-                    .sum())) return execute(items, views, refresh, new Hold(hold), memory);
+                    .sum())) return execute(items, views, refresh, hold, memory);
             rejected.add(items.size());
             return CompletableFuture.failedFuture(memory.refusal());
         }

@@ -3,8 +3,11 @@ package io.sluice.rest.document;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.catalog.Catalog;
+import io.sluice.error.SluiceException;
 import io.sluice.json.RawJson;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.RestResponse;
+import io.sluice.runtime.Deadline;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
 import java.nio.charset.StandardCharsets;
@@ -19,19 +22,31 @@ class WriteRequestTest {
     /** So it is after a retry that finds the document changed again, since a receipt holds no source. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void anUpdateThatCannotShowTheSourceItWasAskedForSaysThatItWasSaved(boolean asked) {
+    void anUpdateThatCannotShowTheSourceItWasAskedForStillSucceeds(boolean asked) {
         WriteRequest update = new WriteRequest(WriteRequest.Verb.UPDATE, MemoryClaim.uncounted());
         update.set("_index", "items");
         update.set("_id", "a");
         update.finish(RawJson.of(("{\"doc\": {}, \"_source\": " + asked + "}").getBytes(StandardCharsets.UTF_8)));
         update.outcome = new Outcome.Written(Outcome.Result.UPDATED, new Revision(2, 1, 1), null);
 
-        if (asked)
-            assertThat(update.error())
-                    .hasMessageContaining("was saved")
-                    .extracting("status")
-                    .isEqualTo(503);
-        else assertThat(update.error()).isNull();
+        RestResponse answer =
+                DocumentAnswers.single(MemoryClaim.uncounted(), update, null, out -> update.writeFields(out, false));
+
+        assertThat(answer.status()).isEqualTo(200);
+        assertThat(answer.body())
+                .asString(StandardCharsets.UTF_8)
+                .contains("\"result\":\"updated\"", "\"_version\":2")
+                .doesNotContain("\"get\"");
+    }
+
+    @Test
+    void aSavedWriteWithNoRoomForItsAnswerGetsNoStatusThatClientsRetry() {
+        WriteRequest write = new WriteRequest(WriteRequest.Verb.UPDATE, MemoryClaim.uncounted());
+        write.outcome = new Outcome.Written(Outcome.Result.UPDATED, new Revision(2, 1, 1), null);
+        assertThat(WriteEndpoints.unanswered(List.of(write), SluiceException.rejected("no room")))
+                .hasMessageContaining("was saved")
+                .extracting("status")
+                .isEqualTo(500);
     }
 
     @Test
@@ -41,7 +56,11 @@ class WriteRequestTest {
         write.set("routing", "é".repeat(Checks.MAX_ROUTING_BYTES / 2 + 1));
         write.finish(RawJson.of("{}"));
         assertThat(new FirstWrites("items", List.of(write))
-                        .create(_ -> new CompletableFuture<>(), Catalog.empty(new Random(1)), MemoryClaim.uncounted()))
+                        .create(
+                                (_, _) -> new CompletableFuture<>(),
+                                Catalog.empty(new Random(1)),
+                                Deadline.NONE,
+                                MemoryClaim.uncounted()))
                 .isCompletedExceptionally();
         assertThat(write.error()).hasMessageContaining("[routing] must be no longer");
     }

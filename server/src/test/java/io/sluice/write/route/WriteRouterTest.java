@@ -21,6 +21,7 @@ import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Scheduler;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
@@ -303,6 +304,62 @@ class WriteRouterTest {
     }
 
     @Test
+    void aBatchThatIsTurnedAwayLeavesTheEarlierOnesInTheTokenAndTheWait() throws Exception {
+        IndexMetadata aliased = catalog.index().withAliases(Json.object().set("shop", Json.object()));
+        catalog.update(current -> current.with(aliased)).join();
+        link.hold();
+        var bulk = router.execute(
+                IntStream.range(0, 2_000)
+                        .mapToObj(i -> WriteRouter.Item.of(aliased, index("" + i, "{}"))
+                                .through("shop"))
+                        .toList(),
+                Refresh.WAIT_FOR,
+                WriteRouter.MAX_WAIT);
+        await(() -> !link.records.isEmpty());
+        catalog.update(current -> current.with(aliased.withAliases(Json.object())))
+                .join();
+        link.stored.complete(null);
+
+        long saved = bulk.join().outcomes().stream()
+                .filter(Outcome.Written.class::isInstance)
+                .count();
+        assertThat(saved).isBetween(1L, 1_999L);
+        assertThat(link.awaited).containsExactly(saved - 1);
+        assertThat(bulk.join().token())
+                .isEqualTo(send(Operations.get("0"), aliased).token());
+    }
+
+    private WriteRouter.Results send(Operation operation, IndexMetadata index) {
+        return router.execute(List.of(WriteRouter.Item.of(index, operation)), Refresh.NO, WriteRouter.MAX_WAIT)
+                .join();
+    }
+
+    @Test
+    void aSavedWriteWaitsNoLongerOnceItsIndexIsDeleted() throws Exception {
+        var write = savedButUnseen();
+        catalog.update(current -> current.without(catalog.index())).join();
+        assign(null);
+        assertThat(write.join()).singleElement().isInstanceOf(Outcome.Written.class);
+    }
+
+    @Test
+    void aSavedWriteWhoseRefreshFailsGetsNoStatusThatClientsRetry() throws Exception {
+        var write = savedButUnseen();
+        router.close();
+        assertThat(((Outcome.Failed) write.join().getFirst()).cause())
+                .hasMessageContaining("was saved")
+                .extracting("status")
+                .isEqualTo(500);
+    }
+
+    private CompletableFuture<List<Outcome>> savedButUnseen() throws InterruptedException {
+        link.visible = new CompletableFuture<>();
+        var write = send(Refresh.WAIT_FOR, WriteRouter.MAX_WAIT, index("x", "{}"));
+        await(() -> !link.awaited.isEmpty());
+        return write;
+    }
+
+    @Test
     void aWriteToADeletedIndexStopsWaiting() {
         assign(null);
         CompletableFuture<List<String>> write = send(index("x", "{}"));
@@ -379,7 +436,7 @@ class WriteRouterTest {
                         List.of(WriteRouter.Item.of(aliased, index("x", "{}"))),
                         List.of(Addressing.View.of(aliased, "shop")),
                         Refresh.NO,
-                        WriteRouter.MAX_WAIT)
+                        new Hold(WriteRouter.MAX_WAIT, Deadline.NONE))
                 .join()
                 .outcomes()
                 .getFirst();
@@ -406,7 +463,7 @@ class WriteRouterTest {
                             List.of(WriteRouter.Item.of(before, index("x", "{}"))),
                             List.of(Addressing.View.of(before, "keep-*")),
                             Refresh.NO,
-                            WriteRouter.MAX_WAIT)
+                            new Hold(WriteRouter.MAX_WAIT, Deadline.NONE))
                     .join()
                     .outcomes()
                     .getFirst();
@@ -687,7 +744,7 @@ class WriteRouterTest {
         LongFunction<Outcome> afterStanding = millis -> router.execute(
                         List.of(WriteRouter.Item.of(catalog.index(), index("x", "{}"))),
                         Refresh.NO,
-                        new Hold(Duration.ofSeconds(1), () -> millis),
+                        new Hold(Duration.ofSeconds(1), () -> WriteRouter.MAX_WAIT.toMillis() - millis),
                         MemoryClaim.uncounted())
                 .join()
                 .outcomes()

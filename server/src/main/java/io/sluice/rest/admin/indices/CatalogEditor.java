@@ -2,6 +2,7 @@ package io.sluice.rest.admin.indices;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
@@ -9,6 +10,9 @@ import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
+import io.sluice.runtime.Moment;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,8 +55,11 @@ public final class CatalogEditor {
         return request.duration("timeout", DEFAULT_TIMEOUT);
     }
 
-    static Duration storeTimeout(RestRequest request) {
-        return request.duration("cluster_manager_timeout", request.duration("master_timeout", DEFAULT_TIMEOUT));
+    /** The terms on which the request's change is stored. */
+    public static ChangeTerms terms(RestRequest request) {
+        Duration timeout =
+                request.duration("cluster_manager_timeout", request.duration("master_timeout", DEFAULT_TIMEOUT));
+        return ChangeTerms.asked(request.arrival().deadlineWhileAwaited(timeout));
     }
 
     /** Throws a 403 for an index whose definition may not change. */
@@ -87,30 +94,40 @@ public final class CatalogEditor {
                     .toList());
             return after;
         };
-        return update(notingRemovals, storeTimeout(request))
+        return update(notingRemovals, terms(request))
                 .thenCompose(stored -> retire(removed, timeout)
                         .thenCombine(
                                 acknowledgment(new Stored(stored, change.indices()), timeout), Boolean::logicalAnd))
                 .thenApply(acknowledged -> RestResponse.ok(Json.object().put("acknowledged", acknowledged)));
     }
 
-    CompletableFuture<Stored> store(Narrowing change, Duration timeout) {
-        return update(change, timeout).thenApply(stored -> new Stored(stored, change.indices()));
+    CompletableFuture<Stored> store(Narrowing change, ChangeTerms terms) {
+        return update(change, terms).thenApply(stored -> new Stored(stored, change.indices()));
     }
 
-    private CompletableFuture<CatalogService.Change> update(UnaryOperator<Catalog> change, Duration timeout) {
-        return catalogs.update(change)
+    /** For a step of a job, which has a time of its own. */
+    CompletableFuture<Stored> store(Narrowing change, Duration timeout) {
+        return store(change, within(timeout));
+    }
+
+    private static ChangeTerms within(Duration timeout) {
+        return ChangeTerms.onTheWay(Deadline.after(Moment.now(Clock.SYSTEM), timeout));
+    }
+
+    private CompletableFuture<CatalogService.Change> update(UnaryOperator<Catalog> change, ChangeTerms terms) {
+        long leftMillis = Math.max(0, terms.deadline().leftMillis());
+        return catalogs.update(change, terms)
                 .exceptionallyCompose(this::afterFinishingEarlierTry)
-                .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .orTimeout(leftMillis, TimeUnit.MILLISECONDS)
                 .exceptionally(failure -> {
                     Throwable cause = Failures.unwrap(failure);
                     if (cause instanceof SluiceException refusal) throw refusal;
                     throw new SluiceException(
                             503,
-                            "process_cluster_event_timeout_exception",
+                            ChangeTerms.TIMED_OUT,
                             "the change was not confirmed by the blob store, and may or may not take effect: "
                                     + (cause instanceof TimeoutException
-                                            ? "it gave no answer in " + timeout.toMillis() + " ms"
+                                            ? "it gave no answer in " + leftMillis + " ms"
                                             : cause.getMessage()));
                 });
     }
@@ -121,8 +138,8 @@ public final class CatalogEditor {
      */
     private CompletableFuture<CatalogService.Change> afterFinishingEarlierTry(Throwable failure) {
         CompletableFuture<CatalogService.Change> refused = CompletableFuture.failedFuture(failure);
-        if (!(Failures.unwrap(failure) instanceof SluiceException refusal)
-                || (refusal.status() != 404 && !refusal.type().equals(Names.ALREADY_EXISTS))) return refused;
+        if (!(Failures.unwrap(failure) instanceof SluiceException refusal) || !ChangeTerms.findsItDone(refusal))
+            return refused;
         List<ShardId> deleted = catalogs.current().deleted();
         return catalogs.update(UnaryOperator.identity()).thenCompose(told -> {
             boolean knownToAll = told.acknowledged() && !told.missesAbsent() && catalogs.knowsMembers();
@@ -144,7 +161,7 @@ public final class CatalogEditor {
 
     /** The same for a change that this node has stored by other means. */
     public CompletableFuture<Boolean> acknowledgment(Duration timeout) {
-        return update(UnaryOperator.identity(), timeout)
+        return update(UnaryOperator.identity(), within(timeout))
                 .thenCompose(told -> acknowledgment(new Stored(told, List.of()), timeout))
                 .exceptionally(_ -> false);
     }

@@ -96,7 +96,7 @@ public final class IndexEndpoints {
                         name,
                         request.json(),
                         request.param("wait_for_active_shards", "1"),
-                        CatalogEditor.storeTimeout(request),
+                        CatalogEditor.terms(request),
                         CatalogEditor.timeout(request))
                 .thenApply(outcome -> RestResponse.ok(Json.object()
                         .put("acknowledged", outcome.acknowledged())

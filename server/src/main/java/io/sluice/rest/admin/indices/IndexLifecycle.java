@@ -2,13 +2,16 @@ package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.StoredTemplates;
 import io.sluice.cluster.ClusterView;
+import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Uuids;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
+import io.sluice.rest.Errors;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
@@ -16,6 +19,7 @@ import io.sluice.rest.IndexTarget;
 import io.sluice.rest.admin.health.ClusterHealth;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.WantedCopy;
+import io.sluice.runtime.Deadline;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +27,10 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Creates indices, on request or on a first write, and waits until they can be used. */
@@ -32,7 +39,7 @@ public final class IndexLifecycle implements IndexCreator {
     private static final int MAX_AUTO_CREATIONS = 64;
 
     private final SecureRandom random = new SecureRandom();
-    private final ConcurrentMap<String, CompletableFuture<Outcome>> autoCreations = new ConcurrentHashMap<>();
+    private final ConcurrentMap<String, Creation> autoCreations = new ConcurrentHashMap<>();
     private final IndexResolver resolver;
     private final CatalogEditor editor;
     private final ClusterView cluster;
@@ -42,6 +49,9 @@ public final class IndexLifecycle implements IndexCreator {
     record Outcome(boolean acknowledged, boolean shardsAcknowledged) {}
 
     private record Draft(StoredTemplates templates, IndexMetadata index, AliasChanges aliases, int neededCopies) {}
+
+    /** One that a write began, with that write's deadline. */
+    private record Creation(CompletableFuture<Outcome> outcome, Deadline deadline) {}
 
     public IndexLifecycle(IndexResolver resolver, CatalogEditor editor, ClusterView cluster, HealthWatch health) {
         this.resolver = resolver;
@@ -56,7 +66,18 @@ public final class IndexLifecycle implements IndexCreator {
      * @param activeCopies how many copies of each shard must serve: a number or {@code all}
      */
     CompletableFuture<Outcome> create(
-            String name, ObjectNode body, String activeCopies, Duration storeTimeout, Duration timeout) {
+            String name, ObjectNode body, String activeCopies, ChangeTerms terms, Duration timeout) {
+        return create(name, body, activeCopies, terms, timeout, _ -> {});
+    }
+
+    /** @param check throws if the index, as the templates make it, is not to be created */
+    private CompletableFuture<Outcome> create(
+            String name,
+            ObjectNode body,
+            String activeCopies,
+            ChangeTerms terms,
+            Duration timeout,
+            Consumer<IndexMetadata> check) {
         Bodies.object(body, "create index", "settings", "mappings", "aliases");
         Blueprint request = Blueprint.read(body);
         AtomicReference<Draft> draft = new AtomicReference<>(
@@ -67,9 +88,10 @@ public final class IndexLifecycle implements IndexCreator {
             if (!catalog.templates().equals(used.templates()))
                 used = draft(name, request, activeCopies, catalog.templates());
             draft.set(used);
+            check.accept(used.index());
             return add(catalog, used.index(), used.aliases());
         });
-        return editor.store(adding, storeTimeout).thenCompose(stored -> {
+        return editor.store(adding, terms).thenCompose(stored -> {
             int needed = Objects.requireNonNull(draft.get()).neededCopies();
             Predicate<ClusterHealth> enough =
                     now -> now.indices().size() == 1 && now.shards().allMatch(shard -> shard.active() >= needed);
@@ -107,26 +129,58 @@ public final class IndexLifecycle implements IndexCreator {
     }
 
     @Override
-    public CompletableFuture<IndexTarget> createForWrite(String name) {
-        return createOnce(name)
+    public CompletableFuture<IndexTarget> createForWrite(String name, Deadline deadline) {
+        return createOnce(name, deadline)
                 .handle((_, refusal) -> refusal)
                 .thenCompose(refusal ->
                         // Another node may have won the race with an index or an alias, and either will do.
                         resolver.forWrite(name)
-                                .exceptionallyCompose(
-                                        again -> CompletableFuture.failedFuture(refusal == null ? again : refusal)));
+                                .exceptionallyCompose(again -> CompletableFuture.failedFuture(
+                                        refusal != null
+                                                ? refusal
+                                                : unfinished(
+                                                        name,
+                                                        "was created, and then "
+                                                                + Errors.explain(again)
+                                                                        .reason()))))
+                .orTimeout(deadline.leftMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> {
+                    if (Failures.unwrap(failure) instanceof TimeoutException)
+                        throw unfinished(name, "was not ready in time");
+                    SluiceException cause = Errors.explain(failure);
+                    throw cause.type().equals(ChangeTerms.TIMED_OUT)
+                            ? unfinished(name, "was not created in time: " + cause.reason())
+                            : cause;
+                });
     }
 
-    /** Writes that arrive together share one creation. */
-    private CompletableFuture<Outcome> createOnce(String name) {
+    private static SluiceException unfinished(String index, String what) {
+        return SluiceException.unfinishedWrite("[" + index + "] " + what);
+    }
+
+    /** Writes that arrive together share one creation. If the first one's time runs out, the others begin another. */
+    private CompletableFuture<Outcome> createOnce(String name, Deadline deadline) {
         if (autoCreations.size() >= MAX_AUTO_CREATIONS && !autoCreations.containsKey(name)) {
             return CompletableFuture.failedFuture(
                     SluiceException.rejected("this node is already creating " + MAX_AUTO_CREATIONS + " indices"));
         }
-        CompletableFuture<Outcome> creation = autoCreations.computeIfAbsent(
+        Creation creation =
+                autoCreations.computeIfAbsent(name, _ -> new Creation(createWritable(name, deadline), deadline));
+        return creation.outcome()
+                .whenComplete((_, _) -> autoCreations.remove(name, creation))
+                .exceptionallyCompose(failure -> creation.deadline().hasPassed() && !deadline.hasPassed()
+                        ? createOnce(name, deadline)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<Outcome> createWritable(String name, Deadline deadline) {
+        return create(
                 name,
-                _ -> create(name, Json.object(), "1", CatalogEditor.DEFAULT_TIMEOUT, CatalogEditor.DEFAULT_TIMEOUT));
-        return creation.whenComplete((_, _) -> autoCreations.remove(name, creation));
+                Json.object(),
+                "1",
+                ChangeTerms.onTheWay(deadline),
+                CatalogEditor.DEFAULT_TIMEOUT,
+                index -> new IndexTarget(index, List.of()).requireWritable());
     }
 
     static ObjectNode untyped(ObjectNode mappings) {

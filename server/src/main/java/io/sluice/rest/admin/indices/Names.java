@@ -1,6 +1,7 @@
 package io.sluice.rest.admin.indices;
 
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import java.nio.charset.StandardCharsets;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules for the names of indices and aliases. They are OpenSearch's. No name is ever used in a key or a path. */
 final class Names {
-    static final String ALREADY_EXISTS = "resource_already_exists_exception";
+    static final String ALREADY_EXISTS = ChangeTerms.ALREADY_EXISTS;
 
     private static final String FORBIDDEN = "\\/*?\"<>| ,#:";
     private static final int MAX_BYTES = 255;

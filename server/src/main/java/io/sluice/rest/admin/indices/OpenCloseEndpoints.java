@@ -60,7 +60,7 @@ public final class OpenCloseEndpoints {
                         >= needed.getOrDefault(shard.primary().index().name(), 0));
         return editor.store(
                         close ? new Narrowing(change, expression::indices) : new Narrowing(change),
-                        CatalogEditor.storeTimeout(request))
+                        CatalogEditor.terms(request))
                 .thenCompose(stored -> health.await(IndexExpression.EVERYTHING, enough, timeout)
                         .thenCombine(editor.acknowledgment(stored, timeout), (last, acknowledged) -> {
                             ObjectNode answer = Json.object()

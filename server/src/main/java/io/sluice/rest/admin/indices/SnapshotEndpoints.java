@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.GlobalState;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
@@ -107,8 +108,12 @@ public record SnapshotEndpoints(
         boolean waits = request.flag("wait_for_completion", false);
         IndexExpression indices = SnapshotBodies.indices(body);
         boolean global = SnapshotBodies.flag(body, "include_global_state", true);
-        Snapshots.Taking taking =
-                snapshots.take(name, catalog -> wholeAmong(indices, catalog), metadata.toString(), global);
+        Snapshots.Taking taking = snapshots.take(
+                name,
+                catalog -> wholeAmong(indices, catalog),
+                metadata.toString(),
+                global,
+                CatalogEditor.terms(request));
         if (!waits) return taking.listed().thenApply(_ -> accepted());
         return LongWait.unlessHeldUp(health, indices, "the snapshot", taking.ended())
                 .thenApply(entry -> {
@@ -163,18 +168,25 @@ public record SnapshotEndpoints(
         RestoreRequest restore = new RestoreRequest(request.json());
         boolean waits = request.flag("wait_for_completion", false);
         Duration timeout = CatalogEditor.timeout(request);
+        ChangeTerms terms = CatalogEditor.terms(request);
         return resolver.latest()
-                .thenCompose(catalog -> restore(restorable(catalog, name), restore, timeout))
+                .thenCompose(catalog -> restore(
+                        restorable(catalog, name),
+                        restore,
+                        terms,
+                        new Overtaking(catalog, request.arrival()::isSurelyAwaited),
+                        timeout))
                 .thenCompose(
                         indices -> waits ? awaitCopies(name, indices) : CompletableFuture.completedFuture(accepted()));
     }
 
     private CompletableFuture<List<IndexMetadata>> restore(
-            SnapshotEntry entry, RestoreRequest restore, Duration timeout) {
+            SnapshotEntry entry, RestoreRequest restore, ChangeTerms terms, Overtaking overtaking, Duration timeout) {
         return snapshots.read(entry).thenCompose(content -> {
             List<Snapshots.Restored> indices = restore.choose(content, System.currentTimeMillis());
             GlobalState global = restore.globalState(content);
             Narrowing add = new Narrowing(catalog -> {
+                overtaking.requireNone(catalog);
                 Catalog next = global.addTo(catalog);
                 if (!global.isEmpty()) TemplateRules.checkRestored(catalog.templates(), next.templates());
                 for (Snapshots.Restored restored : indices) {
@@ -193,7 +205,7 @@ public record SnapshotEndpoints(
             List<IndexMetadata> added =
                     indices.stream().map(Snapshots.Restored::index).toList();
             return snapshots
-                    .restore(entry, indices, add)
+                    .restore(entry, indices, add, terms)
                     .thenCompose(change -> awaitNames(added, new CatalogEditor.Stored(change, add.indices()), timeout));
         });
     }

@@ -2,6 +2,7 @@ package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.StoredTemplates;
 import io.sluice.catalog.StoredTemplates.TemplateKind;
 import io.sluice.catalog.StoredTemplates.TemplateName;
@@ -79,7 +80,14 @@ public final class TemplateEndpoints {
     /** The change is worked out ahead, so that it holds up the catalog's other changes only if it has lost a race. */
     private CompletableFuture<RestResponse> edit(RestRequest request, UnaryOperator<StoredTemplates> change) {
         return resolver.latest().thenComposeAsync(seen -> {
-            StoredTemplates next = change.apply(seen.templates());
+            StoredTemplates next;
+            try {
+                next = change.apply(seen.templates());
+            } catch (SluiceException e) {
+                if (!ChangeTerms.findsItDone(e)) throw e;
+                // That holds only once no earlier change can land.
+                return editor.edit(request, catalog -> catalog.with(change.apply(catalog.templates())));
+            }
             return editor.edit(
                     request,
                     catalog -> catalog.with(

@@ -4,23 +4,31 @@ import static io.sluice.rest.admin.indices.CatalogEditor.DEFAULT_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.CatalogService.Change;
+import io.sluice.catalog.ChangeTerms;
+import io.sluice.catalog.StoredTemplates.TemplateKind;
+import io.sluice.catalog.StoredTemplates.TemplateName;
 import io.sluice.cluster.FakeView;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.FakeCatalog;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogEditorTest {
     private static final Duration LEASE = Duration.ofMillis(CatalogService.LEASE_MILLIS);
@@ -49,7 +57,7 @@ class CatalogEditorTest {
         catalog.telling = () -> new Change(true, true);
         var lifecycle = new IndexLifecycle(new IndexResolver(catalog), editor, view, null);
 
-        var outcome = lifecycle.create("logs", Json.object(), "0", DEFAULT_TIMEOUT, DEFAULT_TIMEOUT);
+        var outcome = lifecycle.create("logs", Json.object(), "0", ChangeTerms.NONE, DEFAULT_TIMEOUT);
 
         assertThat(outcome.join().acknowledged()).isTrue();
         assertThat(elapsed()).isGreaterThanOrEqualTo(LEASE);
@@ -76,6 +84,40 @@ class CatalogEditorTest {
         assertThatThrownBy(retry::join).hasMessageContaining("no such index");
         assertThat(told).isTrue();
         assertThat(catalog.current().deleted().isEmpty()).isEqualTo(retires);
+    }
+
+    @Test
+    void aChangeIsNotBegunAfterItsRequestsTimeout() {
+        var request = new RestRequest("DELETE", Map.of("master_timeout", "0s"), new byte[0]);
+
+        var deletion = editor.edit(request, old -> old.without(catalog.index()));
+
+        assertThatThrownBy(deletion::join).hasMessageContaining("was not saved");
+        assertThat(catalog.current().indices()).containsOnlyKeys("items");
+    }
+
+    @Test
+    void aWriteCreatesNoIndexAfterItsDeadline() {
+        var creation =
+                new IndexLifecycle(new IndexResolver(catalog), editor, view, null).createForWrite("logs", () -> 0);
+
+        assertThatThrownBy(creation::join).hasMessageContaining("the write was not saved");
+        assertThat(catalog.current().indices()).containsOnlyKeys("items");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"write", "read_only"})
+    void aWriteCreatesNoIndexThatItsTemplateWouldBlock(String block) {
+        ObjectNode body = Json.object().put("index_patterns", "logs");
+        body.putObject("settings").put("index.blocks." + block, true);
+        Template template = Template.parse(new TemplateName(TemplateKind.LEGACY, "blocking"), body);
+        var _ = catalog.update(old -> old.with(TemplateRules.put(old.templates(), template, false)));
+
+        var creation = new IndexLifecycle(new IndexResolver(catalog), editor, view, null)
+                .createForWrite("logs", Deadline.NONE);
+
+        assertThatThrownBy(creation::join).hasMessageContaining("blocked by");
+        assertThat(catalog.current().indices()).containsOnlyKeys("items");
     }
 
     private Duration elapsed() {

@@ -1,0 +1,42 @@
+package io.sluice.catalog;
+
+import io.sluice.error.SluiceException;
+import io.sluice.runtime.Deadline;
+
+/**
+ * How a change to the catalog is stored.
+ *
+ * @param deadline no PUT with the change leaves after it
+ * @param settlesDoubt whether the catalog is written even if the change is in place already. Any node may have a PUT on its way that it has
+ *     given up. Only a write makes that one's condition fail, so that it cannot undo what a client is about to be told.
+ */
+public record ChangeTerms(Deadline deadline, boolean settlesDoubt) {
+    public static final String ALREADY_EXISTS = "resource_already_exists_exception";
+    public static final String TIMED_OUT = "process_cluster_event_timeout_exception";
+
+    /** For the cluster's own work. */
+    public static final ChangeTerms NONE = onTheWay(Deadline.NONE);
+
+    /** For a change that a client asked for. */
+    public static ChangeTerms asked(Deadline deadline) {
+        return new ChangeTerms(deadline, true);
+    }
+
+    /** For one that a write needs first, such as a new field. */
+    public static ChangeTerms onTheWay(Deadline deadline) {
+        return new ChangeTerms(deadline, false);
+    }
+
+    /** Whether a refusal tells its client that things are already as it wants them. */
+    public static boolean findsItDone(Throwable failure) {
+        return failure instanceof SluiceException refusal
+                && (refusal.status() == 404 || refusal.type().equals(ALREADY_EXISTS));
+    }
+
+    /** Throws a 503 once the deadline has passed. */
+    public void requireInTime() {
+        if (deadline.hasPassed())
+            throw new SluiceException(
+                    503, TIMED_OUT, "the request's time ran out, so the change to the catalog was not saved");
+    }
+}

@@ -1,0 +1,41 @@
+package io.sluice.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.runtime.Deadline;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArrivalTest {
+    private boolean clientLeft;
+
+    private Arrival arrival(long stoodMillis, long silentMillis) {
+        Arrival arrival = new Arrival(() -> stoodMillis, () -> silentMillis, () -> clientLeft);
+        arrival.onWhole();
+        return arrival;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30000, -1, true", "0, 30000, true", "0, -1, false", "15000, 15000, false"})
+    void aWaitBeforeTheRequestWasReadCountsOnce(long stoodMillis, long silentMillis, boolean passed) {
+        assertThat(arrival(stoodMillis, silentMillis).deadline().hasPassed()).isEqualTo(passed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, 2, true", "2000, 30, false", "2000, -1, false", "30000, 300, true", "30000, -1, true"})
+    void aTimeoutCanOnlyBringTheDeadlineForward(long waitedMillis, long timeoutSeconds, boolean passed) {
+        Deadline deadline = arrival(0, waitedMillis).deadlineWhileAwaited(Duration.ofSeconds(timeoutSeconds));
+        assertThat(deadline.hasPassed()).isEqualTo(passed);
+    }
+
+    @Test
+    void aClientThatGivesUpEndsItsChangeAndNotItsWrite() {
+        Arrival arrival = arrival(0, 3_000);
+        Deadline ofChange = arrival.deadlineWhileAwaited(Duration.ofSeconds(30));
+        clientLeft = true;
+        assertThat(ofChange.hasPassed()).isTrue();
+        assertThat(arrival.deadline().hasPassed()).isFalse();
+    }
+}

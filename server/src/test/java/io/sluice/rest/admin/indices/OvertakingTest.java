@@ -1,0 +1,27 @@
+package io.sluice.rest.admin.indices;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.catalog.Catalog;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class OvertakingTest {
+    private boolean clientWaits = true;
+
+    @Test
+    void aRestoreThatWasGivenUpEndsOnlyIfNothingHasFollowedItsStart() {
+        Overtaking overtaking = new Overtaking(version(1), () -> clientWaits);
+        overtaking.requireNone(version(5));
+        clientWaits = false;
+
+        assertThatCode(() -> overtaking.requireNone(version(6))).doesNotThrowAnyException();
+        assertThatThrownBy(() -> overtaking.requireNone(version(7))).hasMessageContaining("nothing was restored");
+    }
+
+    private static Catalog version(long version) {
+        return new Catalog("cluster", version, new TreeMap<>(), List.of());
+    }
+}
