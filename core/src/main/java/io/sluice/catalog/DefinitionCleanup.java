@@ -104,9 +104,10 @@ public final class DefinitionCleanup {
         return published.getOrDefault(index.uuid(), 0L);
     }
 
-    /** With no waypoint yet, the first may be on its way. */
+    /** With no waypoint yet, the first may be on its way. A lost start may be put back. */
     private long oldestInHistory(ShardId shard) {
         return Stream.ofNullable(Chronicle.read(fibers, requests, shard))
+                .filter(history -> !history.lacksStart())
                 .flatMap(history -> history.each(HistoryEntry.Waypoint.class))
                 .mapToLong(HistoryEntry.Waypoint::oldestMapping)
                 .findFirst()

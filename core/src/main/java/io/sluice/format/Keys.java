@@ -35,7 +35,7 @@ public final class Keys {
 
     private static final Pattern OF_CHAPTER =
             Pattern.compile("chapters/([\\w-]{1,64}\\.\\d{1,9})/(\\d{1,18})-(\\d{1,18})");
-    private static final Pattern OF_HISTORY = Pattern.compile("shards/([\\w-]{1,64}\\.\\d{1,9})/history");
+    private static final Pattern OF_HISTORY = Pattern.compile("shards/([\\w-]{1,64}\\.\\d{1,9})/(?:history|annals)");
     private static final Pattern OF_DEFINITION =
             Pattern.compile("definitions/([\\w-]{1,64})/(\\d{1,18})-(\\p{XDigit}{16})");
 
@@ -86,6 +86,11 @@ public final class Keys {
 
     public static String history(ShardId shard) {
         return shard(shard) + "history";
+    }
+
+    /** Its name has nothing in common with the usual one, since stores have rules by name. */
+    public static String spareHistory(ShardId shard) {
+        return shard(shard) + "annals";
     }
 
     public static @Nullable ShardId parseHistoryKey(String key) {

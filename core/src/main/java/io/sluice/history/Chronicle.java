@@ -1,5 +1,6 @@
 package io.sluice.history;
 
+import java.util.function.Predicate;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobStore;
@@ -38,6 +39,38 @@ public record Chronicle(
         return !entries.isEmpty() && (publishedTerm == term || publishedTerm == followsTerm);
     }
 
+    /** Of this list and that in the spare place, the one that counts. */
+    public Chronicle orLater(Chronicle spare) {
+        return spare.term >= term ? spare : this;
+    }
+
+    /** Whether it goes on from a list that was lost. What that one may name must stay, until this has expired its own start. */
+    public boolean lacksStart() {
+        return !entries.isEmpty() && entries.getFirst() instanceof HistoryEntry.Gap;
+    }
+
+    /** Why it {@link #lacksStart}, or null. */
+    public @Nullable String loss() {
+        return !entries.isEmpty() && entries.getFirst() instanceof HistoryEntry.Gap gap
+                ? gap.slotKey() + " is damaged or missing, so no rewind reaches that term until it is put back"
+                : null;
+    }
+
+    /**
+     * The first instant that it reaches. A waypoint with a lower stamp than those before it shows that some clock was wrong. It is
+     * believed if the clock has stayed behind theirs since: until now, or for over a minute.
+     */
+    public long beginsAt(long nowMillis) {
+        long earliest = each(Waypoint.class).findFirst().orElseThrow().atMillis();
+        long doubted = earliest;
+        for (HistoryEntry entry : entries) {
+            if (entry instanceof Waypoint point && point.atMillis() < doubted) doubted = point.atMillis();
+            long stamp = stampOf(entry, Long.MIN_VALUE);
+            if (nowMillis < earliest || (stamp > doubted + WriteSeries.MINUTE_MILLIS && stamp < earliest)) earliest = doubted;
+        }
+        return earliest;
+    }
+
     public Chronicle inTerm(long nextTerm, String nextWriter, long publishedTerm) {
         return new Chronicle(revision, nextTerm, nextWriter, publishedTerm, 0, entries);
     }
@@ -74,28 +107,39 @@ public record Chronicle(
         return entries.stream().flatMap(entry -> entry.keys().stream());
     }
 
-    /** Without what only instants before the retention need. A stamp from as far ahead is a clock's mistake, and holds nothing up. */
-    public Chronicle expiredAt(long nowMillis, long retentionMillis) {
+    /**
+     * Without what only instants before the retention need. A stamp from as far ahead is a clock's mistake, and holds nothing up.
+     *
+     * @param isOld whether a waypoint is known to be older than the retention, which its stamp alone does not prove
+     */
+    public Chronicle expiredAt(long nowMillis, long retentionMillis, Predicate<Waypoint> isOld) {
         int first = 0;
         for (int i = 0; i < entries.size(); i++) {
-            long stamp = switch (entries.get(i)) {
-                case Waypoint point -> point.atMillis();
-                case Chapter chapter -> chapter.lastMillis();
-                case HistoryEntry.Unread _ -> nowMillis;
-                case HistoryEntry.Gap _ -> Long.MIN_VALUE;
-            };
+            long stamp = stampOf(entries.get(i), nowMillis);
             if (stamp > nowMillis - retentionMillis && stamp <= nowMillis + retentionMillis) break;
-            if (entries.get(i) instanceof Waypoint && stamp < nowMillis) first = i;
+            if (entries.get(i) instanceof Waypoint point && stamp < nowMillis && isOld.test(point)) first = i;
         }
         return first == 0 ? this : with(entries.subList(first, entries.size()));
     }
 
-    /** Null if the shard has never kept one. For fibers only. */
+    private static long stampOf(HistoryEntry entry, long ifUnread) {
+        return switch (entry) {
+            case Waypoint point -> point.atMillis();
+            case Chapter chapter -> chapter.lastMillis();
+            case HistoryEntry.Unread _ -> ifUnread;
+            case HistoryEntry.Gap _ -> Long.MIN_VALUE;
+        };
+    }
+
+    /** The shard's list or an earlier one, or null if none is found. For fibers only. */
     public static @Nullable Chronicle read(Fibers fibers, Requests requests, ShardId shard) {
-        BlobStore.Blob blob = requests.get(Keys.history(shard));
-        if (blob == null) return null;
-        return fibers.call(
-                () -> Stored.of(Keys.history(shard), blob, Chronicle::decode).value());
+        for (String key : List.of(Keys.history(shard), Keys.spareHistory(shard))) {
+            BlobStore.Blob blob = requests.get(key);
+            if (blob == null) return null;
+            Chronicle found = fibers.call(() -> Stored.of(key, blob, Chronicle::decode).value());
+            if (found.term > 0) return found;
+        }
+        return null;
     }
 
     public byte[] encode() {

@@ -73,7 +73,12 @@ public sealed interface HistoryEntry {
     record Unread(long term, Owner.LogRange log) implements HistoryEntry {}
 
     /** Records may be lost here, with that log slot. Nothing leads across it to the entries before the next waypoint. */
-    record Gap(String slotKey) implements HistoryEntry {}
+    record Gap(String slotKey) implements HistoryEntry {
+        /** Stands first, in place of all that a lost list had up to the end of that term. */
+        public static Gap ofList(String key, long term) {
+            return new Gap(key + " of term " + term);
+        }
+    }
 
     static HistoryEntry readFrom(Decoder in) {
         return switch (in.count()) {

@@ -29,7 +29,7 @@ public sealed interface WayBack {
 
     /** The history has no {@link HistoryEntry.Unread}. */
     static WayBack to(long instantMillis, Chronicle history) {
-        List<HistoryEntry> entries = history.entries();
+        List<HistoryEntry> entries = fromFirstWaypointBy(instantMillis, history.entries());
         Waypoint start = null;
         List<Chapter> chapters = new ArrayList<>();
         String lack = "its history begins at "
@@ -71,11 +71,19 @@ public sealed interface WayBack {
                 Stream.concat(Stream.of(start.mapping()), named.stream().map(HistoryEntry.MappingUse::mapping))
                         .distinct()
                         .toList(),
-                entries.stream().limit(cut).anyMatch(earlier -> passes(earlier, instantMillis))
+                history.each(Waypoint.class).findFirst().orElseThrow().atMillis() > instantMillis
+ || entries.stream().limit(cut).anyMatch(earlier -> passes(earlier, instantMillis))
                         || entries.stream()
                                 .skip(cut + 1L)
                                 .anyMatch(later ->
                                         later instanceof Chapter chapter && chapter.firstMillis() <= instantMillis));
+    }
+
+    /** A history may have begun under a clock that was ahead. */
+    private static List<HistoryEntry> fromFirstWaypointBy(long instantMillis, List<HistoryEntry> entries) {
+        return entries.stream()
+                .dropWhile(entry -> !(entry instanceof Waypoint point && point.atMillis() <= instantMillis))
+                .toList();
     }
 
     /**

@@ -21,8 +21,8 @@ public interface Annalist {
     /** For how long an index keeps its history, or 0, by the newest definition that this node knows. */
     record Keeping(long retentionMillis, MappingId mapping) {}
 
-    /** The definition that a log record names, and what it wrote. */
-    record Gist(MappingId mapping, WriteCounts writes) {}
+    /** A log record's number among those of its shard, the definition that it names, and what it wrote. */
+    record Gist(long number, MappingId mapping, WriteCounts writes) {}
 
     /** Null if this node cannot tell. It does not block. */
     default @Nullable Keeping keeping(ShardId shard) {

@@ -62,9 +62,20 @@ final class WayBackTest {
     void expiryKeepsTheWaypointThatTheOldestInstantNeeds() {
         Chronicle history =
                 of(waypoint(0, true), chapter(1, 86_400), waypoint(60, false), chapter(61, 119), waypoint(120, false));
-        assertThat(history.expiredAt(159_000, 100_000)).isEqualTo(history);
-        assertThat(history.expiredAt(219_000, 100_000).entries())
+        assertThat(history.expiredAt(159_000, 100_000, _ -> true)).isEqualTo(history);
+        assertThat(history.expiredAt(219_000, 100_000, _ -> false)).isEqualTo(history);
+        assertThat(history.expiredAt(219_000, 100_000, _ -> true).entries())
                 .isEqualTo(history.entries().subList(2, 5));
+    }
+
+    @Test
+    void itBeginsAtALowerStampOnlyIfTheClockStayedLow() {
+        Chronicle wasAhead = of(waypoint(86_400, true), waypoint(5, false), chapter(6, 30));
+        assertThat(way(10, wasAhead)).isEqualTo("from 5 by [6] until 10, unsure");
+        assertThat(wasAhead.beginsAt(40_000)).isEqualTo(5_000);
+        assertThat(wasAhead.plus(List.of(chapter(31, 90))).beginsAt(90_000_000)).isEqualTo(5_000);
+        Chronicle wasBehind = of(waypoint(86_400, true), waypoint(5, false), chapter(86_410, 86_500));
+        assertThat(wasBehind.beginsAt(90_000_000)).isEqualTo(86_400_000);
     }
 
     private static String way(long second, Chronicle history) {

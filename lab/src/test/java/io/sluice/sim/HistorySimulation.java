@@ -269,7 +269,12 @@ final class HistorySimulation implements SimBucket.Observer {
         if (key.equals(Keys.CATALOG)) stored = CatalogObject.decode(bytes).catalog();
         ShardId shard = Keys.parseHistoryKey(key);
         if (shard == null) return;
-        histories.put(shard, Chronicle.decode(bytes));
+        histories.put(
+                shard,
+                Stream.of(Keys.history(shard), Keys.spareHistory(shard))
+                        .filter(place -> place.equals(key) || bucket.objects().containsKey(place))
+                        .map(place -> Chronicle.decode(place.equals(key) ? bytes : bucket.get(place).bytes()))
+                        .reduce(Chronicle.NONE, Chronicle::orLater));
         needed().filter(used -> !bucket.objects().containsKey(used))
                 .forEach(used -> violations.add(key + " names the deleted " + used));
     }

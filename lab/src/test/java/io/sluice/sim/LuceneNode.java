@@ -1,5 +1,6 @@
 package io.sluice.sim;
 
+import io.sluice.blob.StoreHealth;
 import io.sluice.blob.Bucket;
 import io.sluice.catalog.BucketCatalog;
 import io.sluice.catalog.DefinitionCleanup;
@@ -106,6 +107,7 @@ final class LuceneNode implements Machine {
         final FakeView view = new FakeView(name);
         final Scheduler scheduler = site.threads().schedulerOf(fibers);
         boolean ready;
+        StoreHealth health;
         SharedCatalog catalog;
         WriteRouter writes;
         Snapshots snapshots;
@@ -124,6 +126,7 @@ final class LuceneNode implements Machine {
         private void start() {
             SimStore store = new SimStore(site.world(), site.bucket(), fibers, storeFaults);
             Bucket bucket = new Bucket(fibers, _ -> store, 16_000);
+            health = bucket.health();
             bucket.budget().setShare(200);
             BucketCatalog stored = new BucketCatalog(fibers, bucket);
             Transport transport = site.network().connect(name, fibers);

@@ -63,9 +63,9 @@ final class RewindModel {
 
     /** Returns the latest time that any has shown. */
     long readClocks() {
+        latestClock = Math.max(latestClock, world.now());
         for (LuceneNode node : nodes) {
-            latestClock =
-                    Math.max(latestClock, Math.max(world.now(), node.fibers().wallMillis()));
+            latestClock = Math.max(latestClock, node.fibers().wallMillis());
             slowestBy = Math.max(slowestBy, world.now() - node.fibers().wallMillis());
         }
         return latestClock;

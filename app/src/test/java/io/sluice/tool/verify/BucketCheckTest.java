@@ -1,5 +1,10 @@
 package io.sluice.tool.verify;
 
+import io.sluice.json.Json;
+import io.sluice.catalog.Definition;
+import io.sluice.shard.Annalist;
+import io.sluice.history.Chronicle;
+import io.sluice.history.HistoryEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -164,6 +169,23 @@ class BucketCheckTest {
         assertThat(check().findings().damage).isEmpty();
         bucket.objects().get(Keys.borrowed(index.shard(0)))[4] ^= 1;
         assertDamage(Keys.borrowed(index.shard(0)) + ": ");
+    }
+
+    @Test
+    void findsAHistorysLostListAndDefinition() throws Exception {
+        bucket = KeptBucket.load("0.4.0");
+        Head.Entry entry = bucket.liveHead().entries().getFirst();
+        var point = new HistoryEntry.Waypoint(1, true, entry.checkpoint(), List.of(), new Annalist.MappingId(0, 7), 0);
+        String list = Keys.history(entry.shard());
+        bucket.objects().put(Keys.spareHistory(entry.shard()), Chronicle.NONE.encode());
+        assertDamage(list + " is missing");
+        bucket.objects().put(list, new Chronicle(1, entry.term(), "writer", 0, 0, List.of(point)).encode());
+        String definition = Keys.definition(entry.shard().indexUuid(), 0, 7);
+        assertDamage(definition + " is missing");
+        bucket.objects().put(definition, new Definition(0, Json.object(), Json.object()).encode());
+        assertThat(check().findings().damage).isEmpty();
+        bucket.objects().get(definition)[9] ^= 1;
+        assertDamage(definition + ": ");
     }
 
     @Test

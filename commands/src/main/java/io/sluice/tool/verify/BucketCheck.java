@@ -1,5 +1,6 @@
 package io.sluice.tool.verify;
 
+import java.util.stream.Stream;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
@@ -61,11 +62,8 @@ final class BucketCheck {
                 .forEach((writer, last) -> writers.put(
                         "writer " + writer, new WriterCheck(bucket, findings, writer, last, published)::look));
         confirmAll("writers", writers);
-        Set<ShardId> withObjects = listed.stream()
-                .map(Keys::parseSegmentKey)
-                .filter(Objects::nonNull)
-                .map(Keys.SegmentKey::shard)
-                .collect(Collectors.toSet());
+        Set<ShardId> withObjects = shardsOf(listed.stream());
+        findings.withChapters.addAll(shardsOf(listed.stream().filter(key -> key.startsWith(Keys.CHAPTERS))));
         published.addAll(withObjects);
         Map<String, Consumer<Set<String>>> shards = new LinkedHashMap<>();
         for (IndexMetadata index : indices) {
@@ -100,6 +98,10 @@ final class BucketCheck {
                         : listed.stream()
                                 .filter(key -> !findings.referenced.contains(key) && !isPermanent(key))
                                 .toList());
+    }
+
+    private static Set<ShardId> shardsOf(Stream<String> keys) {
+        return keys.map(Keys::parseSegmentKey).filter(Objects::nonNull).map(Keys.SegmentKey::shard).collect(Collectors.toSet());
     }
 
     /** No restore reads these, but cleanup frees nothing that depends on one that it cannot read. */

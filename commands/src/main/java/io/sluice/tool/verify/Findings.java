@@ -23,6 +23,8 @@ final class Findings {
     /** Snapshots and indices share files, and each is read once. */
     final Set<StoredFile> sound = ConcurrentHashMap.newKeySet();
 
+    final Set<String> soundDefinitions = ConcurrentHashMap.newKeySet();
+    final Set<ShardId> withChapters = ConcurrentHashMap.newKeySet();
     final Set<String> damage = new ConcurrentSkipListSet<>();
     final Set<String> doubts = new ConcurrentSkipListSet<>();
     final LongAdder files = new LongAdder();

@@ -1,5 +1,6 @@
 package io.sluice.tool.verify;
 
+import io.sluice.catalog.RecordStart;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
@@ -51,35 +52,60 @@ final class ShardCheck {
         Pointer checkpoint = entry == null ? owner.base().checkpoint() : entry.checkpoint();
         if (entry != null) entry.merges().forEach(files -> files.forEach(file -> findings.referenced.add(file.key())));
         else if (owner.base().log() != null) checkLog(owner.base().log());
-        if (checkpoint != null) checkDefinitions(checkCheckpoint(checkpoint, problems));
+        Chronicle history = new HistoryList(bucket, findings, shard, findings.withChapters.contains(shard)).read(problems);
+        if (checkpoint == null) return;
+        Manifest base = checkCheckpoint(checkpoint, problems);
+        checkDefinitions(base);
         Owner.Rewind rewind = entry == null ? owner.base().rewind() : null;
-        if (rewind != null) rewind.chapters().forEach(this::checkChapter);
-        Chronicle history = checkpoint == null ? null : bucket.find(Keys.history(shard), Chronicle::decode);
-        if (history != null) findings.referenced.add(Keys.history(shard));
-        if (checkpoint != null
-                && history != null
-                && history.reaches(checkpoint.id().term()))
-            history.entries().forEach(each -> Findings.note(problems, () -> checkEntry(each, problems)));
+        if (rewind != null) checkRewind(rewind, base.mappingVersion());
+        if (!history.reaches(checkpoint.id().term())) return;
+        long oldestMapping = history.each(HistoryEntry.Waypoint.class).mapToLong(HistoryEntry.Waypoint::oldestMapping).findFirst().orElse(Long.MAX_VALUE);
+        history.entries().stream()
+                .dropWhile(each -> !(each instanceof HistoryEntry.Waypoint))
+                .forEach(each -> Findings.note(problems, () -> checkEntry(each, oldestMapping, problems)));
     }
 
-    private void checkEntry(HistoryEntry entry, Set<String> problems) {
+    /** Cleanup keeps no definition before {@code oldestMapping}, since the records that name one are in the first waypoint. */
+    private void checkEntry(HistoryEntry entry, long oldestMapping, Set<String> problems) {
         switch (entry) {
             case HistoryEntry.Waypoint point -> {
                 checkCheckpoint(point.checkpoint(), problems);
-                refer(point.mapping());
+                checkDefinition(point.mapping().version(), point.mapping().tag());
             }
             case HistoryEntry.Chapter chapter -> {
                 checkChapter(chapter.key());
-                chapter.mappings().forEach(use -> refer(use.mapping()));
+                chapter.mappings().stream().map(HistoryEntry.MappingUse::mapping).filter(id -> id.version() >= oldestMapping).forEach(id -> checkDefinition(id.version(), id.tag()));
             }
-            case HistoryEntry.Unread unread -> checkLog(unread.log());
+            case HistoryEntry.Unread unread -> {
+                checkLog(unread.log());
+                findings.definitionsLogged(shard, unread.term()).stream()
+                        .filter(id -> id.version() >= oldestMapping)
+                        .forEach(id -> checkDefinition(id.version(), id.tag()));
+            }
             // That damage is past mending, and a rewind into it says so.
             case HistoryEntry.Gap _ -> {}
         }
     }
 
-    private void refer(Annalist.MappingId mapping) {
-        findings.referenced.add(Keys.definition(shard.indexUuid(), mapping.version(), mapping.tag()));
+    /** A rewound shard that has not published yet has its own copies of the definitions that it will replay. */
+    private void checkRewind(Owner.Rewind rewind, long oldestMapping) {
+        for (String key : rewind.chapters()) {
+            findings.referenced.add(key);
+            long until = key.equals(rewind.chapters().getLast()) ? rewind.untilMillis() : Long.MAX_VALUE;
+            bucket.require(key, LogSlot::decode).items().stream()
+                    .takeWhile(record -> record.stampMillis() <= until)
+                    .map(record -> RecordStart.readFrom(RecordStart.open(record.payload())).definition())
+                    .filter(id -> id.version() >= oldestMapping)
+                    .forEach(id -> checkDefinition(id.version(), id.tag()));
+        }
+    }
+
+    private void checkDefinition(long version, long tag) {
+        String key = Keys.definition(shard.indexUuid(), version, tag);
+        findings.referenced.add(key);
+        if (findings.soundDefinitions.contains(key)) return;
+        bucket.require(key, Definition::decode);
+        findings.soundDefinitions.add(key);
     }
 
     private void checkChapter(String key) {
@@ -91,10 +117,7 @@ final class ShardCheck {
     /** A replay uses the definition that each record names. Records that name one from before the checkpoint's are in the checkpoint. */
     private void checkDefinitions(Manifest base) {
         for (Definition.Id id : findings.definitionsLogged(shard, base.id().term())) {
-            if (id.version() < base.mappingVersion()) continue;
-            String key = Keys.definition(shard.indexUuid(), id.version(), id.tag());
-            findings.referenced.add(key);
-            bucket.require(key, Definition::decode);
+            if (id.version() >= base.mappingVersion()) checkDefinition(id.version(), id.tag());
         }
     }
 

@@ -48,7 +48,7 @@ public record HistoryAnswers(NodeContext node, Tenure tenure) {
                     .forEach(chapters.stream().map(Chapter::key).toList(), count);
         }
         return new Retrospect(
-                history.each(Waypoint.class).findFirst().orElseThrow().atMillis(),
+                history.beginsAt(node.fibers().wallMillis()),
                 history.each(Chapter.class).mapToLong(Chapter::bytes).sum(),
                 writes);
     }

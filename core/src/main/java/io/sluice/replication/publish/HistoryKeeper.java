@@ -1,5 +1,10 @@
 package io.sluice.replication.publish;
 
+import io.sluice.history.HistoryEntry.Gap;
+import io.sluice.history.HistoryPlace;
+import io.sluice.format.Pointer;
+import io.sluice.runtime.Expiry;
+import io.sluice.blob.Notice;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Priority;
@@ -58,6 +63,9 @@ final class HistoryKeeper {
     private final HistoryObject stored;
     private final RecentRecords recent;
     private final ChapterWriter chapters;
+    private final HistoryMender mender;
+    private final Expiry<Long> waypointAges;
+    private final Notice problem;
     private final Signal wake;
     private final Changes changes;
 
@@ -68,12 +76,12 @@ final class HistoryKeeper {
     private Annalist.@Nullable Keeping lastKeeping;
     private boolean hasFiber;
     private boolean begun;
+    private boolean abandoned;
     private boolean choosingWaypoint;
     private boolean sweptOldHistory;
     private long asked;
     private long answered;
-    private long clockReadAt;
-    private long clockOffset;
+    private long expiredAt;
     private long chapterAt;
     private long waypointAt;
     private long bytesAtWaypoint;
@@ -86,15 +94,16 @@ final class HistoryKeeper {
         this.shard = shard;
         this.term = term;
         this.urgent = node.bucket()
-                .requests(
-                        Priority.URGENT, () -> tenure.running() && !node.host().isDeleted(shard))
-                .givingUp((_, _) -> node.bucket().health().failsAlone(Keys.history(shard)));
+                .requests(Priority.URGENT, () -> tenure.running() && !node.host().isDeleted(shard) && keeping() != null);
         this.queued = node.bucket().requests(Priority.CATCH_UP, tenure::running);
         this.wake = new Signal(node.fibers());
         this.changes = new Changes(node.fibers());
         this.stored = new HistoryObject(node.fibers(), shard, term);
         this.recent = new RecentRecords(node, writer.log(), shard, term, writer.unarchivedBytes(), wake::raise);
         this.chapters = new ChapterWriter(node, queued, shard, term, this::onStoring);
+        this.mender = new HistoryMender(node, queued, shard, chapters);
+        this.waypointAges = new Expiry<>(node.fibers(), Expiry.GRACES_PER_TRIAL * node.cleanupGraceMillis());
+        this.problem = new Notice(node.bucket().health(), GRACES_PER_WAYPOINT * node.cleanupGraceMillis());
     }
 
     RecentRecords recent() {
@@ -109,20 +118,39 @@ final class HistoryKeeper {
     private Chronicle continued(Chronicle old, Owner.Base base) {
         long baseTerm = base.checkpoint() == null ? 0 : base.checkpoint().id().term();
         Chronicle next = old.inTerm(term, writer.id(), baseTerm);
+        if (base.checkpoint() != null && stored.isLost(urgent)) return next.with(afterLoss(base, base.checkpoint()));
         if (!old.reaches(baseTerm)) return next.with(List.of());
         // A term that has published nothing has taken no writes.
         if (old.term() != baseTerm) return next;
-        Owner.LogRange listed = Stored.head(urgent, old.writer()).value().unarchived(shard, baseTerm);
+        return next.plus(leftInLog(old.writer(), old.nextSlot(), base, baseTerm));
+    }
+
+    private List<HistoryEntry> leftInLog(String ofWriter, long fromSlot, Owner.Base base, long baseTerm) {
+        Owner.LogRange listed = Stored.head(urgent, ofWriter).value().unarchived(shard, baseTerm);
         Owner.LogRange log = listed == null ? base.log() : listed.joining(base.log());
-        if (log == null || old.nextSlot() >= log.to()) return next;
-        return next.plus(List.of(new Unread(baseTerm, log.startingAt(Math.max(log.from(), old.nextSlot())))));
+        if (log == null || fromSlot >= log.to()) return List.of();
+        return List.of(new Unread(baseTerm, log.startingAt(Math.max(log.from(), fromSlot))));
+    }
+
+    /** The log goes once this term has settled, so its records are saved now, for when the lost list is back. */
+    private List<HistoryEntry> afterLoss(Owner.Base base, Pointer checkpoint) {
+        long baseTerm = checkpoint.id().term();
+        String lost = stored.other().key();
+        LOG.error("{} is damaged or missing, and all that it may name is kept", lost);
+        List<HistoryEntry> entries = new ArrayList<>(List.of(Gap.ofList(lost, baseTerm)));
+        Keys.WriterKey pack = Keys.parseWriterKey(checkpoint.slice().key());
+        if (base.log() != null) entries.addAll(leftInLog(base.log().writer(), 0, base, baseTerm));
+        else if (pack != null) entries.addAll(leftInLog(pack.writer(), 0, base, baseTerm));
+        else entries.add(new Gap(lost));
+        return entries;
     }
 
     /** It comes before the term's first head. */
     void awaitOpen() {
-        if (opening == null) return;
-        node.fibers().await(opening);
+        CompletableFuture<Void> opened = opening;
+        if (opened != null) unlessRetentionGoes(() -> node.fibers().await(opened));
         stored.known().keys().forEach(tenure.checkpoints().retention()::onFound);
+        watchWaypoints();
     }
 
     /** It comes between the term's first checkpoint and its first write, since the log may not lead up to that checkpoint. */
@@ -130,10 +158,22 @@ final class HistoryKeeper {
         if (opening == null) return;
         recent.start();
         Waypoint point = waypointOf(first, Priority.URGENT, true);
-        store(urgent, history -> history.plus(List.of(point)));
+        unlessRetentionGoes(() -> {
+            store(urgent, history -> history.plus(List.of(point)));
+            begun = true;
+            startFiber();
+        });
+    }
 
-        begun = true;
-        startFiber();
+    /** The shard takes no writes before this step, so taking the retention away must end it, whatever the store does. */
+    private void unlessRetentionGoes(Runnable step) {
+        try {
+            step.run();
+        } catch (CancellationException e) {
+            if (!tenure.running() || keeping() != null) throw e;
+            opening = null;
+            abandoned = true;
+        }
     }
 
     /** The last head of a term that is released must name all the slots with its records. */
@@ -143,8 +183,14 @@ final class HistoryKeeper {
 
     /** Follows the index's setting. */
     void review() {
-        if (!hasFiber && keeping() != null) startFiber();
-        else if (hasFiber && keeping() == null) wake.raise();
+        if (!hasFiber && (keeping() != null || abandoned)) startFiber();
+        else if (hasFiber && (keeping() == null || beginsInFuture())) wake.raise();
+    }
+
+    /** Then it began under a clock that was ahead, and no rewind has a start until there is a new waypoint. */
+    private boolean beginsInFuture() {
+        long now = node.fibers().wallMillis();
+        return begun && tenure.isActive() && stored.known().each(Waypoint.class).allMatch(point -> point.atMillis() > now);
     }
 
     /** A listing has shown a history, which may be left from before the retention was taken away. */
@@ -155,7 +201,8 @@ final class HistoryKeeper {
     private void startFiber() {
         hasFiber = true;
         sweptOldHistory = true;
-        readClock();
+        abandoned = false;
+        expiredAt = node.now();
         node.fibers().start(() -> {
             try {
                 while (tenure.running() && tend()) if (asked == answered) wake.await(node.cleanupGraceMillis() / 4);
@@ -164,6 +211,7 @@ final class HistoryKeeper {
                 // It goes on holding the log, which only the successor can now release.
                 LOG.debug("{} keeps no more history in term {}: {}", shard, term, e.getMessage());
             }
+            problem.show(null);
             changes.announce();
         });
     }
@@ -190,11 +238,12 @@ final class HistoryKeeper {
         if (node.host().isDeleted(shard)) throw new CancellationException("its index is deleted");
         store(
                 queued,
-                old -> old.entries().isEmpty()
+                old -> old.entries().isEmpty() && !stored.isLost(queued)
                         ? old
                         : old.inTerm(term, writer.id(), term).with(List.of()));
         begun = false;
         recent.letGo();
+        stored.blankOther(queued);
     }
 
     /** A successor may know no later definition than its base's, so the first waypoint must have the one with the retention. */
@@ -206,14 +255,17 @@ final class HistoryKeeper {
                 queued,
                 old -> old.inTerm(term, writer.id(), term).with(List.of(point)).upToSlot(firstSlot));
         begun = true;
+        stored.blankOther(queued);
     }
 
     private void extend(long retentionMillis) {
         long round = asked;
         if (round > answered) node.fibers().await(writer.log().confirm());
         while (firstUnread().isPresent()) copyEarlier(firstUnread().orElseThrow());
-        if (node.now() - clockReadAt >= GRACES_PER_WAYPOINT * node.cleanupGraceMillis()) expire(retentionMillis);
-        boolean waypointDue = chapters.plainBytes() - bytesAtWaypoint >= FULL_LOGS_PER_WAYPOINT * node.logBytes()
+        mend();
+        watchWaypoints();
+        if (node.now() - expiredAt >= GRACES_PER_WAYPOINT * node.cleanupGraceMillis()) expire(retentionMillis);
+        boolean waypointDue = beginsInFuture() || endsInGap() || chapters.plainBytes() - bytesAtWaypoint >= FULL_LOGS_PER_WAYPOINT * node.logBytes()
                 || (node.now() - waypointAt >= GRACES_PER_WAYPOINT * node.cleanupGraceMillis()
                         && tenure.status().published().isAfter(lastWaypoint));
         boolean chapterDue = node.now() - chapterAt >= node.cleanupGraceMillis();
@@ -227,17 +279,48 @@ final class HistoryKeeper {
         changes.announce();
     }
 
-    /** Two readings of the clock must agree, so that a brief jump ahead deletes nothing. The grace lets a rewind that was asked for in time begin. */
-    private void expire(long retentionMillis) {
-        long earlierOffset = clockOffset;
-        readClock();
-        long now = clockReadAt + Math.min(earlierOffset, clockOffset);
-        store(queued, history -> history.expiredAt(now, retentionMillis + node.cleanupGraceMillis()));
+    /** No rewind leads past a gap, so a waypoint should follow it at once. */
+    private boolean endsInGap() {
+        return stored.known().entries().reversed().stream()
+                .takeWhile(entry -> !(entry instanceof Waypoint))
+                .anyMatch(Gap.class::isInstance);
     }
 
-    private void readClock() {
-        clockReadAt = node.now();
-        clockOffset = node.fibers().wallMillis() - clockReadAt;
+    private void mend() {
+        if (lacksStart()) takeBack(stored.readOther(queued));
+        List<HistoryEntry> closed = mender.withoutEmptyGaps(stored.known().entries());
+        if (closed.size() < stored.known().entries().size()) store(queued, history -> history.with(closed));
+        if (!lacksStart()) stored.blankOther(queued);
+        problem.show(
+                lacksStart() || stored.other().isBlank()
+                        ? stored.known().loss()
+                        : "the blob store refuses " + stored.other().key() + ", and the history goes on without it");
+    }
+
+    /** Joins the lost list to this one, if that is what the place now holds. */
+    private void takeBack(HistoryPlace place) {
+        Chronicle found = place.content();
+        if (found == null || found.entries().isEmpty()) return;
+        for (long lostTerm : List.of(found.term(), found.followsTerm())) {
+            if (!stored.known().entries().getFirst().equals(Gap.ofList(place.key(), lostTerm))) continue;
+            List<HistoryEntry> whole = mender.joined(found, lostTerm, stored.known());
+            found.keys().forEach(tenure.checkpoints().retention()::onFound);
+            store(queued, history -> history.with(whole));
+            return;
+        }
+    }
+
+    /** The grace lets a rewind that was asked for in time begin. */
+    private void expire(long retentionMillis) {
+        expiredAt = node.now();
+        stored.check(queued);
+        long now = waypointAges.earliestNow();
+        long age = retentionMillis + node.cleanupGraceMillis();
+        store(queued, history -> history.expiredAt(now, age, point -> waypointAges.isOlder(point.atMillis(), point.atMillis(), age)));
+    }
+
+    private void watchWaypoints() {
+        waypointAges.watch(stored.known().each(Waypoint.class).map(Waypoint::atMillis).toList());
     }
 
     private void copyEarlier(Unread unread) {
@@ -329,7 +412,21 @@ final class HistoryKeeper {
         if (choosingWaypoint) return List.of();
         Set<String> needed = new HashSet<>(upcoming);
         stored.known().keys().forEach(needed::add);
-        return garbage.stream().filter(key -> !needed.contains(key)).toList();
+        return garbage.stream().filter(key -> !needed.contains(key) && !mayBeOfLostStart(key)).toList();
+    }
+
+    boolean lacksStart() {
+        return stored.known().lacksStart();
+    }
+
+    private boolean mayBeOfLostStart(String key) {
+        if (!lacksStart()) return false;
+        Keys.SegmentKey object = Keys.parseSegmentKey(key);
+        long firstKnownTerm = stored.known().each(Waypoint.class)
+                .mapToLong(point -> point.checkpoint().id().term())
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        return object == null || !object.shard().equals(shard) || object.term() < firstKnownTerm || key.startsWith(Keys.CHAPTERS);
     }
 
     /**
@@ -339,7 +436,7 @@ final class HistoryKeeper {
      * @param orInMemory whether the last writes may be in {@link #recent} instead
      */
     Chronicle complete(boolean orInMemory) {
-        if (orInMemory && begun && firstUnread().isEmpty()) {
+        if (orInMemory && begun && firstUnread().isEmpty() && !lacksStart() && !beginsInFuture()) {
             RecentRecords.Cut cut = recent.cut();
             if (cut == null || cut.whole()) return stored.known();
         }

@@ -1,5 +1,11 @@
 package io.sluice.replication.publish;
 
+import java.util.function.Function;
+import java.util.Optional;
+import io.sluice.history.HistoryPlace;
+import io.sluice.format.BegunMark;
+import io.sluice.blob.BlobException;
+import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
@@ -14,20 +20,34 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A shard's history in the bucket, as one tenure reads and replaces it. For one fiber at a time. */
+/**
+ * A shard's history in the bucket, as one tenure reads and replaces it. Its list has a <i>usual</i> place and a <i>spare</i> one, which
+ * takes over while the store refuses the first, or while that may yet be put back. The one with the later term counts, and of equal terms
+ * the spare. The other is made blank, so that the loss of either shows. For one fiber at a time.
+ */
 final class HistoryObject {
-    private static final Logger LOG = LoggerFactory.getLogger(HistoryObject.class);
+    /** Shorter than what makes the controller doubt a node's way to the store. */
+    private static final long PATIENCE_MILLIS = 1_000;
+
+    private static final int LEAST_FAILURES = 3;
 
     private final Fibers fibers;
-    private final String key;
+    private final ShardId shard;
     private final long term;
+    private HistoryPlace usual;
+    private HistoryPlace spare;
     private Chronicle known = Chronicle.NONE;
-    private BlobStore.@Nullable Condition unchanged;
+    private boolean inSpare;
+
+    /** From then on this term cannot go back, since the spare wins a tie. */
+    private boolean sentToSpare;
 
     HistoryObject(Fibers fibers, ShardId shard, long term) {
         this.fibers = fibers;
-        this.key = Keys.history(shard);
+        this.shard = shard;
         this.term = term;
+        this.usual = HistoryPlace.unknown(Keys.history(shard));
+        this.spare = HistoryPlace.unknown(Keys.spareHistory(shard));
     }
 
     /** The last that is known to be stored. */
@@ -35,31 +55,114 @@ final class HistoryObject {
         return known;
     }
 
+    /** The place that this term does not use. */
+    HistoryPlace other() {
+        return inSpare ? usual : spare;
+    }
+
+    /** Whether there has been a list, though neither place gives it now. Release 0.4.0 left no blank, so its chapters must tell, and a loss that they show sends this term to the spare. */
+    boolean isLost(Requests requests) {
+        if (known.term() > 0) return false;
+        if (!usual.isAbsent() || !spare.isAbsent()) return true;
+        inSpare = unlessRefused(requests, patient -> !patient.list(Keys.chapters(shard)).isEmpty()).orElse(false);
+        return inSpare;
+    }
+
     /** The change may wait, and may run again. Throws {@link CancellationException} once a later term has the history. */
     void update(Requests requests, UnaryOperator<Chronicle> change) {
-        if (unchanged == null) read(requests);
-        while (true) {
-            if (known.term() > term) throw new CancellationException("a later term has " + key);
+        if (!spare.isKnown()) read(requests);
+        for (; ; read(requests)) {
+            requireNoLaterTerm();
             Chronicle changed = change.apply(known);
-            if (changed.equals(known)) return;
-            Chronicle next = changed.withRevision(fibers.random().nextLong(Long.MAX_VALUE));
-            BlobStore.Condition condition = unchanged == null ? BlobStore.Condition.ABSENT : unchanged;
-            if (requests.write(key, fibers.call(next::encode), condition) instanceof Requests.Outcome.Won won) {
-                known = next;
-                unchanged = new BlobStore.Condition.Matches(won.etag());
-                return;
-            }
-            read(requests);
+            boolean inPlace = known.term() < term || known.equals((inSpare ? spare : usual).content());
+            if ((changed.equals(known) && inPlace) || write(requests, changed)) return;
         }
+    }
+
+    /** Stores the list again if it has been damaged or lost, which the next term could not. */
+    void check(Requests requests) {
+        read(requests);
+        update(requests, UnaryOperator.identity());
+    }
+
+    /** Reads the other place again. */
+    HistoryPlace readOther(Requests requests) {
+        setOther(readUnlessRefused(other(), requests));
+        requireNoLaterTerm();
+        return other();
+    }
+
+    /** It does nothing if the store refuses, or before this term has stored a list. */
+    void blankOther(Requests requests) {
+        if (known.term() < term || other().isBlank() || !readOther(requests).isKnown()) return;
+        unlessRefused(requests, patient -> other().write(fibers, patient, Chronicle.NONE)).ifPresent(this::setOther);
+    }
+
+    private void setOther(HistoryPlace place) {
+        if (inSpare) usual = place;
+        else spare = place;
+    }
+
+    private void requireNoLaterTerm() {
+        if (Math.max(usual.term(), spare.term()) > term) throw new CancellationException("a later term has " + usual.key());
+    }
+
+    /** Says whether it is stored. */
+    private boolean write(Requests requests, Chronicle next) {
+        sentToSpare |= inSpare;
+        inSpare = sentToSpare;
+        HistoryPlace place = inSpare ? spare : usual;
+        Optional<Boolean> won = unlessRefused(requests, patient -> {
+            HistoryPlace written = place.write(fibers, patient, next);
+            if (written == null) return false;
+            if (inSpare) spare = written;
+            else usual = written;
+            known = Objects.requireNonNull(written.content());
+            return true;
+        });
+        // While the start is lacking, the other place is where that may come back.
+        if (won.isEmpty() && maySpare() && !next.lacksStart()) sentToSpare = true;
+        return won.orElse(false);
     }
 
     /** What this term has stored stands, whatever damage or an old copy has put in its place. */
     private void read(Requests requests) {
-        Rereading<Chronicle> read = Rereading.of(fibers, requests, key, Chronicle::decode);
-        BlobStore.Blob blob = read.blob();
-        if (blob != null && read.value() == null) LOG.error("{} is damaged, and will be replaced", key);
-        Chronicle found = Objects.requireNonNullElse(read.value(), Chronicle.NONE);
-        if (known.term() < term || found.term() > term) known = found;
-        unchanged = blob == null ? BlobStore.Condition.ABSENT : new BlobStore.Condition.Matches(blob.etag());
+        spare = spare.read(fibers, requests);
+        // An earlier term may be moving the list, and so have had it in neither place when that was read.
+        for (HistoryPlace before = null; !spare.equals(before); spare = spare.read(fibers, requests)) {
+            before = spare;
+            usual = maySpare() ? readUnlessRefused(usual, requests) : usual.read(fibers, requests);
+        }
+        boolean spareCounts = spare.term() > 0 && spare.term() >= usual.term();
+        if (known.term() < term) {
+            known = Objects.requireNonNullElse((spareCounts ? spare : usual).content(), Chronicle.NONE);
+            boolean usualIsLost = usual.content() == null && !(usual.isAbsent() && spare.isAbsent());
+            inSpare = spareCounts ? known.lacksStart() : usualIsLost;
+        }
+        inSpare |= sentToSpare || !usual.isKnown();
+    }
+
+    private HistoryPlace readUnlessRefused(HistoryPlace place, Requests requests) {
+        return unlessRefused(requests, patient -> place.read(fibers, patient)).orElse(HistoryPlace.unknown(place.key()));
+    }
+
+    /** Release 0.4.0 reads only the usual place, and would give up a history whose list there has missed a term. */
+    private static boolean maySpare() {
+        return Formats.atLevelTwo();
+    }
+
+    /** Empty if the store fails it both before and after it has taken another write, so that an outage is waited out. */
+    private <T> Optional<T> unlessRefused(Requests requests, Function<Requests, @Nullable T> request) {
+        for (boolean storeWorks = false; ; storeWorks = true) {
+            long deadline = fibers.millis() + PATIENCE_MILLIS;
+            try {
+                return Optional.ofNullable(request.apply(
+                        requests.givingUp((_, failures) -> failures >= LEAST_FAILURES && fibers.millis() >= deadline)));
+            } catch (BlobException _) {
+                if (storeWorks) return Optional.empty();
+                BegunMark.store(requests, shard);
+                var _ = BegunMark.exists(requests, shard);
+            }
+        }
     }
 }

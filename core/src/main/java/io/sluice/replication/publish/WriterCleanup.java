@@ -107,7 +107,7 @@ final class WriterCleanup {
 
     private void sweep(Tenure tenure) {
         List<String> keys = new ArrayList<>(requests.list(Keys.shard(tenure.shard())));
-        if (keys.contains(Keys.history(tenure.shard()))) {
+        if (keys.stream().anyMatch(key -> Keys.parseHistoryKey(key) != null)) {
             tenure.history().onListed();
             keys.addAll(requests.list(Keys.chapters(tenure.shard())));
         }
@@ -115,7 +115,7 @@ final class WriterCleanup {
                 .filter(key -> mayJudge(tenure, key))
                 .forEach(tenure.checkpoints().retention()::onFound);
         // A restored shard never deletes what it borrowed. It only says what it is done with.
-        if (keys.contains(Keys.borrowed(tenure.shard()))) Borrowed.keepOnly(requests, tenure.shard(), tenure.inUse());
+        if (keys.contains(Keys.borrowed(tenure.shard())) && !tenure.history().lacksStart()) Borrowed.keepOnly(requests, tenure.shard(), tenure.inUse());
     }
 
     private void abortUploads(List<Tenure> tenures) {

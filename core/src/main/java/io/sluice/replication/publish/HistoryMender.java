@@ -1,0 +1,129 @@
+package io.sluice.replication.publish;
+
+import io.sluice.blob.Requests;
+import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
+import io.sluice.history.Chronicle;
+import io.sluice.history.HistoryEntry;
+import io.sluice.history.HistoryEntry.Chapter;
+import io.sluice.history.HistoryEntry.Gap;
+import io.sluice.history.HistoryEntry.Unread;
+import io.sluice.history.HistoryEntry.Waypoint;
+import io.sluice.history.Rereading;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.NodeContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Joins the parts of a history that damage has parted, by the numbers of their records. For fibers only. */
+final class HistoryMender {
+    private static final Comparator<String> AS_WRITTEN = Comparator.comparing(
+            key -> Objects.requireNonNull(Keys.parseSegmentKey(key)),
+            Comparator.comparingLong(Keys.SegmentKey::term).thenComparingLong(Keys.SegmentKey::number));
+
+    private final NodeContext node;
+    private final Requests requests;
+    private final ShardId shard;
+    private final ChapterWriter chapters;
+    private final Set<HistoryEntry> realGaps = new HashSet<>();
+
+    HistoryMender(NodeContext node, Requests requests, ShardId shard, ChapterWriter chapters) {
+        this.node = node;
+        this.requests = requests;
+        this.shard = shard;
+        this.chapters = chapters;
+    }
+
+    /** A writer's shards share its log, so a slot that is lost may have had no record of this one. */
+    List<HistoryEntry> withoutEmptyGaps(List<HistoryEntry> entries) {
+        List<HistoryEntry> kept = new ArrayList<>(entries);
+        List<HistoryEntry> gaps = new ArrayList<>();
+        Chapter before = null;
+        for (HistoryEntry entry : entries) {
+            if (entry instanceof Gap) gaps.add(entry);
+            if (!(entry instanceof Chapter after)) continue;
+            if (before != null && !realGaps.containsAll(gaps)) {
+                if (follows(recordsOf(after.key()), recordsOf(before.key()))) kept.removeAll(gaps);
+                else realGaps.addAll(gaps);
+            }
+            gaps.clear();
+            before = after;
+        }
+        return kept;
+    }
+
+    private boolean follows(List<LogSlot.Item> after, List<LogSlot.Item> before) {
+        return !after.isEmpty() && !before.isEmpty() && numberOf(after.getFirst()) == numberOf(before.getLast()) + 1;
+    }
+
+    /**
+     * The entries of a list that was lost and is back, and then those of the one that went on without it. That one begins with what was
+     * left of the log, which may repeat records.
+     *
+     * @param lostTerm the last that had published when the list was lost
+     */
+    List<HistoryEntry> joined(Chronicle found, long lostTerm, Chronicle later) {
+        List<HistoryEntry> entries = new ArrayList<>();
+        String lastChapter = Keys.chapter(shard, 0, 0);
+        for (HistoryEntry entry : found.entries()) {
+            if (entry instanceof Chapter chapter) lastChapter = chapter.key();
+            if (!(entry instanceof Unread unread)) entries.add(entry);
+            else if (unread.term() != lostTerm) entries.add(new Gap(Keys.log(unread.log().writer(), unread.log().from())));
+        }
+        Seam seam = new Seam(entries, lostTerm, recordsOf(lastChapter));
+        unlisted(lastChapter, lostTerm).forEach(seam::add);
+        List<HistoryEntry> rest = later.entries().subList(1, later.entries().size());
+        for (; !(rest.getFirst() instanceof Waypoint); rest = rest.subList(1, rest.size())) {
+            if (rest.getFirst() instanceof Chapter chapter) seam.add(chapter.key());
+            else entries.add(rest.getFirst());
+        }
+        entries.addAll(rest);
+        return entries;
+    }
+
+    /** What was put back may not be the list's last version. */
+    private List<String> unlisted(String lastListed, long ofTerm) {
+        return requests.list(Keys.chapters(shard) + ofTerm + "-").stream()
+                .filter(key -> Keys.parseSegmentKey(key) != null && AS_WRITTEN.compare(key, lastListed) > 0)
+                .sorted(AS_WRITTEN)
+                .toList();
+    }
+
+    /** Adds one term's records to the entries, each only once. */
+    private final class Seam {
+        private final List<HistoryEntry> entries;
+        private final long term;
+        private long lastNumber;
+
+        Seam(List<HistoryEntry> entries, long term, List<LogSlot.Item> before) {
+            this.entries = entries;
+            this.term = term;
+            this.lastNumber = before.isEmpty() ? 0 : numberOf(before.getLast());
+        }
+
+        void add(String chapter) {
+            List<LogSlot.Item> records = recordsOf(chapter);
+            if (records.isEmpty()) entries.add(new Gap(chapter));
+            List<LogSlot.Item> fresh = records.stream()
+                    .filter(record -> record.term() == term)
+                    .dropWhile(record -> numberOf(record) <= lastNumber)
+                    .toList();
+            entries.addAll(chapters.store(fresh));
+            if (!fresh.isEmpty()) lastNumber = numberOf(fresh.getLast());
+        }
+    }
+
+    /** None if the chapter is damaged or missing. */
+    private List<LogSlot.Item> recordsOf(String chapter) {
+        LogSlot read = Rereading.of(node.fibers(), requests, chapter, LogSlot::decode).value();
+        return read == null ? List.of() : read.items();
+    }
+
+    private long numberOf(LogSlot.Item record) {
+        return node.fibers().call(() -> node.host().gistOf(record.payload()).number());
+    }
+}

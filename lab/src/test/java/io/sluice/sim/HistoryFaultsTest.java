@@ -1,0 +1,252 @@
+package io.sluice.sim;
+
+import io.sluice.format.LogSlot;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.blob.BlobStore;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.format.Keys;
+import io.sluice.history.Retrospect;
+import io.sluice.id.ShardId;
+import io.sluice.replication.follow.Copy;
+import io.sluice.snapshot.Branches;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A history under wrong clocks, and with its list damaged, lost or refused. A grace period is three seconds. */
+final class HistoryFaultsTest {
+    private static final ShardId SHARD = new ShardId("source", 0);
+    private static final String LIST = Keys.history(SHARD);
+    private static final long DAY = 86_400_000;
+
+    private BackupRig rig;
+    private RewindModel model;
+    private final List<Long> instants = new ArrayList<>();
+    private int targets;
+
+    @BeforeEach
+    void start(@TempDir Path directory) {
+        rig = new BackupRig(1, directory);
+        model = new RewindModel(rig.world, List.of());
+        rig.change(catalog -> catalog.with(CatalogClients.index("source", 1, 500, RewindModel.MAPPING)));
+        awaitPrimary();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        rig.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"damaged, running, last", "missing, stopped, last", "damaged, stopped, earlier", "missing, running, earlier"})
+    void everyInstantComesBackWithTheList(String harm, String node, String version) {
+        retain("1h");
+        writeFor(8);
+        byte[] earlier = rig.bucket.get(LIST).bytes();
+        writeFor(8);
+        List<byte[]> backup = new ArrayList<>();
+        restartAfter(() -> {
+            backup.add(version.equals("last") ? rig.bucket.get(LIST).bytes() : earlier);
+            harm(LIST, harm);
+        });
+        writeFor(4);
+        rig.world.runFor(60_000);
+        restartAfter(() -> {});
+        writeFor(4);
+        rig.world.runFor(60_000);
+        assertThat(rig.problems()).anyMatch(problem -> problem.contains(LIST + " of term"));
+        rewind(instants.getLast());
+        assertThatThrownBy(() -> rewind(instants.getFirst())).hasMessageContaining("cannot rewind");
+
+        if (node.equals("running")) put(LIST, backup.getFirst());
+        else restartAfter(() -> put(LIST, backup.getFirst()));
+        rig.world.runFor(60_000);
+        assertThat(rig.problems()).isEmpty();
+        restartAfter(() -> {});
+        instants.forEach(this::rewind);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-1", "20s"})
+    void whatALostListMayNameGoesWithTheRetention(String retention) {
+        retain("1h");
+        writeFor(8);
+        restartAfter(() -> harm(LIST, "damaged"));
+        assertThat(chapters()).isNotEmpty();
+        retain(retention);
+        rig.await("cleanup", () -> chapters().isEmpty() && rig.problems().isEmpty());
+        retain("1h");
+        restartAfter(() -> {});
+        rig.world.runFor(10_000);
+        assertThat(rig.problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"damaged", "missing"})
+    void anIdlePrimaryStoresItsListAgain(String harm) {
+        retain("1h");
+        writeFor(4);
+        rig.world.runFor(70_000);
+        harm(LIST, harm);
+        rig.world.runFor(40_000);
+        restartAfter(() -> {});
+        instants.forEach(this::rewind);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PUT", "GET"})
+    void aRefusedListHoldsUpNoFailoverAndCostsNoInstant(String verb) {
+        retain("1h");
+        writeFor(4);
+        SimStore.Faults faults = rig.node.storeFaults();
+        if (verb.equals("PUT")) faults.unwritable = LIST::equals;
+        else faults.refused = LIST::equals;
+        for (int term = 0; term < 2; term++) {
+            restartAfter(() -> {});
+            writeFor(6);
+            rig.world.runFor(40_000);
+        }
+        assertThat(rig.problems()).anyMatch(problem -> problem.contains(LIST));
+        faults.unwritable = _ -> false;
+        faults.refused = _ -> false;
+        rig.await("good health", () -> rig.problems().isEmpty());
+        instants.forEach(this::rewind);
+    }
+
+    @Test
+    void takingTheRetentionAwayFreesAShardThatCanStoreNoList() {
+        retain("1h");
+        rig.node.storeFaults().unwritable = key -> Keys.parseHistoryKey(key) != null;
+        rig.restartAfter(() -> {});
+        rig.world.runFor(30_000);
+        retain("-1");
+        awaitPrimary();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHistoryThatBeganUnderAClockThatWasAheadServesOnceThatIsRight(boolean withItsTerm) {
+        if (withItsTerm) rig.restartAfter(() -> {});
+        rig.node.fibers().jumpWallClock(DAY);
+        retain("7d");
+        awaitPrimary();
+        rig.node.fibers().jumpWallClock(-DAY);
+        rig.world.runFor(2_000);
+        writeFor(4);
+        var span = new Retrospect.Span(0, 0, 60_000);
+        assertThat(rig.finish(branches().retrospects(source(), span)).getFirst().earliestMillis())
+                .isLessThanOrEqualTo(instants.getFirst());
+        instants.forEach(this::rewind);
+    }
+
+    @Test
+    void aClockThatStaysAheadForSeveralReadingsExpiresNothing() {
+        retain("1h");
+        writeFor(4);
+        rig.world.runFor(40_000);
+        writeFor(4);
+        rig.world.runFor(40_000);
+        rig.node.fibers().jumpWallClock(DAY);
+        rig.world.runFor(120_000);
+        rig.node.fibers().jumpWallClock(-DAY);
+        instants.forEach(this::rewind);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"source", "other"})
+    void aLostSlotCostsRewindsOnlyIfItHadRecordsOfTheShard(String owner) {
+        rig.change(catalog -> catalog.with(CatalogClients.index("other", 1, 500, RewindModel.MAPPING)));
+        retain("1h");
+        rig.node.storeFaults().unwritable = key -> key.startsWith(Keys.CHAPTERS);
+        writeFor(4);
+        LuceneNode.Run run = rig.node.run();
+        run.fibers.deliver(0, () -> new RewindModel(rig.world, List.of()).write(run, run.catalog.current().byUuid("other")));
+        rig.world.runFor(1_000);
+        List<String> slots = rig.bucket.objects().keySet().stream()
+                .filter(key -> key.contains("/log/")
+                        && LogSlot.decode(rig.bucket.get(key).bytes()).items().stream()
+                                .anyMatch(item -> item.shard().indexUuid().equals(owner)))
+                .toList();
+        writeFor(4);
+        rig.world.runFor(2_000);
+        restartAfter(() -> {
+            rig.bucket.delete(List.of(slots.getLast()));
+            rig.node.storeFaults().unwritable = _ -> false;
+        });
+        if (owner.equals("other")) instants.forEach(this::rewind);
+        else assertThatThrownBy(() -> rewind(instants.getLast())).hasMessageContaining(slots.getLast());
+        rewind(rig.world.now());
+    }
+
+    private void retain(String retention) {
+        rig.change(catalog -> catalog.with(
+                BackupRig.withSettings(catalog.byUuid("source"), "{'history': {'retention': '" + retention + "'}}")));
+        rig.world.runFor(3_000);
+    }
+
+    private void writeFor(int seconds) {
+        for (int step = 1; step <= 4 * seconds; step++) {
+            LuceneNode.Run run = rig.node.run();
+            run.fibers.deliver(0, () -> model.write(run, source()));
+            rig.world.runFor(250);
+            if (step % 8 == 0) instants.add(rig.world.now());
+        }
+    }
+
+    private void rewind(long instant) {
+        String name = "target" + targets++;
+        rig.finish(branches().rewind(source(), instant, new Branches.Offshoot(name, name, index -> catalog -> catalog.with(index))));
+        ShardId shard = new ShardId(name, 0);
+        rig.await("the rewound shard", () -> copyOf(shard) != null && copyOf(shard).freshness() != null);
+        model.check(copyOf(shard), instant, instant);
+        rig.change(catalog -> catalog.without(catalog.byUuid(name)));
+    }
+
+    private Copy copyOf(ShardId shard) {
+        return rig.node.run().replication.copy(shard);
+    }
+
+    private Branches branches() {
+        return rig.node.run().snapshots.branches();
+    }
+
+    private IndexMetadata source() {
+        return rig.node.run().catalog.current().byUuid("source");
+    }
+
+    private void restartAfter(Runnable whileDown) {
+        rig.restartAfter(whileDown);
+        awaitPrimary();
+    }
+
+    private void awaitPrimary() {
+        rig.await("a primary", () -> rig.node.primaries().stream()
+                .anyMatch(primary -> primary.shard().equals(SHARD) && primary.state() == NodeStatus.PrimaryState.ACTIVE));
+    }
+
+    private List<String> chapters() {
+        return rig.bucket.objects().keySet().stream().filter(key -> key.startsWith(Keys.CHAPTERS)).toList();
+    }
+
+    private void harm(String key, String how) {
+        byte[] bytes = rig.bucket.get(key).bytes().clone();
+        bytes[20] ^= 1;
+        if (how.equals("damaged")) put(key, bytes);
+        else rig.bucket.delete(List.of(key));
+    }
+
+    private void put(String key, byte[] bytes) {
+        rig.bucket.put(key, bytes, BlobStore.Condition.NONE);
+    }
+}
