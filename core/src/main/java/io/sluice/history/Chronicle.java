@@ -1,6 +1,5 @@
 package io.sluice.history;
 
-import java.util.function.Predicate;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobStore;
@@ -14,6 +13,7 @@ import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +66,8 @@ public record Chronicle(
         for (HistoryEntry entry : entries) {
             if (entry instanceof Waypoint point && point.atMillis() < doubted) doubted = point.atMillis();
             long stamp = stampOf(entry, Long.MIN_VALUE);
-            if (nowMillis < earliest || (stamp > doubted + WriteSeries.MINUTE_MILLIS && stamp < earliest)) earliest = doubted;
+            if (nowMillis < earliest || (stamp > doubted + WriteSeries.MINUTE_MILLIS && stamp < earliest))
+                earliest = doubted;
         }
         return earliest;
     }
@@ -136,7 +137,8 @@ public record Chronicle(
         for (String key : List.of(Keys.history(shard), Keys.spareHistory(shard))) {
             BlobStore.Blob blob = requests.get(key);
             if (blob == null) return null;
-            Chronicle found = fibers.call(() -> Stored.of(key, blob, Chronicle::decode).value());
+            Chronicle found =
+                    fibers.call(() -> Stored.of(key, blob, Chronicle::decode).value());
             if (found.term > 0) return found;
         }
         return null;

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param unchanged null if the store would not say what it holds
  * @param content null unless it is whole
  */
-public record HistoryPlace(String key, BlobStore.@Nullable Condition unchanged, @Nullable Chronicle content) {
+public record HistoryPlace(
+        String key,
+        BlobStore.@Nullable Condition unchanged,
+        @Nullable Chronicle content) {
     public static HistoryPlace unknown(String key) {
         return new HistoryPlace(key, null, null);
     }
@@ -21,7 +24,9 @@ public record HistoryPlace(String key, BlobStore.@Nullable Condition unchanged, 
         Rereading<Chronicle> read = Rereading.of(fibers, requests, key, Chronicle::decode);
         BlobStore.Blob blob = read.blob();
         return new HistoryPlace(
-                key, blob == null ? BlobStore.Condition.ABSENT : new BlobStore.Condition.Matches(blob.etag()), read.value());
+                key,
+                blob == null ? BlobStore.Condition.ABSENT : new BlobStore.Condition.Matches(blob.etag()),
+                read.value());
     }
 
     /** Null if it has changed since. */

@@ -72,7 +72,7 @@ public sealed interface WayBack {
                         .distinct()
                         .toList(),
                 history.each(Waypoint.class).findFirst().orElseThrow().atMillis() > instantMillis
- || entries.stream().limit(cut).anyMatch(earlier -> passes(earlier, instantMillis))
+                        || entries.stream().limit(cut).anyMatch(earlier -> passes(earlier, instantMillis))
                         || entries.stream()
                                 .skip(cut + 1L)
                                 .anyMatch(later ->

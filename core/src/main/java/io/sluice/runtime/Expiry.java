@@ -32,7 +32,7 @@ public final class Expiry<K> {
 
     private boolean begun;
 
-    /** @param trialMillis for how long the wall clock must have been read before any stamp counts */
+    /** No stamp counts before the wall clock has been read for one trial. */
     public Expiry(Clock clock, long trialMillis) {
         this.clock = clock;
         this.trialMillis = Math.max(1, trialMillis);
@@ -49,7 +49,7 @@ public final class Expiry<K> {
         begun = true;
     }
 
-    /** @param stampMillis when the thing was made, by any machine's wall clock */
+    /** The stamp says when the thing was made, by the wall clock of any machine. */
     public boolean isOlder(K thing, long stampMillis, long ageMillis) {
         Sighting first = sightings.get(thing);
         if (first == null) return false;
@@ -79,7 +79,8 @@ public final class Expiry<K> {
                         .reduce(offset(), Math::max);
     }
 
-    private void readClock() {
+    /** Each call of {@link #watch} does this too. */
+    public void readClock() {
         offsets.computeIfAbsent(trial(), _ -> new LongSummaryStatistics()).accept(offset());
         if (offsets.size() > TRIALS_REMEMBERED) offsets.pollFirstEntry();
     }

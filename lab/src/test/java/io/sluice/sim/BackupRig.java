@@ -3,7 +3,6 @@ package io.sluice.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
@@ -28,7 +27,8 @@ final class BackupRig implements AutoCloseable {
     BackupRig(long seed, Path directory) {
         world = new World(seed);
         node = new LuceneNode(
-                new LuceneNode.Site(world, threads, bucket, new SimNetwork(world), directory, 1L << 20, 1L << 26), "node1");
+                new LuceneNode.Site(world, threads, bucket, new SimNetwork(world), directory, 1L << 20, 1L << 26),
+                "node1");
         SimController controller = new SimController(world, List.of(node), List.of());
         await("the start", () -> node.run().ready);
         world.every(200, () -> {

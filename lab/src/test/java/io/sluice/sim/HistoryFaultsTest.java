@@ -1,6 +1,5 @@
 package io.sluice.sim;
 
-import io.sluice.format.LogSlot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import io.sluice.blob.BlobStore;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
 import io.sluice.history.Retrospect;
 import io.sluice.id.ShardId;
 import io.sluice.replication.follow.Copy;
@@ -49,7 +49,12 @@ final class HistoryFaultsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"damaged, running, last", "missing, stopped, last", "damaged, stopped, earlier", "missing, running, earlier"})
+    @CsvSource({
+        "damaged, running, last",
+        "missing, stopped, last",
+        "damaged, stopped, earlier",
+        "missing, running, earlier"
+    })
     void everyInstantComesBackWithTheList(String harm, String node, String version) {
         retain("1h");
         writeFor(8);
@@ -171,7 +176,10 @@ final class HistoryFaultsTest {
         rig.node.storeFaults().unwritable = key -> key.startsWith(Keys.CHAPTERS);
         writeFor(4);
         LuceneNode.Run run = rig.node.run();
-        run.fibers.deliver(0, () -> new RewindModel(rig.world, List.of()).write(run, run.catalog.current().byUuid("other")));
+        run.fibers.deliver(
+                0,
+                () -> new RewindModel(rig.world, List.of())
+                        .write(run, run.catalog.current().byUuid("other")));
         rig.world.runFor(1_000);
         List<String> slots = rig.bucket.objects().keySet().stream()
                 .filter(key -> key.contains("/log/")
@@ -206,9 +214,12 @@ final class HistoryFaultsTest {
 
     private void rewind(long instant) {
         String name = "target" + targets++;
-        rig.finish(branches().rewind(source(), instant, new Branches.Offshoot(name, name, index -> catalog -> catalog.with(index))));
+        rig.finish(branches()
+                .rewind(source(), instant, new Branches.Offshoot(name, name, index -> catalog -> catalog.with(index))));
         ShardId shard = new ShardId(name, 0);
-        rig.await("the rewound shard", () -> copyOf(shard) != null && copyOf(shard).freshness() != null);
+        rig.await(
+                "the rewound shard",
+                () -> copyOf(shard) != null && copyOf(shard).freshness() != null);
         model.check(copyOf(shard), instant, instant);
         rig.change(catalog -> catalog.without(catalog.byUuid(name)));
     }
@@ -231,12 +242,17 @@ final class HistoryFaultsTest {
     }
 
     private void awaitPrimary() {
-        rig.await("a primary", () -> rig.node.primaries().stream()
-                .anyMatch(primary -> primary.shard().equals(SHARD) && primary.state() == NodeStatus.PrimaryState.ACTIVE));
+        rig.await(
+                "a primary",
+                () -> rig.node.primaries().stream()
+                        .anyMatch(primary ->
+                                primary.shard().equals(SHARD) && primary.state() == NodeStatus.PrimaryState.ACTIVE));
     }
 
     private List<String> chapters() {
-        return rig.bucket.objects().keySet().stream().filter(key -> key.startsWith(Keys.CHAPTERS)).toList();
+        return rig.bucket.objects().keySet().stream()
+                .filter(key -> key.startsWith(Keys.CHAPTERS))
+                .toList();
     }
 
     private void harm(String key, String how) {

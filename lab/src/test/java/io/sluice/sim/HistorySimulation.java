@@ -273,7 +273,8 @@ final class HistorySimulation implements SimBucket.Observer {
                 shard,
                 Stream.of(Keys.history(shard), Keys.spareHistory(shard))
                         .filter(place -> place.equals(key) || bucket.objects().containsKey(place))
-                        .map(place -> Chronicle.decode(place.equals(key) ? bytes : bucket.get(place).bytes()))
+                        .map(place -> Chronicle.decode(
+                                place.equals(key) ? bytes : bucket.get(place).bytes()))
                         .reduce(Chronicle.NONE, Chronicle::orLater));
         needed().filter(used -> !bucket.objects().containsKey(used))
                 .forEach(used -> violations.add(key + " names the deleted " + used));

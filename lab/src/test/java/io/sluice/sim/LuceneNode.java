@@ -1,7 +1,7 @@
 package io.sluice.sim;
 
-import io.sluice.blob.StoreHealth;
 import io.sluice.blob.Bucket;
+import io.sluice.blob.StoreHealth;
 import io.sluice.catalog.BucketCatalog;
 import io.sluice.catalog.DefinitionCleanup;
 import io.sluice.catalog.SharedCatalog;

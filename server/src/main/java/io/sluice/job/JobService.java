@@ -12,6 +12,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.format.Stored;
 import io.sluice.load.Caller;
 import io.sluice.runtime.Clock;
+import io.sluice.runtime.Expiry;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import io.sluice.transport.Broadcast;
@@ -54,6 +55,7 @@ public final class JobService implements AutoCloseable {
     private static final long TEND_MILLIS = 2_000;
     private static final long IDLE_TEND_MILLIS = 20_000;
     private static final Duration SWEEP = Duration.ofHours(1);
+    private static final Duration CLOCK_TRIAL = Duration.ofMinutes(10);
     private static final Duration READ_PATIENCE = Duration.ofSeconds(5);
     private static final Duration WRITE_PATIENCE = Duration.ofSeconds(30);
 
@@ -280,8 +282,10 @@ public final class JobService implements AutoCloseable {
         AtomicBoolean due = new AtomicBoolean(true);
         cluster.onChange(_ -> due.set(true));
         Moment looked = Moment.now(Clock.SYSTEM);
-        Moment swept = looked;
+        long sweptAt = looked.millis();
+        Expiry<Long> ages = new Expiry<>(Clock.SYSTEM, CLOCK_TRIAL.toMillis());
         for (; !closed; JobRun.sleep(TEND_MILLIS)) {
+            ages.readClock();
             endThoseWithoutOrders();
             if (!isController.getAsBoolean() || (!due.getAndSet(false) && looked.ageMillis() < IDLE_TEND_MILLIS))
                 continue;
@@ -289,10 +293,10 @@ public final class JobService implements AutoCloseable {
             try {
                 if (resumeOrphans()) due.set(true);
                 else sweepParts();
-                if (swept.ageMillis() < SWEEP.toMillis()) continue;
-                swept = looked;
+                if (looked.millis() - sweptAt < SWEEP.toMillis()) continue;
+                sweptAt = looked.millis();
                 sweepParts();
-                sweepResults(System.currentTimeMillis());
+                sweepResults(ages);
             } catch (RuntimeException e) {
                 LOG.warn("the jobs cannot be listed: {}", e.toString());
                 due.set(true);
@@ -386,9 +390,12 @@ public final class JobService implements AutoCloseable {
         });
     }
 
-    void sweepResults(long nowMillis) {
-        List<Long> old = within(WRITE_PATIENCE).withRecords().stream()
-                .filter(id -> isOlder(id, KEEP_RESULTS, nowMillis))
+    void sweepResults(Expiry<Long> ages) {
+        List<Long> ids = within(WRITE_PATIENCE).withRecords();
+        ages.watch(ids);
+        long nowMillis = ages.earliestNow();
+        List<Long> old = ids.stream()
+                .filter(id -> ages.isOlder(id, id / JobRecord.Label.IDS_PER_MILLI, KEEP_RESULTS.toMillis()))
                 .toList();
         each(
                 old,
@@ -396,10 +403,6 @@ public final class JobService implements AutoCloseable {
                         .map(job -> job.value().ending())
                         .filter(ending -> nowMillis - ending.atMillis() > KEEP_RESULTS.toMillis())
                         .ifPresent(_ -> patient.deleteRecord(id)));
-    }
-
-    private static boolean isOlder(long id, Duration age, long nowMillis) {
-        return nowMillis - id / JobRecord.Label.IDS_PER_MILLI > age.toMillis();
     }
 
     /** A job whose objects cannot be read holds up no other. */

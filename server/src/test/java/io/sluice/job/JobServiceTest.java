@@ -10,6 +10,8 @@ import io.sluice.cluster.FakeView;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.load.Caller;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Expiry;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.sim.InstantStore;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,7 +75,7 @@ class JobServiceTest {
                 "count",
                 (order, run) -> Json.object().put("saw", "" + order[0] + run.part("part")[0] + run.state()[0]));
         second.sweepParts();
-        second.sweepResults(Long.MAX_VALUE);
+        second.sweepResults(clockThatShows(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2));
         second.resumeOrphans();
 
         assertThatThrownBy(() -> replaced.save(new JobRecord.Progress(new byte[] {8}, Json.object(), 0)))
@@ -105,7 +108,7 @@ class JobServiceTest {
             assertThat(job.join().ending().get().result().has("ran")).isTrue();
 
             second.resumeOrphans();
-            second.sweepResults(Long.MAX_VALUE);
+            second.sweepResults(clockThatShows(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2));
             assertThat(store.keys()).isEmpty();
         }
     }
@@ -118,10 +121,31 @@ class JobServiceTest {
         });
         long expiry = job.ending().get().atMillis() + JobService.KEEP_RESULTS.toMillis();
         second.resumeOrphans();
-        second.sweepResults(expiry);
+        second.sweepResults(clockThatShows(expiry, expiry));
+        second.sweepResults(clockThatShows(System.currentTimeMillis(), 2 * expiry));
         assertThat(second.find(job.label().id())).isPresent();
-        second.sweepResults(expiry + 1);
+        second.sweepResults(clockThatShows(expiry + 1, expiry + 1));
         assertThat(store.keys()).isEmpty();
+    }
+
+    /** It has shown the first time at the start of its trial, and shows the second at the end. */
+    private static Expiry<Long> clockThatShows(long firstMillis, long thenMillis) {
+        AtomicLong elapsed = new AtomicLong();
+        Expiry<Long> ages = new Expiry<>(
+                new Clock() {
+                    @Override
+                    public long millis() {
+                        return elapsed.get();
+                    }
+
+                    @Override
+                    public long wallMillis() {
+                        return elapsed.get() == 0 ? firstMillis : thenMillis;
+                    }
+                },
+                1);
+        elapsed.set(1);
+        return ages;
     }
 
     /** A job that has begun on the first node, which then goes away. */

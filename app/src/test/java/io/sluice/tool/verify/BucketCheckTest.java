@@ -1,10 +1,5 @@
 package io.sluice.tool.verify;
 
-import io.sluice.json.Json;
-import io.sluice.catalog.Definition;
-import io.sluice.shard.Annalist;
-import io.sluice.history.Chronicle;
-import io.sluice.history.HistoryEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +9,7 @@ import io.sluice.blob.s3.S3BlobStore;
 import io.sluice.blob.s3.TestSettings;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.Definition;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.format.Head;
@@ -21,6 +17,10 @@ import io.sluice.format.KeptBucket;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.StoredFile;
+import io.sluice.history.Chronicle;
+import io.sluice.history.HistoryEntry;
+import io.sluice.json.Json;
+import io.sluice.shard.Annalist;
 import io.sluice.sim.InstantStore;
 import io.sluice.snapshot.Borrowed;
 import io.sluice.snapshot.PinList;

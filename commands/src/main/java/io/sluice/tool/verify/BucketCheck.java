@@ -1,6 +1,5 @@
 package io.sluice.tool.verify;
 
-import java.util.stream.Stream;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
@@ -33,6 +32,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Checks the catalog, then each writer's head and log, then each shard's owner record, manifest and files. */
 final class BucketCheck {
@@ -101,7 +101,10 @@ final class BucketCheck {
     }
 
     private static Set<ShardId> shardsOf(Stream<String> keys) {
-        return keys.map(Keys::parseSegmentKey).filter(Objects::nonNull).map(Keys.SegmentKey::shard).collect(Collectors.toSet());
+        return keys.map(Keys::parseSegmentKey)
+                .filter(Objects::nonNull)
+                .map(Keys.SegmentKey::shard)
+                .collect(Collectors.toSet());
     }
 
     /** No restore reads these, but cleanup frees nothing that depends on one that it cannot read. */

@@ -1,9 +1,9 @@
 package io.sluice.tool.verify;
 
-import io.sluice.catalog.RecordStart;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
+import io.sluice.catalog.RecordStart;
 import io.sluice.format.Extent;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
@@ -15,7 +15,6 @@ import io.sluice.format.StoredFile;
 import io.sluice.history.Chronicle;
 import io.sluice.history.HistoryEntry;
 import io.sluice.id.ShardId;
-import io.sluice.shard.Annalist;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.zip.CRC32C;
@@ -52,14 +51,18 @@ final class ShardCheck {
         Pointer checkpoint = entry == null ? owner.base().checkpoint() : entry.checkpoint();
         if (entry != null) entry.merges().forEach(files -> files.forEach(file -> findings.referenced.add(file.key())));
         else if (owner.base().log() != null) checkLog(owner.base().log());
-        Chronicle history = new HistoryList(bucket, findings, shard, findings.withChapters.contains(shard)).read(problems);
+        Chronicle history =
+                new HistoryList(bucket, findings, shard, findings.withChapters.contains(shard)).read(problems);
         if (checkpoint == null) return;
         Manifest base = checkCheckpoint(checkpoint, problems);
         checkDefinitions(base);
         Owner.Rewind rewind = entry == null ? owner.base().rewind() : null;
         if (rewind != null) checkRewind(rewind, base.mappingVersion());
         if (!history.reaches(checkpoint.id().term())) return;
-        long oldestMapping = history.each(HistoryEntry.Waypoint.class).mapToLong(HistoryEntry.Waypoint::oldestMapping).findFirst().orElse(Long.MAX_VALUE);
+        long oldestMapping = history.each(HistoryEntry.Waypoint.class)
+                .mapToLong(HistoryEntry.Waypoint::oldestMapping)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
         history.entries().stream()
                 .dropWhile(each -> !(each instanceof HistoryEntry.Waypoint))
                 .forEach(each -> Findings.note(problems, () -> checkEntry(each, oldestMapping, problems)));
@@ -74,7 +77,10 @@ final class ShardCheck {
             }
             case HistoryEntry.Chapter chapter -> {
                 checkChapter(chapter.key());
-                chapter.mappings().stream().map(HistoryEntry.MappingUse::mapping).filter(id -> id.version() >= oldestMapping).forEach(id -> checkDefinition(id.version(), id.tag()));
+                chapter.mappings().stream()
+                        .map(HistoryEntry.MappingUse::mapping)
+                        .filter(id -> id.version() >= oldestMapping)
+                        .forEach(id -> checkDefinition(id.version(), id.tag()));
             }
             case HistoryEntry.Unread unread -> {
                 checkLog(unread.log());
@@ -94,7 +100,8 @@ final class ShardCheck {
             long until = key.equals(rewind.chapters().getLast()) ? rewind.untilMillis() : Long.MAX_VALUE;
             bucket.require(key, LogSlot::decode).items().stream()
                     .takeWhile(record -> record.stampMillis() <= until)
-                    .map(record -> RecordStart.readFrom(RecordStart.open(record.payload())).definition())
+                    .map(record -> RecordStart.readFrom(RecordStart.open(record.payload()))
+                            .definition())
                     .filter(id -> id.version() >= oldestMapping)
                     .forEach(id -> checkDefinition(id.version(), id.tag()));
         }

@@ -5,7 +5,6 @@ import io.sluice.format.LogSlot;
 import io.sluice.history.Chapters;
 import io.sluice.history.Chronicle;
 import io.sluice.history.HistoryEntry.Chapter;
-import io.sluice.history.HistoryEntry.Waypoint;
 import io.sluice.history.Retrospect;
 import io.sluice.history.WayBack;
 import io.sluice.history.WriteSeries;

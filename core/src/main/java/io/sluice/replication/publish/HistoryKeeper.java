@@ -1,27 +1,27 @@
 package io.sluice.replication.publish;
 
-import io.sluice.history.HistoryEntry.Gap;
-import io.sluice.history.HistoryPlace;
-import io.sluice.format.Pointer;
-import io.sluice.runtime.Expiry;
-import io.sluice.blob.Notice;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
+import io.sluice.blob.Notice;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
+import io.sluice.format.Pointer;
 import io.sluice.format.Stored;
 import io.sluice.history.Chronicle;
 import io.sluice.history.HistoryEntry;
+import io.sluice.history.HistoryEntry.Gap;
 import io.sluice.history.HistoryEntry.Unread;
 import io.sluice.history.HistoryEntry.Waypoint;
+import io.sluice.history.HistoryPlace;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Changes;
+import io.sluice.runtime.Expiry;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
 import io.sluice.shard.Annalist;
@@ -94,7 +94,8 @@ final class HistoryKeeper {
         this.shard = shard;
         this.term = term;
         this.urgent = node.bucket()
-                .requests(Priority.URGENT, () -> tenure.running() && !node.host().isDeleted(shard) && keeping() != null);
+                .requests(
+                        Priority.URGENT, () -> tenure.running() && !node.host().isDeleted(shard) && keeping() != null);
         this.queued = node.bucket().requests(Priority.CATCH_UP, tenure::running);
         this.wake = new Signal(node.fibers());
         this.changes = new Changes(node.fibers());
@@ -190,7 +191,9 @@ final class HistoryKeeper {
     /** Then it began under a clock that was ahead, and no rewind has a start until there is a new waypoint. */
     private boolean beginsInFuture() {
         long now = node.fibers().wallMillis();
-        return begun && tenure.isActive() && stored.known().each(Waypoint.class).allMatch(point -> point.atMillis() > now);
+        return begun
+                && tenure.isActive()
+                && stored.known().each(Waypoint.class).allMatch(point -> point.atMillis() > now);
     }
 
     /** A listing has shown a history, which may be left from before the retention was taken away. */
@@ -265,7 +268,9 @@ final class HistoryKeeper {
         mend();
         watchWaypoints();
         if (node.now() - expiredAt >= GRACES_PER_WAYPOINT * node.cleanupGraceMillis()) expire(retentionMillis);
-        boolean waypointDue = beginsInFuture() || endsInGap() || chapters.plainBytes() - bytesAtWaypoint >= FULL_LOGS_PER_WAYPOINT * node.logBytes()
+        boolean waypointDue = beginsInFuture()
+                || endsInGap()
+                || chapters.plainBytes() - bytesAtWaypoint >= FULL_LOGS_PER_WAYPOINT * node.logBytes()
                 || (node.now() - waypointAt >= GRACES_PER_WAYPOINT * node.cleanupGraceMillis()
                         && tenure.status().published().isAfter(lastWaypoint));
         boolean chapterDue = node.now() - chapterAt >= node.cleanupGraceMillis();
@@ -316,11 +321,15 @@ final class HistoryKeeper {
         stored.check(queued);
         long now = waypointAges.earliestNow();
         long age = retentionMillis + node.cleanupGraceMillis();
-        store(queued, history -> history.expiredAt(now, age, point -> waypointAges.isOlder(point.atMillis(), point.atMillis(), age)));
+        store(
+                queued,
+                history -> history.expiredAt(
+                        now, age, point -> waypointAges.isOlder(point.atMillis(), point.atMillis(), age)));
     }
 
     private void watchWaypoints() {
-        waypointAges.watch(stored.known().each(Waypoint.class).map(Waypoint::atMillis).toList());
+        waypointAges.watch(
+                stored.known().each(Waypoint.class).map(Waypoint::atMillis).toList());
     }
 
     private void copyEarlier(Unread unread) {
@@ -412,7 +421,9 @@ final class HistoryKeeper {
         if (choosingWaypoint) return List.of();
         Set<String> needed = new HashSet<>(upcoming);
         stored.known().keys().forEach(needed::add);
-        return garbage.stream().filter(key -> !needed.contains(key) && !mayBeOfLostStart(key)).toList();
+        return garbage.stream()
+                .filter(key -> !needed.contains(key) && !mayBeOfLostStart(key))
+                .toList();
     }
 
     boolean lacksStart() {
@@ -422,11 +433,15 @@ final class HistoryKeeper {
     private boolean mayBeOfLostStart(String key) {
         if (!lacksStart()) return false;
         Keys.SegmentKey object = Keys.parseSegmentKey(key);
-        long firstKnownTerm = stored.known().each(Waypoint.class)
+        long firstKnownTerm = stored.known()
+                .each(Waypoint.class)
                 .mapToLong(point -> point.checkpoint().id().term())
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
-        return object == null || !object.shard().equals(shard) || object.term() < firstKnownTerm || key.startsWith(Keys.CHAPTERS);
+        return object == null
+                || !object.shard().equals(shard)
+                || object.term() < firstKnownTerm
+                || key.startsWith(Keys.CHAPTERS);
     }
 
     /**

@@ -72,7 +72,8 @@ final class HistoryMender {
         for (HistoryEntry entry : found.entries()) {
             if (entry instanceof Chapter chapter) lastChapter = chapter.key();
             if (!(entry instanceof Unread unread)) entries.add(entry);
-            else if (unread.term() != lostTerm) entries.add(new Gap(Keys.log(unread.log().writer(), unread.log().from())));
+            else if (unread.term() != lostTerm)
+                entries.add(new Gap(Keys.log(unread.log().writer(), unread.log().from())));
         }
         Seam seam = new Seam(entries, lostTerm, recordsOf(lastChapter));
         unlisted(lastChapter, lostTerm).forEach(seam::add);
@@ -119,7 +120,8 @@ final class HistoryMender {
 
     /** None if the chapter is damaged or missing. */
     private List<LogSlot.Item> recordsOf(String chapter) {
-        LogSlot read = Rereading.of(node.fibers(), requests, chapter, LogSlot::decode).value();
+        LogSlot read =
+                Rereading.of(node.fibers(), requests, chapter, LogSlot::decode).value();
         return read == null ? List.of() : read.items();
     }
 

@@ -1,24 +1,20 @@
 package io.sluice.replication.publish;
 
-import java.util.function.Function;
-import java.util.Optional;
-import io.sluice.history.HistoryPlace;
-import io.sluice.format.BegunMark;
-import io.sluice.blob.BlobException;
 import io.sluice.binary.Formats;
-import io.sluice.blob.BlobStore;
+import io.sluice.blob.BlobException;
 import io.sluice.blob.Requests;
+import io.sluice.format.BegunMark;
 import io.sluice.format.Keys;
 import io.sluice.history.Chronicle;
-import io.sluice.history.Rereading;
+import io.sluice.history.HistoryPlace;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A shard's history in the bucket, as one tenure reads and replaces it. Its list has a <i>usual</i> place and a <i>spare</i> one, which
@@ -64,7 +60,9 @@ final class HistoryObject {
     boolean isLost(Requests requests) {
         if (known.term() > 0) return false;
         if (!usual.isAbsent() || !spare.isAbsent()) return true;
-        inSpare = unlessRefused(requests, patient -> !patient.list(Keys.chapters(shard)).isEmpty()).orElse(false);
+        inSpare = unlessRefused(
+                        requests, patient -> !patient.list(Keys.chapters(shard)).isEmpty())
+                .orElse(false);
         return inSpare;
     }
 
@@ -95,7 +93,8 @@ final class HistoryObject {
     /** It does nothing if the store refuses, or before this term has stored a list. */
     void blankOther(Requests requests) {
         if (known.term() < term || other().isBlank() || !readOther(requests).isKnown()) return;
-        unlessRefused(requests, patient -> other().write(fibers, patient, Chronicle.NONE)).ifPresent(this::setOther);
+        unlessRefused(requests, patient -> other().write(fibers, patient, Chronicle.NONE))
+                .ifPresent(this::setOther);
     }
 
     private void setOther(HistoryPlace place) {
@@ -104,7 +103,8 @@ final class HistoryObject {
     }
 
     private void requireNoLaterTerm() {
-        if (Math.max(usual.term(), spare.term()) > term) throw new CancellationException("a later term has " + usual.key());
+        if (Math.max(usual.term(), spare.term()) > term)
+            throw new CancellationException("a later term has " + usual.key());
     }
 
     /** Says whether it is stored. */
@@ -143,7 +143,8 @@ final class HistoryObject {
     }
 
     private HistoryPlace readUnlessRefused(HistoryPlace place, Requests requests) {
-        return unlessRefused(requests, patient -> place.read(fibers, patient)).orElse(HistoryPlace.unknown(place.key()));
+        return unlessRefused(requests, patient -> place.read(fibers, patient))
+                .orElse(HistoryPlace.unknown(place.key()));
     }
 
     /** Release 0.4.0 reads only the usual place, and would give up a history whose list there has missed a term. */

@@ -115,7 +115,8 @@ final class WriterCleanup {
                 .filter(key -> mayJudge(tenure, key))
                 .forEach(tenure.checkpoints().retention()::onFound);
         // A restored shard never deletes what it borrowed. It only says what it is done with.
-        if (keys.contains(Keys.borrowed(tenure.shard())) && !tenure.history().lacksStart()) Borrowed.keepOnly(requests, tenure.shard(), tenure.inUse());
+        if (keys.contains(Keys.borrowed(tenure.shard())) && !tenure.history().lacksStart())
+            Borrowed.keepOnly(requests, tenure.shard(), tenure.inUse());
     }
 
     private void abortUploads(List<Tenure> tenures) {

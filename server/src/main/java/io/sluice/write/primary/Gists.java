@@ -16,7 +16,8 @@ public final class Gists {
             if (write.edits() != null) amended++;
             else if (write.document().source() == null) deleted++;
         }
-        return new Annalist.Gist(record.number(),
+        return new Annalist.Gist(
+                record.number(),
                 idOf(record.definition()),
                 new WriteCounts((long) record.written().size() - amended - deleted, amended, deleted));
     }
