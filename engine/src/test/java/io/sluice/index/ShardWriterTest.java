@@ -12,6 +12,7 @@ import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Snapshot;
+import io.sluice.index.reader.ReaderState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -51,6 +52,15 @@ class ShardWriterTest extends ShardTestBase {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    @Test
+    void aForcedMergeTakesInTheDraftsOfALoad() throws IOException {
+        writer.setLoading(true);
+        writeSegments(2);
+        putRange(100, 105, "drafted");
+        writer.forceMerge(1);
+        assertThat(ReaderState.decode(writer.capture(() -> {}).readerState()).segments()).hasSize(1);
     }
 
     @Test

@@ -271,10 +271,17 @@ public final class ShardWriter implements Closeable {
     }
 
     private void mergeNow(IORunnable merge) throws IOException {
+        handOverDrafts();
         lucene.mergeNow(() -> {
             lucene.merges.awaitDropped();
             merge.run();
         });
+    }
+
+    /** Lucene flushes its own buffer before a forced merge, but knows nothing of these. */
+    private synchronized void handOverDrafts() throws IOException {
+        lucene.ensureOpen();
+        lucene.runOrFail(() -> drafts.flush(crew, () -> {}, () -> {}));
     }
 
     public MarkerFiles markerFiles() {
