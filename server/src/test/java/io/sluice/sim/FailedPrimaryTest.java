@@ -27,6 +27,7 @@ final class FailedPrimaryTest {
     private final SimBucket bucket = new SimBucket();
     private final SimNetwork network = new SimNetwork(world);
     private final List<SimNode> nodes = new ArrayList<>();
+    private final List<SimNode> absent = new ArrayList<>();
     private final Promises promises = new Promises(world, bucket, nodes, List.of(SOUND, BROKEN));
     private final Clients clients = new Clients(world, nodes, promises, 0);
     private final SortedMap<ShardId, Layout.Assignment> assignments = new TreeMap<>();
@@ -208,6 +209,29 @@ final class FailedPrimaryTest {
 
     @Test
     void theOtherNodeKnowsThatALogHasLostItsLastSlot() {
+        String slot = loseTheWriterAndItsLastSlot();
+        assign(BROKEN, second, 1);
+        world.runFor(3_000);
+        assertThat(second.run().replication.damagedShards().get(BROKEN)).contains(slot + " is damaged");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTakeoverWaitsForSlowWitnessesOfALostSlot(boolean countedOut) {
+        SimNode third = start("third");
+        SimNode heir = start("unwitting");
+        assign(SOUND, first, 0);
+        String slot = loseTheWriterAndItsLastSlot();
+        for (SimNode witness : List.of(second, third)) {
+            witness.run().fibers.pause(5_000, false);
+            if (countedOut) absent.add(witness);
+        }
+        assign(BROKEN, heir, 1);
+        world.runFor(8_000);
+        assertThat(heir.run().replication.damagedShards().get(BROKEN)).contains(slot + " is damaged");
+    }
+
+    private String loseTheWriterAndItsLastSlot() {
         first.setRefreshMillis(-1);
         assign(BROKEN, first, 0);
         world.runFor(3_000);
@@ -220,9 +244,8 @@ final class FailedPrimaryTest {
         // The judge takes a store that keeps its objects for granted.
         bucket.observe(null);
         bucket.objects().remove(slot);
-        assign(BROKEN, second, 1);
-        world.runFor(3_000);
-        assertThat(second.run().replication.damagedShards().get(BROKEN)).contains(slot + " is damaged");
+        world.runFor(10);
+        return slot;
     }
 
     private void write(ShardId shard, SimNode node) {
@@ -249,7 +272,7 @@ final class FailedPrimaryTest {
     private void tell(List<SimNode> hearers, ShardId shard, SimNode primary, long replacesTerm, boolean handOver) {
         assignments.put(shard, new Layout.Assignment(primary.name(), replacesTerm, handOver, List.of(), List.of()));
         SortedMap<String, Layout.Member> members = new TreeMap<>();
-        nodes.forEach(node -> members.put(node.name(), new Layout.Member(node.name(), "", "", "", true, false)));
+        nodes.forEach(node -> members.put(node.name(), new Layout.Member(node.name(), "", "", "", !absent.contains(node), false)));
         Layout layout = new Layout(1, ++layouts, "", members, new TreeMap<>(assignments));
         hearers.forEach(
                 node -> node.run().fibers.deliver(0, () -> node.run().view.accept(layout)));

@@ -10,7 +10,9 @@ import io.sluice.format.Keys;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Fibers;
+import io.sluice.error.Failures;
 import io.sluice.runtime.Signal;
+import io.sluice.transport.UnreachableException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,8 +42,10 @@ public final class Witnesses {
 
     private static final int REMEMBERED_WRITERS = 32;
 
-    /** A witness that fell silent with the writer holds up the failover for this long. */
-    private static final Duration PATIENCE = Duration.ofMillis(500);
+    private static final long PATIENCE_MILLIS = 500;
+
+    /** A witness that is silent for this long counts as gone, or one cut link would hold up a failover for good. */
+    private static final long LONGEST_WAIT_MILLIS = 10_000;
 
     private final NodeContext node;
     private final Signal changed;
@@ -83,7 +88,7 @@ public final class Witnesses {
         writeNote(Map.entry(writer, slots), message);
         Layout layout = node.cluster().layout();
         if (!Stamp.of(layout).equals(chosenIn)) {
-            chosen = of(node.name(), layout).limit(TOLD).toList();
+            chosen = of(node.name(), layout, Layout.Member::alive).limit(TOLD).toList();
             chosenIn = Stamp.of(layout);
         }
         for (String witness : chosen)
@@ -94,30 +99,59 @@ public final class Witnesses {
     public long ask(String writer) {
         String home = Keys.nodeOf(writer);
         Layout layout = node.cluster().layout();
+        long deadline = node.fibers().millis() + LONGEST_WAIT_MILLIS;
         // If its node is unknown, the disks may have come back under any names.
-        List<String> asked = new ArrayList<>(of(home, layout)
+        List<String> asked = new ArrayList<>(of(home, layout, Layout.Member::alive)
                 .limit(layout.nodes().containsKey(home) ? ASKED : Long.MAX_VALUE)
                 .toList());
         if (layout.isAlive(home)) asked.add(home);
-        byte[] request = new Encoder().string(writer).toBytes();
-        List<CompletableFuture<Long>> answers = asked.stream()
+        // The writer's own node has failed in some way, or there would be no takeover.
+        long known = askAll(
+                asked, writer, deadline, witness -> !witness.equals(home) && node.cluster().layout().isAlive(witness));
+        List<String> usual = of(home, layout, _ -> true).limit(TOLD).toList();
+        if (known > 0 || usual.stream().anyMatch(node.cluster().layout()::isAlive)) return known;
+        // A node is counted out after a short silence, and these may be the only ones that know.
+        return askAll(usual, writer, deadline, _ -> true);
+    }
+
+    private long askAll(List<String> witnesses, String writer, long deadline, Predicate<String> isAwaited) {
+        List<CompletableFuture<Long>> answers = witnesses.stream()
                 .filter(witness -> !witness.equals(node.name()))
-                .map(witness -> node.transport()
-                        .call(witness, Messages.SLOTS_WITNESSED, request, PATIENCE)
-                        .handle((reply, failure) -> failure == null ? new Decoder(reply).number() : 0))
+                .map(witness -> node.fibers().supply(() -> askOne(witness, writer, deadline, isAwaited)))
                 .toList();
         return node.fibers().awaitAll(answers).stream().reduce(storedSlots.getOrDefault(writer, 0L), Math::max);
     }
 
-    /** The other live nodes, in the order of names from that one on: the first of each other zone, then of its own, then the second. */
-    private static Stream<String> of(String home, Layout layout) {
+    /** It asks again while there is silence, since a call may be lost, and takes the answer to any of the calls. */
+    private long askOne(String witness, String writer, long deadline, Predicate<String> isAwaited) {
+        byte[] request = new Encoder().string(writer).toBytes();
+        CompletableFuture<Long> answer = new CompletableFuture<>();
+        do {
+            var _ = node.transport()
+                    .call(witness, Messages.SLOTS_WITNESSED, request, Duration.ofMillis(LONGEST_WAIT_MILLIS))
+                    .whenComplete((reply, failure) -> {
+                        if (failure == null) answer.complete(new Decoder(reply).number());
+                        else if (!isSilence(failure)) answer.complete(0L);
+                    });
+        } while (!node.fibers().waitFor(answer, PATIENCE_MILLIS)
+                && isAwaited.test(witness)
+                && node.fibers().millis() < deadline);
+        return answer.getNow(0L);
+    }
+
+    private static boolean isSilence(Throwable failure) {
+        return Failures.unwrap(failure) instanceof UnreachableException unreachable && unreachable.timedOut();
+    }
+
+    /** The other nodes, in the order of names from that one on: the first of each other zone, then of its own, then the second. */
+    private static Stream<String> of(String home, Layout layout, Predicate<Layout.Member> eligible) {
         Layout.Member own = layout.nodes().get(home);
         Map<String, Integer> turnsByZone = new HashMap<>();
         if (own != null) turnsByZone.put(own.zone(), 1);
         Map<String, Integer> turns = new LinkedHashMap<>();
         Stream.of(layout.nodes().tailMap(home), layout.nodes().headMap(home))
                 .flatMap(part -> part.values().stream())
-                .filter(other -> other.alive() && !other.name().equals(home))
+                .filter(other -> eligible.test(other) && !other.name().equals(home))
                 .forEachOrdered(other -> turns.put(other.name(), turnsByZone.merge(other.zone(), 2, Integer::sum)));
         return turns.entrySet().stream().sorted(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
     }
