@@ -7,6 +7,7 @@ could not be set up. PORT is the first of its free ports, and CONTROL=1 leaves i
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -122,6 +123,9 @@ class Cluster:
     def up(self):
         self.run("up", "--dir", self.dir, "--port", self.port, *self.options)
 
+    def down(self):
+        self.run("down", "--dir", self.dir)
+
     def start(self, name):
         self.run("start", "--dir", self.dir, name)
 
@@ -158,6 +162,9 @@ class Cluster:
 
     def pause(self, name):
         self.signal(name, signal.SIGSTOP)
+
+    def wipe(self, name):
+        shutil.rmtree(self.process(name)["dataDir"], ignore_errors=True)
 
     def url(self, node=None):
         return self.process(node or next(n for n in self.nodes() if self.alive(n)))[
@@ -204,3 +211,11 @@ class Cluster:
             for r in rows
             if (r["index"], r["shard"], r["prirep"]) == (index, str(shard), kind)
         ]
+
+    def log_slots(self, node):
+        """The keys of a writer's log, oldest first."""
+        listing = call(
+            "GET", f"{self.store_url()}/sluice?list-type=2&prefix=writers/{node}-"
+        )[1]
+        keys = re.findall(r"<Key>(writers/[^<]*/log/\d+)</Key>", listing)
+        return sorted(keys, key=lambda key: int(key.rsplit("/", 1)[1]))

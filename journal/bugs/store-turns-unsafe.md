@@ -18,4 +18,4 @@ The node whose catalog was replaced could store its change again. But it may be 
 
 **Cost.** Five requests and a round trip, at most 0.5 s, for each change of the catalog and each failover. Three requests for each node that joins.
 
-**Test.** `StoreTurnsUnsafeIT`, `ConditionWatchTest`, `StuckConditionalWriteTest`. What remains is an assumption in the promises. Commit b2c1feba has cases that show it, `known-issues/store-turns-unsafe.py` and `store-turns-under-a-write.py`.
+**Test.** `StoreTurnsUnsafeIT`, `ConditionWatchTest`, `StuckConditionalWriteTest`. `known-issues/store-turns-unsafe.py` and `store-turns-under-a-write.py` show what remains. They were deleted for a time, when the promises had made that an assumption.
