@@ -38,6 +38,16 @@ public interface BlobStore {
 
     CompletableFuture<Void> completeUpload(Upload upload, List<String> receipts);
 
+    /**
+     * Completes an upload of one part with {@code If-None-Match: *}, as a test of the store.
+     *
+     * @param receipt null to name a part that was never sent
+     */
+    default CompletableFuture<Void> completeUploadIfAbsent(Upload upload, @Nullable String receipt) {
+        return CompletableFuture.failedFuture(
+                new BlobException(BlobException.Kind.REFUSED, "this store's uploads take no condition", null));
+    }
+
     CompletableFuture<Void> abortUpload(Upload upload);
 
     /** Up to 1,000 unfinished uploads in the whole bucket. */

@@ -24,10 +24,14 @@ record Atomicity(@Nullable String flaw, int rivals) {
             Condition unchanged = new Condition.Matches(created.winners().getFirst());
             flaw = flawIn(Race.run(fibers, requests, key, unchanged, replacers), "If-Match");
         }
-        // After a long pause, a sweep may have deleted the key between two honest winners.
-        return start.ageMillis() > ProbeKeys.KEPT_MILLIS / 2
-                ? new Atomicity(null, 0)
-                : new Atomicity(flaw, created.judged() - 1);
+        return ProbeKeys.mayBeSwept(start) ? new Atomicity(null, 0) : new Atomicity(flaw, created.judged() - 1);
+    }
+
+    /** The flaw of a store that tests a condition before it has the body, and not again. That takes no luck in timing. */
+    static @Nullable String testSlowly(Fibers fibers, Requests requests, String key) {
+        Moment start = Moment.now(fibers);
+        Race race = Race.runSlowly(fibers, requests, key);
+        return ProbeKeys.mayBeSwept(start) ? null : flawIn(race, "If-None-Match");
     }
 
     /** Makes the nodes that start from now on race longer, until one of them passes. */

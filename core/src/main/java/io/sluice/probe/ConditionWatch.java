@@ -10,6 +10,7 @@ import io.sluice.format.Keys;
 import io.sluice.runtime.Fibers;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,6 +33,7 @@ public final class ConditionWatch {
     private static final int RACERS = 8;
 
     private static final int REPLACERS = 3;
+    private static final int POOL_TRIALS = 12;
 
     /** A failover or a change of the catalog waits for this test, so it is small, and a slow store does not hold them up. */
     private static final int QUICK_RACERS = 4;
@@ -44,6 +46,8 @@ public final class ConditionWatch {
     private final ClusterView cluster;
     private final ProbeKeys keys;
     private final SecondSite secondSite;
+    private final Pools pools;
+    private CompletableFuture<Void> poolTest = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> quickTest = CompletableFuture.completedFuture(null);
 
     public ConditionWatch(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster) {
@@ -52,6 +56,7 @@ public final class ConditionWatch {
         this.transport = transport;
         this.cluster = cluster;
         this.keys = new ProbeKeys(fibers, bucket);
+        this.pools = new Pools(fibers, bucket.requests(Priority.URGENT, () -> true));
         this.secondSite = new SecondSite(fibers, bucket, transport, cluster, this::onFlaw);
         transport.register(
                 UNSAFE,
@@ -75,7 +80,18 @@ public final class ConditionWatch {
             if (!isController && health.conditionalWrites() == writesSeen) continue;
             writesSeen = health.conditionalWrites();
             test(RACERS, REPLACERS);
+            if (isController && poolTest.isDone()) poolTest = fibers.run(this::testPools);
         }
+    }
+
+    private void testPools() {
+        List<String> used = new ArrayList<>();
+        String flaw = pools.test(POOL_TRIALS, () -> {
+            used.add(Keys.newProbe(fibers.random()));
+            return used.getLast();
+        });
+        keys.discard(used);
+        if (flaw != null) onFlaw(flaw);
     }
 
     private void testQuickly() {

@@ -6,6 +6,7 @@ import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
 import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -31,8 +32,17 @@ final class ProbeKeys {
         this.listedAt = fibers.millis();
     }
 
+    /** After a long pause, a sweep may have deleted a key between two honest winners. */
+    static boolean mayBeSwept(Moment created) {
+        return created.ageMillis() > KEPT_MILLIS / 2;
+    }
+
     void discard(String key) {
-        inBackground(requests -> requests.delete(List.of(key)));
+        discard(List.of(key));
+    }
+
+    void discard(List<String> keys) {
+        inBackground(requests -> requests.delete(keys));
     }
 
     /** Now and then, removes what a node left that died amid a test, and writes that landed late. */

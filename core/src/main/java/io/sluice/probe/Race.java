@@ -26,21 +26,45 @@ import java.util.concurrent.CompletableFuture;
  */
 record Race(List<String> winners, int judged) {
     private static final long SETTLE_MILLIS = 10;
+    private static final long SLOW_SETTLE_MILLIS = 250;
+    private static final int SLOW_RACERS = 3;
+
+    /** More than the HTTP client buffers, and less than a socket does. */
+    private static final int SLOW_LEAD_BYTES = 20_000;
 
     static Race run(Fibers fibers, Requests requests, String key, Condition condition, int racers) {
+        return run(fibers, requests, key, condition, racers, 0, SETTLE_MILLIS);
+    }
+
+    /** The racers wait for each other near the end of their bodies, when the store has begun with them all. */
+    static Race runSlowly(Fibers fibers, Requests requests, String key) {
+        return run(fibers, requests, key, Condition.ABSENT, SLOW_RACERS, SLOW_LEAD_BYTES, SLOW_SETTLE_MILLIS);
+    }
+
+    private static Race run(
+            Fibers fibers,
+            Requests requests,
+            String key,
+            Condition condition,
+            int racers,
+            int leadBytes,
+            long settleMillis) {
         CompletableFuture<Boolean> go = new CompletableFuture<>();
         List<CompletableFuture<String>> writes = new ArrayList<>();
         List<CompletableFuture<Object>> linedUp = new ArrayList<>();
         for (int i = 0; i < racers; i++) {
             // Equal bodies have equal ETags, so one winner would leave If-Match true for the next.
-            byte[] bytes = new Encoder().fixedLong(fibers.random().nextLong()).toBytes();
+            byte[] bytes = new Encoder()
+                    .raw(new byte[leadBytes], 0, leadBytes)
+                    .fixedLong(fibers.random().nextLong())
+                    .toBytes();
             HeldBody body = new HeldBody(bytes, new CompletableFuture<>(), go);
             Errand errand = new Errand(Errand.Verb.PUT, key, bytes.length);
             writes.add(fibers.supply(() -> requests.sendOnce(errand, store -> store.put(key, body, condition))));
             linedUp.add(CompletableFuture.anyOf(body.held(), writes.getLast()));
         }
         fibers.waitFor(CompletableFuture.allOf(linedUp.toArray(CompletableFuture<?>[]::new)), Fibers.FOREVER);
-        fibers.sleep(SETTLE_MILLIS);
+        fibers.sleep(settleMillis);
         go.complete(true);
         List<String> winners = new ArrayList<>();
         int throttled = 0;
@@ -55,8 +79,8 @@ record Race(List<String> winners, int judged) {
     }
 
     /**
-     * It waits for the others before its first byte. By then the request is signed and connected, and its headers are in the
-     * HTTP client's buffer, so they leave together. On MinIO, one that comes a millisecond late waits for the winner.
+     * It waits for the others before its last eight bytes. If those are all, the request is signed and connected by then, and its headers
+     * are in the HTTP client's buffer, so they leave together. On MinIO, one that comes a millisecond late waits for the winner.
      */
     private record HeldBody(byte[] bytes, CompletableFuture<Boolean> held, CompletableFuture<Boolean> go)
             implements BlobStore.Body {
@@ -76,6 +100,8 @@ record Race(List<String> winners, int judged) {
             return new BulkInputStream() {
                 @Override
                 protected int readSome(byte[] into, int offset, int length) throws IOException {
+                    int lead = content.available() - Long.BYTES;
+                    if (lead > 0) return content.read(into, offset, Math.min(length, lead));
                     held.complete(true);
                     go.join();
                     return content.read(into, offset, length);

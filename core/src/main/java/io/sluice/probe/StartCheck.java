@@ -35,6 +35,9 @@ public final class StartCheck {
     /** A node that is refused gets restarted again and again, and sooner or later a few races would all miss the flaw. */
     private static final int RIVALS_AFTER_A_FAILURE = 5 * RIVALS;
 
+    /** These alone miss two equal pools once in 100,000 starts. */
+    private static final int POOL_TRIALS = 40;
+
     private static final long RETRY_MILLIS = 250;
 
     private final Fibers fibers;
@@ -124,7 +127,11 @@ public final class StartCheck {
     private void atomicity() {
         boolean hasFailed = requests.get(Keys.FAILED_RACE) != null;
         int wanted = hasFailed ? RIVALS_AFTER_A_FAILURE : RIVALS;
-        sideBySide(List.of(() -> races(wanted), () -> races(wanted)));
+        sideBySide(List.of(
+                () -> races(wanted),
+                () -> races(wanted),
+                () -> note(Atomicity.testSlowly(fibers, requests, newKey()))));
+        if (flaw == null) note(new Pools(fibers, requests).test(POOL_TRIALS, this::newKey));
         if (flaw != null) {
             Atomicity.noteFailure(requests);
             throw unfit(flaw);
@@ -135,10 +142,14 @@ public final class StartCheck {
     private void races(int wanted) {
         for (int rivals = 0; rivals < wanted && flaw == null; ) {
             Atomicity found = Atomicity.test(fibers, requests, newKey(), RACERS, rivals == 0 ? REPLACERS : 0);
-            if (found.flaw() != null) flaw = found.flaw();
+            note(found.flaw());
             rivals += found.rivals();
             if (found.rivals() < RACERS - 1) fibers.sleep(fibers.random().nextLong(RETRY_MILLIS, 4 * RETRY_MILLIS));
         }
+    }
+
+    private void note(@Nullable String found) {
+        if (found != null) flaw = found;
     }
 
     private void checksums() {

@@ -9,10 +9,10 @@ import io.sluice.index.document.MetadataFields;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.index.folder.SegmentFiles;
+import io.sluice.index.reader.ReaderState;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Snapshot;
-import io.sluice.index.reader.ReaderState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -60,7 +60,8 @@ class ShardWriterTest extends ShardTestBase {
         writeSegments(2);
         putRange(100, 105, "drafted");
         writer.forceMerge(1);
-        assertThat(ReaderState.decode(writer.capture(() -> {}).readerState()).segments()).hasSize(1);
+        assertThat(ReaderState.decode(writer.capture(() -> {}).readerState()).segments())
+                .hasSize(1);
     }
 
     @Test

@@ -59,6 +59,11 @@ public record MeteredStore(BlobStore store, Priority priority, MeterRegistry met
     }
 
     @Override
+    public CompletableFuture<Void> completeUploadIfAbsent(Upload upload, @Nullable String receipt) {
+        return count("put", kind(upload.key()), store.completeUploadIfAbsent(upload, receipt));
+    }
+
+    @Override
     public CompletableFuture<Void> abortUpload(Upload upload) {
         return count("delete", kind(upload.key()), store.abortUpload(upload));
     }

@@ -272,7 +272,8 @@ final class FailedPrimaryTest {
     private void tell(List<SimNode> hearers, ShardId shard, SimNode primary, long replacesTerm, boolean handOver) {
         assignments.put(shard, new Layout.Assignment(primary.name(), replacesTerm, handOver, List.of(), List.of()));
         SortedMap<String, Layout.Member> members = new TreeMap<>();
-        nodes.forEach(node -> members.put(node.name(), new Layout.Member(node.name(), "", "", "", !absent.contains(node), false)));
+        nodes.forEach(node ->
+                members.put(node.name(), new Layout.Member(node.name(), "", "", "", !absent.contains(node), false)));
         Layout layout = new Layout(1, ++layouts, "", members, new TreeMap<>(assignments));
         hearers.forEach(
                 node -> node.run().fibers.deliver(0, () -> node.run().view.accept(layout)));

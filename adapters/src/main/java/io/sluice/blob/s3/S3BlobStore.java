@@ -27,6 +27,8 @@ import software.amazon.awssdk.services.s3.model.UploadPartRequest;
  * listing or delete that spans partitions sends one request to each. A delete that leaves markers sends {@linkplain Deletes more} for those.
  */
 public final class S3BlobStore implements BlobStore, Closeable {
+    private static final String RECEIPT_OF_NO_PART = "AAAAAA== \"" + "0".repeat(32) + "\"";
+
     /** A store syncs an upload before it answers, so a large one may be silent for a second more per this many bytes. */
     private static final long SYNCED_BYTES_PER_SECOND = 4 << 20;
     /** S3 may take minutes to join the parts. */
@@ -170,6 +172,15 @@ public final class S3BlobStore implements BlobStore, Closeable {
 
     @Override
     public CompletableFuture<Void> completeUpload(Upload upload, List<String> receipts) {
+        return complete(upload, receipts, null);
+    }
+
+    @Override
+    public CompletableFuture<Void> completeUploadIfAbsent(Upload upload, @Nullable String receipt) {
+        return complete(upload, List.of(receipt == null ? RECEIPT_OF_NO_PART : receipt), "*");
+    }
+
+    private CompletableFuture<Void> complete(Upload upload, List<String> receipts, @Nullable String ifNoneMatch) {
         List<CompletedPart> parts = new ArrayList<>();
         for (String receipt : receipts) {
             String[] fields = receipt.split(" ", 2);
@@ -186,6 +197,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
                         .completeMultipartUpload(request -> request.bucket(bucket)
                                 .key(upload.key())
                                 .uploadId(upload.id())
+                                .ifNoneMatch(ifNoneMatch)
                                 .multipartUpload(all -> all.parts(parts))));
     }
 

@@ -5,12 +5,12 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Stamp;
+import io.sluice.error.Failures;
 import io.sluice.format.Envelope;
 import io.sluice.format.Keys;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Fibers;
-import io.sluice.error.Failures;
 import io.sluice.runtime.Signal;
 import io.sluice.transport.UnreachableException;
 import java.io.UncheckedIOException;
@@ -107,7 +107,10 @@ public final class Witnesses {
         if (layout.isAlive(home)) asked.add(home);
         // The writer's own node has failed in some way, or there would be no takeover.
         long known = askAll(
-                asked, writer, deadline, witness -> !witness.equals(home) && node.cluster().layout().isAlive(witness));
+                asked,
+                writer,
+                deadline,
+                witness -> !witness.equals(home) && node.cluster().layout().isAlive(witness));
         List<String> usual = of(home, layout, _ -> true).limit(TOLD).toList();
         if (known > 0 || usual.stream().anyMatch(node.cluster().layout()::isAlive)) return known;
         // A node is counted out after a short silence, and these may be the only ones that know.
