@@ -12,4 +12,4 @@
 
 **Cost.** The items of a bulk that are not reached in 30 s get a 503 `was not saved`. A short job waits out overload for 30 s, not 90. A forward jump of the wall clock shortens the requests under way. Each write request asks the kernel once for its socket's age. No format or message changes.
 
-**Test.** `WriteSimulationTest.nothingThatARequestCausesBeginsAfterItsDeadline` holds up bulks and catalog changes by seeded faults, reads the state at 32 s, and requires it to stand and to match each item's answer. Also `ArrivalTest` and `CatalogEditorTest.aWriteCreatesNoIndexAfterItsDeadline`.
+**Test.** `WriteSimulationTest.nothingThatARequestCausesBeginsAfterItsDeadline` holds up bulks and catalog changes by seeded faults, reads the state at 32 s, and requires it to stand and to match each item's answer. `PausedRouterIT.writesThatWereWaitingForTheirIndexAreNotSentLate` has a first write and a short job. Also `ArrivalTest` and `CatalogEditorTest.aWriteCreatesNoIndexAfterItsDeadline`.

@@ -12,7 +12,6 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -133,6 +132,48 @@ final class PausedRouterIT {
     }
 
     @Test
+    void writesThatWereWaitingForTheirIndexAreNotSentLate() throws InterruptedException {
+        cluster.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
+        String primary = cluster.primaryOf("items", 0);
+        String router = otherThan(primary);
+        cluster.callOn(primary, "PUT", "/items/_doc/copied?refresh=true", "{\"line\": 1}")
+                .ok();
+        String reindex = "{\"source\": {\"index\": \"items\"}, \"dest\": {\"index\": \"new\"}}";
+        cluster.storeFaults("{\"methods\": [\"PUT\"], \"keyPattern\": \"^catalog$\", \"hold\": true}");
+        List<CompletableFuture<TestCluster.Response>> old = sendAll(
+                router,
+                List.of(List.of("PUT", "/new/_doc/put", "{\"line\": 1}"), List.of("POST", "/_reindex", reindex)));
+
+        // The pause alone is shorter than a request's time.
+        Thread.sleep(10_000);
+        cluster.pause(router);
+        cluster.storeFaults("{}");
+        Thread.sleep(23_000);
+        List<String> ids = List.of("put", "copied");
+        for (String id : ids)
+            eventually(() -> cluster.callOn(primary, "PUT", "/new/_doc/" + id, "{\"line\": 2}")
+                    .ok());
+        cluster.resume(router);
+
+        assertThat(old.stream().map(CompletableFuture::join))
+                .allSatisfy(answer -> assertThat(answer.status()).isGreaterThanOrEqualTo(500));
+        for (String id : ids)
+            assertThat(cluster.callOn(primary, "GET", "/new/_source/" + id, "")
+                            .ok()
+                            .path("line")
+                            .asInt())
+                    .isEqualTo(2);
+    }
+
+    /** Each call is a method, a path and a body. */
+    private List<CompletableFuture<TestCluster.Response>> sendAll(String node, List<List<String>> calls) {
+        return calls.stream()
+                .map(call -> CompletableFuture.supplyAsync(
+                        () -> cluster.callOn(node, call.get(0), call.get(1), call.get(2)), Thread::startVirtualThread))
+                .toList();
+    }
+
+    @Test
     void itCarriesOutNoneOfThem() throws InterruptedException {
         cluster.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
         String primary = cluster.primaryOf("items", 0);
@@ -140,15 +181,13 @@ final class PausedRouterIT {
 
         cluster.pause(router);
         Thread.sleep(30_000);
-        List<CompletableFuture<TestCluster.Response>> old = Stream.of(
+        List<CompletableFuture<TestCluster.Response>> old = sendAll(
+                router,
+                List.of(
                         List.of("PUT", "/items/_doc/1", "{\"line\": 1}"),
                         List.of("POST", DELETION, EVERYTHING),
                         List.of("PUT", "/missing/_doc/1", "{}"),
-                        List.of("DELETE", "/items", ""))
-                .map(call -> CompletableFuture.supplyAsync(
-                        () -> cluster.callOn(router, call.get(0), call.get(1), call.get(2)),
-                        Thread::startVirtualThread))
-                .toList();
+                        List.of("DELETE", "/items", "")));
         cluster.callOn(primary, "PUT", "/items/_doc/1?refresh=true", "{\"line\": 2}")
                 .ok();
         Thread.sleep(1_000);

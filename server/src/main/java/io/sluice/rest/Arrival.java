@@ -64,10 +64,17 @@ public final class Arrival {
 
     /** An earlier one, for a change that is dropped once its client has left or has been told of a timeout. A negative timeout is none. */
     public Deadline deadlineWhileAwaited(Duration timeout) {
-        long limit = (timeout.isNegative() || timeout.compareTo(WriteRouter.MAX_WAIT) > 0
-                        ? WriteRouter.MAX_WAIT
-                        : timeout)
-                .toMillis();
+        return whileAwaitedFor(
+                timeout.isNegative() || timeout.compareTo(WriteRouter.MAX_WAIT) > 0 ? WriteRouter.MAX_WAIT : timeout);
+    }
+
+    /** The same for a request that keeps trying for as long as its client has asked, if that is longer than usual. */
+    public Deadline deadlineOfTries(Duration patience) {
+        return whileAwaitedFor(patience.compareTo(WriteRouter.MAX_WAIT) > 0 ? patience : WriteRouter.MAX_WAIT);
+    }
+
+    private Deadline whileAwaitedFor(Duration time) {
+        long limit = time.toMillis();
         return () -> {
             long spent = spentMillis.getAsLong();
             return spent > UNAWAITED_MILLIS && clientLeft.getAsBoolean() ? 0 : limit - spent;
@@ -110,13 +117,11 @@ public final class Arrival {
         return Duration.ofNanos(System.nanoTime() - readNanos).toMillis();
     }
 
-    /** Throws a 503 once its deadline has passed. Call it just before the request starts a job. */
+    /** Throws a 503 once its deadline has passed. Call it just before the request changes anything. */
     public void requireInTime() {
         if (deadline().hasPassed())
             throw new SluiceException(
-                    503,
-                    ChangeTerms.TIMED_OUT,
-                    "the request's time ran out before its job could start. It was not carried out.");
+                    503, ChangeTerms.TIMED_OUT, "the request's time ran out. It was not carried out.");
     }
 
     /** Throws a 503 if it may have stood for longer. Call it before the request changes anything. */

@@ -30,6 +30,15 @@ class ArrivalTest {
         assertThat(deadline.hasPassed()).isEqualTo(passed);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2000, 0, false", "30000, 0, true", "30000, 300, false", "300000, 300, true"})
+    void triesGoOnForAsLongAsTheyWereAskedTo(long waitedMillis, long patienceSeconds, boolean passed) {
+        assertThat(arrival(0, waitedMillis)
+                        .deadlineOfTries(Duration.ofSeconds(patienceSeconds))
+                        .hasPassed())
+                .isEqualTo(passed);
+    }
+
     @Test
     void aClientThatGivesUpEndsItsChangeAndNotItsWrite() {
         Arrival arrival = arrival(0, 3_000);

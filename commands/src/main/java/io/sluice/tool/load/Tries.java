@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * client still listens, so a try that is given up keeps its connection: only its answer shows that it is over.
  */
 record Tries(Connection connection, Duration patience) implements BulkSender.Cluster {
-    /** A node holds a write through a failover for up to 30 s. */
+    /** Nothing of a request begins over 30 s after it reached its node, or 2 s more at a primary. */
     private static final long HELD_SECONDS = 35;
 
     private static final int GATEWAY_TIMEOUT = 504;

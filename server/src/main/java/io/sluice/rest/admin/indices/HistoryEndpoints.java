@@ -194,6 +194,7 @@ public final class HistoryEndpoints {
     }
 
     private JobService.Started start(String action, BranchOrder order, RestRequest request) {
+        request.arrival().requireInTime();
         return jobs.start(
                 action,
                 order.description(),

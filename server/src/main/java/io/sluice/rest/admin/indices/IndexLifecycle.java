@@ -149,6 +149,7 @@ public final class IndexLifecycle implements IndexCreator {
                         throw unfinished(name, "was not ready in time");
                     SluiceException cause = Errors.explain(failure);
                     throw cause.type().equals(ChangeTerms.TIMED_OUT)
+                                    || cause.type().equals("blob_store_exception")
                             ? unfinished(name, "was not created in time: " + cause.reason())
                             : cause;
                 });

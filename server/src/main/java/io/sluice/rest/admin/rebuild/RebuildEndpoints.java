@@ -2,6 +2,7 @@ package io.sluice.rest.admin.rebuild;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.Failures;
@@ -23,6 +24,7 @@ import io.sluice.rest.admin.indices.IndexLifecycle;
 import io.sluice.rest.admin.indices.RebuildOrder;
 import io.sluice.rest.admin.task.JobTasks;
 import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Moment;
 import io.sluice.security.Role;
 import io.sluice.snapshot.Branches;
@@ -154,6 +156,7 @@ public final class RebuildEndpoints {
         // A mistake leaves no task behind.
         var _ = order.begin(catalog, 0, lifecycle);
         CompletableFuture<Void> begun = new CompletableFuture<>();
+        request.arrival().requireInTime();
         JobService.Started job = jobs.start(
                 ACTION,
                 order.description(),
@@ -252,9 +255,18 @@ public final class RebuildEndpoints {
                 .findFirst()
                 .orElseThrow(() -> SwitchRequest.notUnderWay(target))
                 .job();
+        Deadline deadline = request.arrival().deadlineOfTries(timeout);
         var change = new Switch(
-                means, job, (latest, parties) -> RebuildOrder.finish(latest, parties, true), acceptsLoss, maxWait);
-        List<FeedState.Refusal> leftOut = new SwitchRequest(change, health, target).carryOut(timeout, awaited);
+                means,
+                job,
+                (latest, parties) -> {
+                    ChangeTerms.asked(deadline).requireInTime();
+                    return RebuildOrder.finish(latest, parties, true);
+                },
+                acceptsLoss,
+                maxWait);
+        List<FeedState.Refusal> leftOut =
+                new SwitchRequest(change, health, target).carryOut(timeout, () -> !deadline.hasPassed());
         boolean acknowledged = Failures.await(editor.acknowledgment(timeout)) && awaitHistory(target, timeout);
         var _ = awaitEnding(job, END_PATIENCE, awaited);
         return Json.object()
