@@ -138,7 +138,8 @@ public final class Snapshots {
         Jobs.requireListed(latest, job);
         List<SnapshotContent.Index> held = indices.stream()
                 .map(index -> new SnapshotContent.Index(
-                        Objects.requireNonNull(latest.byUuid(index.uuid())),
+                        // An alias may since have moved to an index that was not chosen, as at a rebuild's switch.
+                        Objects.requireNonNull(latest.byUuid(index.uuid())).withAliases(index.aliases()),
                         Objects.requireNonNull(pinned.get(index.uuid()))))
                 .toList();
         GlobalState global = GlobalState.of(latest);

@@ -23,10 +23,18 @@ public final class FirstSeqNo {
         return index.settings().path(SETTING).asLong();
     }
 
+    /** Whether the second may have been rebuilt from the first. */
+    public static boolean follows(IndexMetadata first, IndexMetadata second) {
+        return of(second) == after(first);
+    }
+
+    private static long after(IndexMetadata index) {
+        return (of(index) + OF_ONE_INDEX) % LIMIT;
+    }
+
     /** A new index, with numbers that start beyond another's. */
     public static IndexMetadata beyond(IndexMetadata other, IndexMetadata index) {
-        ObjectNode settings =
-                index.settings().deepCopy().put(SETTING, Long.toString((of(other) + OF_ONE_INDEX) % LIMIT));
+        ObjectNode settings = index.settings().deepCopy().put(SETTING, Long.toString(after(other)));
         return new IndexMetadata(
                 index.name(),
                 index.uuid(),

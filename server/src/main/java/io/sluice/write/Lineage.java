@@ -53,6 +53,19 @@ public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
         return merged.contains(Routing.Spread.of(source));
     }
 
+    /** Whether an earlier index had that document in another shard than the one that the write's key led to. */
+    public boolean keptApart(Operation write, Document document) {
+        return !document.deleted() && merged.stream().anyMatch(spread -> !sharedAShard(spread, write, document));
+    }
+
+    private static boolean sharedAShard(Routing.Spread spread, Operation write, Document document) {
+        return shardOf(write, spread) == spread.shardOf(Objects.requireNonNullElse(document.routing(), document.id()));
+    }
+
+    private static int shardOf(Operation write, Routing.Spread spread) {
+        return spread.shardOf(Objects.requireNonNullElse(write.routing(), write.id()));
+    }
+
     public static String carriedName(Routing.Spread spread, int shard, String id) {
         return CARRIED + spread.text() + " " + shard + " " + id;
     }
@@ -70,23 +83,18 @@ public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
             Operation write, @Nullable Document current, IOFunction<String, @Nullable Document> markers)
             throws IOException {
         if (merged.isEmpty()) return null;
-        String key = Objects.requireNonNullElse(write.routing(), write.id());
-        String liveKey = current == null || current.deleted()
-                ? null
-                : Objects.requireNonNullElse(current.routing(), current.id());
-        long highest =
-                current == null || liveKey != null ? -1 : current.revision().version();
+        Document live = current == null || current.deleted() ? null : current;
+        long highest = current == null || live != null ? -1 : current.revision().version();
         Document found = null;
         for (Routing.Spread spread : merged) {
-            int shard = spread.shardOf(key);
-            if (liveKey != null && spread.shardOf(liveKey) == shard) continue;
-            Document marker = markers.apply(carriedName(spread, shard, write.id()));
+            if (live != null && sharedAShard(spread, write, live)) continue;
+            Document marker = markers.apply(carriedName(spread, shardOf(write, spread), write.id()));
             if (marker == null || marker.revision().version() <= highest) continue;
             highest = marker.revision().version();
             found = new Document(write.id(), marker.revision(), null, null);
         }
         // A write that is not too old for the marker meets the other key's document, as in any shard.
         WriteCondition condition = write.condition();
-        return liveKey == null || (condition.isExternal() && !condition.allows(found)) ? found : null;
+        return live == null || (condition.isExternal() && !condition.allows(found)) ? found : null;
     }
 }

@@ -30,7 +30,9 @@ public record WriteCondition(Kind kind, long value, long term) {
         /** A rebuild's copy, which always gets that version. */
         COPIED,
         /** A rebuild's deletion of an older copy. The value is the fingerprint of the one state that stays. */
-        OUTDATED
+        OUTDATED,
+        /** A delete that was sent to a rebuild's source. It finds no document that lay in another shard there. Only version 5 has it. */
+        OWN_SHARD
     }
 
     public static WriteCondition copied(long version) {
@@ -69,7 +71,7 @@ public record WriteCondition(Kind kind, long value, long term) {
         if (current == null) return kind != Kind.SEQ_NO;
         Revision revision = current.revision();
         return switch (kind) {
-            case NONE, COPIED -> true;
+            case NONE, COPIED, OWN_SHARD -> true;
             case OUTDATED -> fingerprint(current) != value;
             case ABSENT -> current.deleted();
             case EXTERNAL -> value > revision.version();
@@ -106,7 +108,7 @@ public record WriteCondition(Kind kind, long value, long term) {
         if (found == null) return required + "but no document was found";
         String current = "current version [" + found.version() + "]";
         return switch (kind) {
-            case NONE, ABSENT, COPIED, OUTDATED -> "document already exists (" + current + ")";
+            case NONE, ABSENT, COPIED, OUTDATED, OWN_SHARD -> "document already exists (" + current + ")";
             case EXTERNAL -> current + " is higher or equal to the one provided [" + value + "]";
             case EXTERNAL_GTE -> current + " is higher than the one provided [" + value + "]";
             case SEQ_NO ->

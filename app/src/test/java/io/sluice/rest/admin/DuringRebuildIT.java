@@ -145,12 +145,64 @@ class DuringRebuildIT {
     }
 
     @Test
+    void settingsAndBlocksAreThoseOfTheSourceAtTheSwitch() {
+        create("set", FIELDS);
+        rebuild("set", "{}");
+        call("PUT", "/set/_settings", "{'blocks.write':true,'blocks.read_only':true,'gc_deletes':'2h'}")
+                .ok();
+        Response frozen = call("POST", "/set-1/_rebuild/set-2/_switch?timeout=50s", "");
+        assertThat(frozen.status()).isEqualTo(409);
+        assertThat(frozen.body()).contains("read-only");
+        call("PUT", "/set/_settings", "{'blocks.read_only':null}").ok();
+        switchOver("set");
+        assertThat(call("PUT", "/set/_doc/1", "{}").status()).isEqualTo(403);
+        assertThat(CLUSTER.get("/set/_settings").body()).contains("2h").doesNotContain("read_only");
+    }
+
+    @Test
+    void aTargetThatLosesItsSourceIsClosed() {
+        create("orphan", FIELDS);
+        rebuild("orphan", "{}");
+        call("DELETE", "/orphan-1", "").ok();
+        assertThat(CLUSTER.get("/orphan-2/_count").body()).contains("index_closed_exception");
+        call("POST", "/orphan-2/_open", "").ok();
+    }
+
+    @Test
+    void aSnapshotThatSpansTheSwitchKeepsTheAlias() {
+        create("saved", FIELDS);
+        writePrices("saved");
+        rebuild("saved", "{}");
+        String uuid = CLUSTER.get("/saved-1/_settings").ok().findValue("uuid").asText();
+        CLUSTER.storeFaults(
+                "{\"hold\": true, \"methods\": [\"PUT\"], \"keyPattern\": \"%s.*/segments/\"}".formatted(uuid));
+        try {
+            call("PUT", "/_snapshot/bucket/spanning", "{'indices':'saved-*'}").ok();
+            switchOver("saved");
+        } finally {
+            CLUSTER.storeFaults("{}");
+        }
+        eventually(() ->
+                assertThat(CLUSTER.get("/_snapshot/bucket/spanning").body()).contains("SUCCESS"));
+        call("DELETE", "/saved-1,saved-2", "").ok();
+        call("POST", "/_snapshot/bucket/spanning/_restore?wait_for_completion=true", "")
+                .ok();
+        assertFindsPrices("saved");
+    }
+
+    @Test
     void theHistoryHasBegunWhenTheSwitchAnswers() {
         create("past", FIELDS);
         writePrices("past");
         rebuild("past", "{'settings':{'history.retention':'1h'}}");
+        eventually(() -> CLUSTER.get("/past-2/_doc/2").ok());
         assertThat(CLUSTER.get("/past-*/_count").ok().at("/_shards/total").asInt())
                 .isOne();
+        assertThat(call("POST", "/_reindex", "{'source':{'index':'past-*'},'dest':{'index':'once'}}")
+                        .ok()
+                        .path("total")
+                        .asInt())
+                .isEqualTo(2);
         switchOver("past");
         Instant answered = Instant.now();
         assertThat(Instant.parse(

@@ -131,7 +131,10 @@ public final class ByQueryEndpoints {
     /** It starts again from the names if an index is deleted meanwhile. */
     private Choice choose(QueryOrder order, Supplier<Age> age) {
         while (true) {
-            List<IndexTarget> targets = JobMeans.await(means.resolver().resolve(order.indices()));
+            List<IndexTarget> targets = JobMeans.await(
+                    order.copy() == null
+                            ? means.resolver().resolve(order.indices())
+                            : means.resolver().lookUp(order.indices()::searchedTargets));
             List<MatchSource> sources = targets.stream()
                     .flatMap(target -> MatchSource.allOf(target, order.routing()))
                     .toList();

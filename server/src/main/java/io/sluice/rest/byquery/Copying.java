@@ -225,7 +225,7 @@ final class Copying implements Treatment {
         return switch (copy.condition()) {
             case ABSENT -> WriteCondition.ABSENT;
             case EXTERNAL, EXTERNAL_GTE -> new WriteCondition(copy.condition(), version, 0);
-            case NONE, SEQ_NO, COPIED, OUTDATED -> WriteCondition.NONE;
+            case NONE, SEQ_NO, COPIED, OUTDATED, OWN_SHARD -> WriteCondition.NONE;
         };
     }
 

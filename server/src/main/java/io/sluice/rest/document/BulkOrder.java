@@ -47,7 +47,7 @@ final class BulkOrder {
     }
 
     /** Whether it may have changed its document, or got an answer that rests on what the document was. */
-    private static boolean metDocument(WriteRequest write) {
+    static boolean metDocument(WriteRequest write) {
         if (!(write.outcome instanceof Outcome.Failed(SluiceException cause))) return write.outcome != null;
         return write.item != null
                 && (cause.status() >= 500

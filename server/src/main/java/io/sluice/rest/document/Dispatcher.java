@@ -122,6 +122,7 @@ final class Dispatcher {
                 (_, _) -> {
                     Map<String, CompletableFuture<IndexTarget>> targets = new HashMap<>();
                     BulkOrder order = new BulkOrder(writes);
+                    MergedShares shares = new MergedShares(writes);
                     for (WriteRequest write : writes) {
                         if (isMisdirected(write)) {
                             write.unresolve();
@@ -129,8 +130,10 @@ final class Dispatcher {
                                     write.index,
                                     name -> latest.thenApply(catalog -> IndexResolver.forWrite(catalog, name)
                                             .requireWritable()));
-                            if (!target.isCompletedExceptionally())
+                            if (!target.isCompletedExceptionally()) {
+                                shares.check(write, target.join().index());
                                 order.check(write, target.join().index().name());
+                            }
                         }
                         order.pass(write);
                     }

@@ -154,6 +154,11 @@ final class WriteRequest extends DocumentRequest {
         return GeneratedIds.next();
     }
 
+    /** See {@link MergedShares}. */
+    void spareOtherShardsDocument() {
+        condition = new WriteCondition(WriteCondition.Kind.OWN_SHARD, 0, 0);
+    }
+
     private WriteCondition condition() {
         boolean external = !versionType.equals("internal");
         boolean compare = ifSeqNo != null || ifPrimaryTerm != null;

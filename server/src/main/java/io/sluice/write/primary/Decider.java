@@ -94,12 +94,7 @@ record Decider(
                 case Operation.Index index -> index(operation, index.source(), held);
                 case Operation.Update update -> update(operation, update, held);
                 case Operation.Scripted scripted -> scripted(operation, scripted, held, account);
-                case Operation.Delete _ ->
-                    delete(
-                            copies == null
-                                    ? operation.condition()
-                                    : copies.ofMarker(operation.condition(), documentOf(held)),
-                            documentOf(held));
+                case Operation.Delete _ -> delete(operation, documentOf(held));
                 case Operation.Get _ -> throw SluiceException.illegalArgument("a batch cannot both read and write");
             };
         } catch (SluiceException e) {
@@ -186,6 +181,15 @@ record Decider(
                 new Decision.Answer(
                         new Outcome.Written(Result.NOOP, current.revision(), scripted.returnSource() ? old : null));
         };
+    }
+
+    private Decision delete(Operation operation, @Nullable Document current) {
+        WriteCondition condition = operation.condition();
+        if (condition.kind() == WriteCondition.Kind.OWN_SHARD
+                && current != null
+                && lineage.keptApart(operation, current))
+            return new Decision.Answer(new Outcome.Written(Result.NOT_FOUND, current.revision(), null));
+        return delete(copies == null ? condition : copies.ofMarker(condition, current), current);
     }
 
     /** Deleting nothing still leaves a marker: the delete may have overtaken the write that it is meant to undo. */

@@ -190,7 +190,7 @@ class PrimaryModelTest {
         Operation.Update update = operation.action() instanceof Operation.Update u ? u : null;
         if (update != null && live == null && update.upsert() == null) return "missing";
         boolean allowed = switch (condition.kind()) {
-            case COPIED, OUTDATED -> throw new AssertionError("only a rebuild sends those");
+            case COPIED, OUTDATED, OWN_SHARD -> throw new AssertionError("only a rebuild sends those");
             case NONE -> true;
             case ABSENT -> live == null;
             case EXTERNAL -> old == null || condition.value() > old.version();

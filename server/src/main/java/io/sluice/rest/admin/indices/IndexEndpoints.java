@@ -111,7 +111,7 @@ public final class IndexEndpoints {
         return editor.edit(request, catalog -> {
             Catalog next = catalog;
             for (IndexMetadata index : expression.concreteIndices(catalog))
-                next = next.without(CatalogEditor.changeable(index));
+                next = RebuildOrder.beforeDeleting(index, next).without(CatalogEditor.changeable(index));
             return next;
         });
     }
@@ -214,7 +214,8 @@ public final class IndexEndpoints {
         return editor.edit(
                 request,
                 new Narrowing(
-                        catalog -> CatalogEditor.changeEach(catalog, expression.indices(catalog), change),
+                        catalog -> PassedSettings.afterChange(
+                                catalog, CatalogEditor.changeEach(catalog, expression.indices(catalog), change)),
                         catalog -> expression.indices(catalog).stream()
                                 .filter(index ->
                                         namesBlock && change.apply(index).writeRefusal() != null)

@@ -144,6 +144,20 @@ public record RebuildOrder(
         return AliasChanges.forNewIndex(target.name(), aliases).apply(next);
     }
 
+    /**
+     * Closes the target of a source that is about to go, or searches would take a part for the whole. It may be all that is left, so it
+     * is not deleted, and one that somebody has pointed an alias at is in use.
+     */
+    static Catalog beforeDeleting(IndexMetadata source, Catalog catalog) {
+        Rebuild rebuild = catalog.rebuildFrom(source.uuid());
+        IndexMetadata target = rebuild == null ? null : catalog.byUuid(rebuild.target());
+        return target != null
+                        && target.closedRefusal() == null
+                        && target.aliases().isEmpty()
+                ? catalog.with(target.withClosed(true))
+                : catalog;
+    }
+
     /** Ends the rebuild, unless it has switched. The target goes too, unless somebody has pointed an alias at it. */
     public static Catalog cancel(Catalog catalog, long job) {
         Parties parties = Parties.of(catalog, job);
