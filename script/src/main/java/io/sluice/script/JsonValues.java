@@ -1,5 +1,8 @@
 package io.sluice.script;
 
+import java.util.Base64;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
 import io.sluice.json.RawJson;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Between JSON and the values of scripts. */
 public final class JsonValues {
     private static final DateTimeFormatter DATES =
-            DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSSXXX", Locale.ROOT);
+            new DateTimeFormatterBuilder().appendPattern("uuuu-MM-dd'T'HH:mm:ss").appendFraction(ChronoField.NANO_OF_SECOND, 3, 9, true).appendPattern("XXX").toFormatter(Locale.ROOT);
 
     /** Any number of this many digits is an int. */
     private static final int INT_DIGITS = 9;
@@ -69,7 +72,11 @@ public final class JsonValues {
     public static @Nullable Object ofSource(RawJson json, Run run) {
         if (json.isObject()) return new SourceMap(json, run);
         run.allocateText(json.length());
-        if (!json.isArray()) return scalar(json);
+        if (!json.isArray()) {
+            Object value = scalar(json);
+            if (value instanceof Double && run.spellings != null) run.spellings.put(value, json);
+            return value;
+        }
         List<@Nullable Object> list = new ArrayList<>();
         for (RawJson element : elements(json, run)) list.add(ofSource(element, run));
         return list;
@@ -106,6 +113,12 @@ public final class JsonValues {
         if (value instanceof RawJson unread) return unread;
         if (value instanceof SourceMap map) return map.toJson(depth);
         if (value instanceof Map<?, ?> map) return object(encode(map, Map.of(), depth, run), run);
+        if (value instanceof byte[] bytes) {
+            run.allocateText(bytes.length);
+            return quoted(Base64.getEncoder().encodeToString(bytes), run);
+        }
+        RawJson spelling = value instanceof Double && run.spellings != null ? run.spellings.get(value) : null;
+        if (spelling != null) return spelling;
         if (value instanceof Iterable || (value != null && value.getClass().isArray()))
             return array(value, old, depth, run);
         RawJson text = scalarText(value, run);

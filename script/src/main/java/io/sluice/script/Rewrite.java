@@ -1,5 +1,6 @@
 package io.sluice.script;
 
+import java.util.IdentityHashMap;
 import io.sluice.error.SluiceException;
 import io.sluice.json.RawJson;
 import io.sluice.script.runtime.Run;
@@ -40,6 +41,7 @@ public record Rewrite(
         Runner runner = new Runner(script.compile(Purpose.WRITE), run);
         run.params = JsonValues.params(script, false);
         run.ctx = ctx;
+        run.spellings = new IdentityHashMap<>(2);
         SourceMap given = runner.within(() -> new SourceMap(RawJson.ofValid(source), run));
         ctx.put("_source", given);
         ctx.put("_now", run.nowMillis());

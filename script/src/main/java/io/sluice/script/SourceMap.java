@@ -1,5 +1,7 @@
 package io.sluice.script;
 
+import java.util.HashMap;
+import io.sluice.script.runtime.StandIn;
 import io.sluice.json.RawJson;
 import io.sluice.script.runtime.Run;
 import java.util.AbstractMap;
@@ -9,7 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An object of a source. A member is decoded when a script first reads it, and keeps its spelling unless its value changes. */
-final class SourceMap extends AbstractMap<Object, Object> {
+final class SourceMap extends AbstractMap<Object, Object> implements StandIn {
     private final RawJson text;
     private final Map<String, RawJson> original;
 
@@ -23,7 +25,9 @@ final class SourceMap extends AbstractMap<Object, Object> {
         this.text = text;
         this.original = text.members();
         run.allocateElements(2L * original.size());
-        this.members = new LinkedHashMap<>(original);
+        // As in OpenSearch, only a source that will be written keeps its order. Adding them singly gives the same table.
+        this.members = run.writesSource() ? LinkedHashMap.newLinkedHashMap(original.size()) : new HashMap<>();
+        original.forEach(members::put);
         this.run = run;
     }
 
@@ -84,5 +88,10 @@ final class SourceMap extends AbstractMap<Object, Object> {
     RawJson toJson(int depth) {
         Map<String, RawJson> encoded = encoded(depth);
         return JsonValues.areSame(encoded, original) ? text : JsonValues.object(encoded, run);
+    }
+
+    @Override
+    public Class<?> standsFor() {
+        return members.getClass();
     }
 }

@@ -27,6 +27,7 @@ final class LimitsTest {
                 DOUBLED + "[a].contains(b)",
                 DOUBLED + "new HashSet().add(a)",
                 DOUBLED + "[a: 1]",
+                "def a = [:]; def b = [:]; for (int i = 0; i < 24; i++) { a = [a: null]; b = [b: null] } a == b",
                 "def l = []; for (int i = 0; i < 100000; i++) l.add(i); l.containsAll(l)",
                 "String s = 'a'; for (int i = 0; i < 20; i++) s += s; s.contains(s.substring(500000) + 'b')"
             })

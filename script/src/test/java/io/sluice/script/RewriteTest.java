@@ -86,4 +86,19 @@ final class RewriteTest {
         assertThatThrownBy(() -> rewrite("String s = 'a'; for (int i = 0; i < 20; i++) s += s; ctx.op = s"))
                 .hasMessageContaining("[ctx.op] may have at most");
     }
+
+    private static String valueOf(String expression) {
+        return String.valueOf(rewrite("ctx._source.out = " + expression).after().get("out"));
+    }
+
+    @Test
+    void anObjectOfTheSourceIsALinkedHashMap() {
+        assertThat(valueOf("[ctx._source instanceof HashMap, ctx._source.offers[0] instanceof LinkedHashMap, ((HashMap) ctx._source).stock]"))
+                .isEqualTo("[true,true,5]");
+    }
+
+    @Test
+    void aNumberThatIsMovedKeepsItsSpelling() {
+        assertThat(valueOf("[ctx._source.remove('price'), ctx._source.tags[0], ctx._source.tags[0] * 1]")).isEqualTo("[1.10,1e2,100.0]");
+    }
 }

@@ -42,6 +42,11 @@ final class DocField extends FieldValues {
         public double metresTo(double otherLatitude, double otherLongitude) {
             return SloppyMath.haversinMeters(latitude, longitude, otherLatitude, otherLongitude);
         }
+
+        @Override
+        public String toString() {
+            return latitude + ", " + longitude;
+        }
     }
 
     private final MappedField field;

@@ -35,7 +35,15 @@ final class Conversions {
         if (from == Types.DEF && to == String.class && explicit)
             return Code.call(Casts.class, "toText", String.class, List.of(Types.DEF), value, mark);
         if (from != Types.DEF && !(explicit && from.isAssignableFrom(to))) return null;
-        return Code.of(value, mark).then(to, out -> out.checkcast(Types.descriptor(to)));
+        Code marked = Code.of(value, mark);
+        return (Types.hasStandIns(to) ? askAbout(marked, to, "requireInstance", Types.DEF) : marked)
+                .then(to, out -> out.checkcast(Types.descriptor(to)));
+    }
+
+    /** Calls a method of {@link Casts} with a value and a class. */
+    static Code askAbout(Code value, Class<?> type, String method, Class<?> result) {
+        Code constant = new Code(Class.class, out -> out.loadConstant(type.describeConstable().orElseThrow()));
+        return Code.call(Casts.class, method, result, List.of(Types.DEF, Class.class), value, constant);
     }
 
     private static @Nullable Code between(Code value, Class<?> to, boolean explicit) {

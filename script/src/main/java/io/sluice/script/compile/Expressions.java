@@ -58,8 +58,7 @@ final class Expressions {
             case BinaryExpressionContext binary ->
                 Operators.binary(
                         binary.op.getText(), of(binary.expression(0)), of(binary.expression(1)), binary.op, body);
-            case InstanceExpressionContext test ->
-                isInstance(body.box(of(test.expression()), test.start), Types.boxed(Types.of(test.type())));
+            case InstanceExpressionContext test -> instanceTest(test);
             case ElvisExpressionContext elvis -> elvis(elvis);
             case ConditionalExpressionContext conditional -> conditional(conditional);
             case AssignExpressionContext assignment -> Assignments.assign(assignment, body);
@@ -126,7 +125,15 @@ final class Expressions {
         };
     }
 
+    private Code instanceTest(InstanceExpressionContext test) {
+        Code value = body.box(of(test.expression()), test.start);
+        // Even null is a def.
+        if (test.type().getText().equals("def")) return Code.of(value.dropped(), Code.literal(true));
+        return isInstance(value, Types.boxed(Types.of(test.type())));
+    }
+
     static Code isInstance(Code value, Class<?> type) {
+        if (Types.hasStandIns(type)) return Conversions.askAbout(value, type, "isInstance", boolean.class);
         return value.then(boolean.class, out -> out.instanceOf(Types.descriptor(type)));
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.script.compile;
 
+import io.sluice.script.runtime.Values;
 import io.sluice.script.runtime.Arithmetic;
 import io.sluice.script.runtime.Run;
 import io.sluice.script.runtime.Texts;
@@ -111,7 +112,14 @@ final class Operators {
             return compare("equal", Opcode.IFEQ, left, right, at, body);
         Code both = Code.of(body.box(left, at), body.box(right, at));
         if (identical || left.type() == Types.NULL || right.type() == Types.NULL) return both.jumps(Opcode.IF_ACMPEQ);
+        // As in Painless, an Integer never equals a Long if both types are declared.
+        if (isDeclaredClass(left.type()) && isDeclaredClass(right.type()))
+            return Code.call(Values.class, "same", boolean.class, TWO_AND_RUN, both, body.mark(at), Code.RUN);
         return Code.call(Arithmetic.class, "equal", boolean.class, TWO_AND_RUN, both, body.mark(at), Code.RUN);
+    }
+
+    private static boolean isDeclaredClass(Class<?> type) {
+        return type != Types.DEF && !type.isPrimitive();
     }
 
     private static Code compare(String method, Opcode jump, Code left, Code right, Token at, Body body) {

@@ -1,5 +1,10 @@
 package io.sluice.script.compile;
 
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Map;
+import io.sluice.script.runtime.StandIn;
 import io.sluice.script.grammar.PainlessParser.TypeContext;
 import io.sluice.script.library.Library;
 import java.lang.classfile.TypeKind;
@@ -74,7 +79,14 @@ final class Types {
         return type == DEF ? "def" : type == NULL ? "null" : type.getSimpleName();
     }
 
+    /** Whether a value of it may be a {@link StandIn}. In a compiled class it is then only known by its interface. */
+    static boolean hasStandIns(Class<?> type) {
+        return type == HashMap.class || type == LinkedHashMap.class || type == ArrayList.class;
+    }
+
     static ClassDesc descriptor(Class<?> type) {
+        if (type.isArray()) return descriptor(type.componentType()).arrayType();
+        if (hasStandIns(type)) return descriptor(type == ArrayList.class ? List.class : Map.class);
         return type.describeConstable().orElseThrow();
     }
 

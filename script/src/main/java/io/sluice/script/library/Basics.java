@@ -1,5 +1,6 @@
 package io.sluice.script.library;
 
+import io.sluice.script.runtime.Casts;
 import io.sluice.script.runtime.FieldValues;
 import io.sluice.script.runtime.Location;
 import io.sluice.script.runtime.Run;
@@ -26,11 +27,18 @@ public final class Basics {
     }
 
     public static int hashCode(Object value, Run run) {
-        return Objects.hashCode(Values.key(value, run));
+        return Values.hash(value, run);
     }
 
     public static int compareTo(Comparable<?> value, @Nullable Object other, Run run) {
-        return Values.compare(value, other, run);
+        Object widened = switch (value) {
+            case Integer _ -> Casts.asInt(other);
+            case Long _ -> Casts.asLong(other);
+            case Float _ -> Casts.asFloat(other);
+            case Double _ -> Casts.asDouble(other);
+            default -> other;
+        };
+        return Values.compare(value, widened, run);
     }
 
     @Static(value = Objects.class, name = "equals")

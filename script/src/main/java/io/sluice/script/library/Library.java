@@ -122,8 +122,7 @@ public final class Library {
         jdk(BigInteger.class, "signum");
         jdk(
                 String.class,
-                "substring trim startsWith endsWith equalsIgnoreCase compareToIgnoreCase toLowerCase(Locale)"
-                        + " toUpperCase(Locale)");
+                "substring trim startsWith endsWith equalsIgnoreCase compareToIgnoreCase");
         jdk(Locale.class, "");
         jdk(Map.Entry.class, "getKey getValue setValue");
         jdk(Iterator.class, "hasNext next");
@@ -167,6 +166,7 @@ public final class Library {
         for (Class<?> own : List.of(
                 Basics.class,
                 Strings.class,
+ LetterCase.class,
                 Lists.class,
                 Maps.class,
                 Orders.class,

@@ -20,19 +20,19 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("NonApiType")
 public final class Lists {
     /** How many elements are moved in a step. */
-    private static final int MOVES = 16;
+    static final int MOVES = 16;
 
     private Lists() {}
 
     @Static(value = ArrayList.class, name = Member.NEW)
-    public static ArrayList<Object> arrayList(Run run) {
+    public static List<Object> arrayList(Run run) {
         run.allocateElements(2);
         return new ArrayList<>();
     }
 
     @Static(value = ArrayList.class, name = Member.NEW)
-    public static ArrayList<Object> arrayList(Collection<Object> from, Run run) {
-        ArrayList<Object> copy = arrayList(run);
+    public static List<Object> arrayList(Collection<Object> from, Run run) {
+        List<Object> copy = arrayList(run);
         addAll(copy, from, run);
         return copy;
     }
@@ -45,7 +45,9 @@ public final class Lists {
 
     @Static(value = HashSet.class, name = Member.NEW)
     public static HashSet<Object> hashSet(Collection<Object> from, Run run) {
-        HashSet<Object> copy = hashSet(run);
+        run.allocateElements(2);
+        // The JDK's size of table, which decides the order of the elements.
+        HashSet<Object> copy = HashSet.newHashSet(Math.max(from.size(), 12));
         addAll(copy, from, run);
         return copy;
     }
@@ -96,7 +98,7 @@ public final class Lists {
     @Static(Collections.class)
     public static Set<Object> singleton(@Nullable Object element, Run run) {
         run.allocateElements(1);
-        return Collections.singleton(Values.key(element, run));
+        return Collections.singleton(element);
     }
 
     public static int size(Collection<?> elements) {
@@ -121,7 +123,7 @@ public final class Lists {
 
     public static boolean add(Collection<Object> elements, @Nullable Object element, Run run) {
         run.allocateElements(1);
-        return elements.add(elements instanceof List ? element : Values.key(element, run));
+        return elements.add(elements instanceof Set<?> set ? Values.elementFor(set, element, run) : element);
     }
 
     public static void add(List<Object> list, int index, @Nullable Object element, Run run) {
@@ -142,7 +144,7 @@ public final class Lists {
     }
 
     public static boolean remove(Set<?> set, @Nullable Object element, Run run) {
-        return set.remove(Values.key(element, run));
+        return set.remove(Values.elementFor(set, element, run));
     }
 
     public static void clear(Collection<?> elements, Run run) {
@@ -152,8 +154,8 @@ public final class Lists {
 
     public static boolean contains(Collection<?> elements, @Nullable Object wanted, Run run) {
         run.step();
-        return elements instanceof Set
-                ? elements.contains(Values.key(wanted, run))
+        return elements instanceof Set<?> set
+                ? Values.has(set, wanted, run)
                 : position(elements, wanted, run) >= 0;
     }
 
@@ -197,9 +199,9 @@ public final class Lists {
         list.replaceAll(element -> replacement.call(element, run));
     }
 
-    /** A copy, and not Java's view: views of views would cost more and more to reach. */
     public static List<Object> subList(List<Object> list, int from, int to, Run run) {
-        return arrayList(list.subList(from, to), run);
+        run.allocateElements(2);
+        return new Slice(list, from, to, run);
     }
 
     public static Object[] toArray(Collection<?> elements, Run run) {

@@ -1,5 +1,6 @@
 package io.sluice.script.library;
 
+import java.util.AbstractMap;
 import io.sluice.script.runtime.Doc;
 import io.sluice.script.runtime.Lambda;
 import io.sluice.script.runtime.Run;
@@ -19,27 +20,27 @@ public final class Maps {
     private Maps() {}
 
     @Static(value = HashMap.class, name = Member.NEW)
-    public static HashMap<Object, Object> hashMap(Run run) {
+    public static Map<Object, Object> hashMap(Run run) {
         run.allocateElements(2);
         return new HashMap<>();
     }
 
     @Static(value = HashMap.class, name = Member.NEW)
-    public static HashMap<Object, Object> hashMap(Map<Object, Object> from, Run run) {
-        HashMap<Object, Object> copy = hashMap(run);
+    public static Map<Object, Object> hashMap(Map<Object, Object> from, Run run) {
+        Map<Object, Object> copy = hashMap(run);
         putAll(copy, from, run);
         return copy;
     }
 
     @Static(value = LinkedHashMap.class, name = Member.NEW)
-    public static LinkedHashMap<Object, Object> linkedHashMap(Run run) {
+    public static Map<Object, Object> linkedHashMap(Run run) {
         run.allocateElements(2);
         return new LinkedHashMap<>();
     }
 
     @Static(value = LinkedHashMap.class, name = Member.NEW)
-    public static LinkedHashMap<Object, Object> linkedHashMap(Map<Object, Object> from, Run run) {
-        LinkedHashMap<Object, Object> copy = linkedHashMap(run);
+    public static Map<Object, Object> linkedHashMap(Map<Object, Object> from, Run run) {
+        Map<Object, Object> copy = linkedHashMap(run);
         putAll(copy, from, run);
         return copy;
     }
@@ -71,12 +72,12 @@ public final class Maps {
     }
 
     public static @Nullable Object get(Map<?, ?> map, @Nullable Object key, Run run) {
-        return map.get(Values.key(key, run));
+        return map.get(Values.keyFor(map, key, run));
     }
 
     public static @Nullable Object getOrDefault(
             Map<Object, Object> map, @Nullable Object key, @Nullable Object otherwise, Run run) {
-        return map.getOrDefault(Values.key(key, run), otherwise);
+        return map.getOrDefault(Values.keyFor(map, key, run), otherwise);
     }
 
     public static boolean containsKey(Doc doc, @Nullable Object name) {
@@ -84,7 +85,7 @@ public final class Maps {
     }
 
     public static boolean containsKey(Map<?, ?> map, @Nullable Object key, Run run) {
-        return map.containsKey(Values.key(key, run));
+        return map.containsKey(Values.keyFor(map, key, run));
     }
 
     public static boolean containsValue(Map<?, ?> map, @Nullable Object value, Run run) {
@@ -92,44 +93,61 @@ public final class Maps {
     }
 
     public static @Nullable Object put(Map<Object, Object> map, @Nullable Object key, @Nullable Object value, Run run) {
-        return map.put(newKey(key, run), value);
+        return map.put(newKey(map, key, run), value);
     }
 
     public static @Nullable Object putIfAbsent(
             Map<Object, Object> map, @Nullable Object key, @Nullable Object value, Run run) {
-        return map.putIfAbsent(newKey(key, run), value);
+        return map.putIfAbsent(newKey(map, key, run), value);
     }
 
     public static void putAll(Map<Object, Object> map, Map<Object, Object> more, Run run) {
+        if (map instanceof HashMap) makeRoom(map, more.size(), run);
         more.forEach((key, value) -> put(map, key, value, run));
+    }
+
+    /** Sizes the table as the JDK's {@code putAll} does, since that decides the order of the keys. */
+    private static void makeRoom(Map<Object, Object> map, int entries, Run run) {
+        run.step(entries);
+        map.putAll(new AbstractMap<>() {
+            @Override
+            public int size() {
+                return entries;
+            }
+
+            @Override
+            public Set<Entry<Object, Object>> entrySet() {
+                return Set.of();
+            }
+        });
     }
 
     public static @Nullable Object replace(
             Map<Object, Object> map, @Nullable Object key, @Nullable Object value, Run run) {
-        return map.replace(Values.key(key, run), value);
+        return map.replace(Values.keyFor(map, key, run), value);
     }
 
     public static @Nullable Object computeIfAbsent(
             Map<Object, Object> map, @Nullable Object key, Lambda.OfOne value, Run run) {
-        return map.computeIfAbsent(newKey(key, run), absent -> value.call(absent, run));
+        return map.computeIfAbsent(newKey(map, key, run), absent -> value.call(absent, run));
     }
 
     public static @Nullable Object compute(Map<Object, Object> map, @Nullable Object key, Lambda.OfTwo value, Run run) {
-        return map.compute(newKey(key, run), (same, old) -> value.call(same, old, run));
+        return map.compute(newKey(map, key, run), (same, old) -> value.call(same, old, run));
     }
 
     public static @Nullable Object merge(
             Map<Object, Object> map, @Nullable Object key, Object value, Lambda.OfTwo both, Run run) {
-        return map.merge(newKey(key, run), value, (old, more) -> both.call(old, more, run));
+        return map.merge(newKey(map, key, run), value, (old, more) -> both.call(old, more, run));
     }
 
-    private static @Nullable Object newKey(@Nullable Object key, Run run) {
+    private static @Nullable Object newKey(Map<?, ?> map, @Nullable Object key, Run run) {
         run.allocateElements(1);
-        return Values.key(key, run);
+        return Values.keyFor(map, key, run);
     }
 
     public static @Nullable Object remove(Map<?, ?> map, @Nullable Object key, Run run) {
-        return map.remove(Values.key(key, run));
+        return map.remove(Values.keyFor(map, key, run));
     }
 
     public static void clear(Map<?, ?> map, Run run) {

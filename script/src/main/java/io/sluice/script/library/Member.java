@@ -16,7 +16,7 @@ public record Member(Class<?> owner, boolean isStatic, String name, List<Class<?
     public static final String NEW = "new";
 
     public Class<?> result() {
-        return target instanceof Method method ? method.getReturnType() : owner;
+        return target instanceof Method method && !name.equals(NEW) ? method.getReturnType() : owner;
     }
 
     /** Whether it takes the run, last, and pays for itself. Otherwise its cost is at most linear in its strings. */

@@ -1,5 +1,9 @@
 package io.sluice.script.library;
 
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.Objects;
+import io.sluice.script.runtime.Wrapper;
 import io.sluice.script.runtime.Casts;
 import io.sluice.script.runtime.Lambda;
 import io.sluice.script.runtime.Run;
@@ -11,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams and optionals. Each stage of a stream is done in full before the next, so that it can be paid for. */
 public final class Streams {
-    /** What the elements of a stream are, which decides the type of their sum. */
+    /** What the elements of a stream are, which decides the type of what is made of them. */
     enum Kind {
         ANY,
         INT,
@@ -29,12 +33,39 @@ public final class Streams {
         }
     }
 
-    public static final class Maybe {
+    public static final class Maybe implements Wrapper {
         private final @Nullable Object value;
+        private final Kind kind;
 
-        private Maybe(@Nullable Object value, Run run) {
+        private Maybe(Optional<?> value, Kind kind, Run run) {
             run.allocateElements(1);
-            this.value = value;
+            this.value = value.orElse(null);
+            this.kind = kind;
+        }
+
+        @Override
+        public String name() {
+            return switch (kind) {
+                case ANY -> "Optional";
+                case INT -> "OptionalInt";
+                case LONG -> "OptionalLong";
+                case DOUBLE -> "OptionalDouble";
+            };
+        }
+
+        @Override
+        public @Nullable Object held() {
+            return value;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Maybe that && kind == that.kind && Objects.equals(value, that.value);
+        }
+
+        @Override
+        public int hashCode() {
+            return Objects.hashCode(value);
         }
     }
 
@@ -105,12 +136,12 @@ public final class Streams {
     }
 
     public static Flow limit(Flow flow, long count, Run run) {
-        return new Flow(Lists.subList(flow.elements, 0, Math.clamp(count, -1, flow.elements.size()), run), flow.kind);
+        return new Flow(Lists.arrayList(flow.elements.subList(0, Math.clamp(count, -1, flow.elements.size())), run), flow.kind);
     }
 
     public static Flow skip(Flow flow, long count, Run run) {
         int size = flow.elements.size();
-        return new Flow(Lists.subList(flow.elements, Math.clamp(count, -1, size), size, run), flow.kind);
+        return new Flow(Lists.arrayList(flow.elements.subList(Math.clamp(count, -1, size), size), run), flow.kind);
     }
 
     public static void forEach(Flow flow, Lambda.OfOne action, Run run) {
@@ -145,17 +176,22 @@ public final class Streams {
 
     public static Maybe average(Flow flow, Run run) {
         run.step(flow.elements.size());
-        double sum = flow.elements.stream().mapToDouble(Casts::asDouble).sum();
-        return new Maybe(flow.elements.isEmpty() ? null : sum / flow.elements.size(), run);
+        OptionalDouble mean = flow.kind == Kind.INT || flow.kind == Kind.LONG
+                ? flow.elements.stream().mapToLong(Casts::asLong).average()
+                : flow.elements.stream().mapToDouble(Casts::asDouble).average();
+        return new Maybe(mean.stream().boxed().findFirst(), Kind.DOUBLE, run);
     }
 
     public static @Nullable Object reduce(Flow flow, @Nullable Object start, Lambda.OfTwo both, Run run) {
-        Object result = start;
-        for (Object element : flow.elements) result = both.call(result, element, run);
+        Object result = as(flow.kind, start);
+        for (Object element : flow.elements) result = as(flow.kind, both.call(result, element, run));
         return result;
     }
 
     public static Maybe min(Flow flow, Run run) {
+        // What is not a number sorts last, and yet is also the least of any doubles.
+        if (flow.kind == Kind.DOUBLE && Lists.contains(flow.elements, Double.NaN, run))
+            return new Maybe(Optional.of(Double.NaN), flow.kind, run);
         return min(flow, Orders.naturalOrder(), run);
     }
 
@@ -165,24 +201,30 @@ public final class Streams {
 
     public static Maybe min(Flow flow, Lambda.OfTwo order, Run run) {
         return new Maybe(
-                flow.elements.stream().min(Orders.comparator(order, run)).orElse(null), run);
+                flow.elements.stream().min(Orders.comparator(order, run)), flow.kind, run);
     }
 
     public static Maybe max(Flow flow, Lambda.OfTwo order, Run run) {
         return new Maybe(
-                flow.elements.stream().max(Orders.comparator(order, run)).orElse(null), run);
+                flow.elements.stream().max(Orders.comparator(order, run)), flow.kind, run);
     }
 
     public static Maybe findFirst(Flow flow, Run run) {
-        return new Maybe(flow.elements.isEmpty() ? null : flow.elements.getFirst(), run);
+        return new Maybe(flow.elements.stream().findFirst(), flow.kind, run);
     }
 
     public static Maybe findAny(Flow flow, Run run) {
         return findFirst(flow, run);
     }
 
-    public static Object[] toArray(Flow flow, Run run) {
-        return Lists.toArray(flow.elements, run);
+    public static Object toArray(Flow flow, Run run) {
+        run.allocateElements(flow.elements.size());
+        return switch (flow.kind) {
+            case ANY -> flow.elements.toArray();
+            case INT -> flow.elements.stream().mapToInt(Casts::asInt).toArray();
+            case LONG -> flow.elements.stream().mapToLong(Casts::asLong).toArray();
+            case DOUBLE -> flow.elements.stream().mapToDouble(Casts::asDouble).toArray();
+        };
     }
 
     public static Object collect(Flow flow, Collector collector, Run run) {
@@ -227,11 +269,11 @@ public final class Streams {
     }
 
     public static @Nullable Object orElse(Maybe maybe, @Nullable Object otherwise) {
-        return maybe.value == null ? otherwise : maybe.value;
+        return maybe.value == null ? as(maybe.kind, otherwise) : maybe.value;
     }
 
     public static @Nullable Object orElseGet(Maybe maybe, Lambda.OfNone otherwise, Run run) {
-        return maybe.value == null ? otherwise.call(run) : maybe.value;
+        return maybe.value == null ? as(maybe.kind, otherwise.call(run)) : maybe.value;
     }
 
     public static void ifPresent(Maybe maybe, Lambda.OfOne action, Run run) {

@@ -1,5 +1,9 @@
 package io.sluice.script.library;
 
+import java.util.Formattable;
+import java.util.FormattableFlags;
+import java.util.Formatter;
+import io.sluice.script.runtime.Values;
 import io.sluice.script.runtime.Run;
 import io.sluice.script.runtime.Texts;
 import java.util.ArrayList;
@@ -17,6 +21,33 @@ public final class Strings {
 
     private static final int MAX_FORMAT_LENGTH = 1024;
     private static final Pattern WIDE_FORMAT = Pattern.compile("%[-#+ ,(.$<\\d]*\\d{4}");
+
+    /** An argument of a format, which pays for what {@code %S} and {@code %h} do with it. */
+    private static final class Printed implements Formattable {
+        private final Object value;
+        private final String text;
+        private final Run run;
+
+        Printed(Object value, String text, Run run) {
+            this.value = value;
+            this.text = text;
+            this.run = run;
+        }
+
+        @Override
+        public void formatTo(Formatter out, int flags, int width, int precision) {
+            String shown = precision >= 0 && precision < text.length() ? text.substring(0, precision) : text;
+            if ((flags & FormattableFlags.UPPERCASE) != 0) shown = LetterCase.toUpperCase(shown, run);
+            String padding = " ".repeat(Math.max(0, width - shown.length()));
+            if ((flags & FormattableFlags.LEFT_JUSTIFY) != 0) out.format("%s%s", shown, padding);
+            else out.format("%s%s", padding, shown);
+        }
+
+        @Override
+        public int hashCode() {
+            return Values.hash(value, run);
+        }
+    }
 
     private Strings() {}
 
@@ -38,14 +69,6 @@ public final class Strings {
 
     public static String concat(String text, String more, Run run) {
         return Texts.join(text, Objects.requireNonNull(more), run);
-    }
-
-    public static String toLowerCase(String text, Run run) {
-        return Texts.made(text.toLowerCase(Locale.ROOT), run);
-    }
-
-    public static String toUpperCase(String text, Run run) {
-        return Texts.made(text.toUpperCase(Locale.ROOT), run);
     }
 
     public static char[] toCharArray(String text, Run run) {
@@ -134,10 +157,9 @@ public final class Strings {
         long longest = 0;
         for (int i = 0; i < plain.length; i++) {
             String text = Texts.of(arguments[i], run);
-            boolean holdsOthers = arguments[i] instanceof Iterable
-                    || arguments[i] instanceof Map
-                    || arguments[i] instanceof Map.Entry;
-            plain[i] = holdsOthers ? text : arguments[i];
+            plain[i] = arguments[i] instanceof CharSequence || Values.isContainer(arguments[i])
+                    ? new Printed(arguments[i], text, run)
+                    : arguments[i];
             longest = Math.max(longest, text.length());
             run.step();
         }

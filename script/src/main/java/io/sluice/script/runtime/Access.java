@@ -20,7 +20,7 @@ public final class Access {
     }
 
     private static @Nullable Object otherElement(@Nullable Object owner, @Nullable Object key, Run run) {
-        if (owner instanceof Map<?, ?> map) return map.get(Values.key(key, run));
+        if (owner instanceof Map<?, ?> map) return map.get(Values.keyFor(map, key, run));
         List<Object> list = listOf(owner);
         return list.get(index(Casts.asInt(key), list.size()));
     }
@@ -28,7 +28,7 @@ public final class Access {
     public static void setElement(@Nullable Object owner, @Nullable Object key, @Nullable Object value, Run run) {
         if (owner instanceof Map<?, ?> map) {
             run.allocateElements(1);
-            ((Map<Object, Object>) map).put(Values.key(key, run), value);
+            ((Map<Object, Object>) map).put(Values.keyFor(map, key, run), value);
         } else {
             List<Object> list = listOf(owner);
             list.set(index(Casts.asInt(key), list.size()), value);

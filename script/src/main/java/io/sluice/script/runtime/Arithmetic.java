@@ -1,5 +1,6 @@
 package io.sluice.script.runtime;
 
+import java.math.BigInteger;
 import static io.sluice.script.runtime.Casts.asDouble;
 import static io.sluice.script.runtime.Casts.asFloat;
 import static io.sluice.script.runtime.Casts.asInt;
@@ -7,13 +8,19 @@ import static io.sluice.script.runtime.Casts.asLong;
 
 import org.jspecify.annotations.Nullable;
 
-/** The operators for a {@code def}. Two numbers are widened as in Java. */
+/**
+ * The operators for a {@code def}. Two numbers are widened as in Java. As in Painless an {@code unsigned_long}, which is a
+ * {@link BigInteger}, counts as an int. But it never loses bits: it is compared exactly, and arithmetic fails if it does not fit.
+ */
 public final class Arithmetic {
     private static final int INT = 0;
     private static final int LONG = 1;
     private static final int FLOAT = 2;
     private static final int DOUBLE = 3;
     private static final int NO_NUMBER = 4;
+
+    /** Only in comparisons. */
+    private static final int BIG = 5;
 
     private Arithmetic() {}
 
@@ -26,11 +33,20 @@ public final class Arithmetic {
 
     private static int rareWidth(@Nullable Object value) {
         if (value instanceof Float) return FLOAT;
-        return value instanceof Short || value instanceof Byte || value instanceof Character ? INT : NO_NUMBER;
+        return value instanceof Short || value instanceof Byte || value instanceof Character || value instanceof BigInteger ? INT : NO_NUMBER;
     }
 
     private static int width(@Nullable Object a, @Nullable Object b) {
         return Math.max(width(a), width(b));
+    }
+
+    private static int comparedWidth(@Nullable Object a, @Nullable Object b) {
+        int width = width(a, b);
+        return width <= LONG && (a instanceof BigInteger || b instanceof BigInteger) ? BIG : width;
+    }
+
+    private static BigInteger asBig(@Nullable Object whole) {
+        return whole instanceof BigInteger big ? big : BigInteger.valueOf(asLong(whole));
     }
 
     public static Object add(@Nullable Object a, @Nullable Object b, Run run) {
@@ -113,51 +129,56 @@ public final class Arithmetic {
     }
 
     public static boolean less(@Nullable Object a, @Nullable Object b) {
-        return switch (width(a, b)) {
+        return switch (comparedWidth(a, b)) {
             case INT -> asInt(a) < asInt(b);
             case LONG -> asLong(a) < asLong(b);
             case FLOAT -> asFloat(a) < asFloat(b);
             case DOUBLE -> asDouble(a) < asDouble(b);
+            case BIG -> asBig(a).compareTo(asBig(b)) < 0;
             default -> throw refusal("<", a, b);
         };
     }
 
     public static boolean lessOrEqual(@Nullable Object a, @Nullable Object b) {
-        return switch (width(a, b)) {
+        return switch (comparedWidth(a, b)) {
             case INT -> asInt(a) <= asInt(b);
             case LONG -> asLong(a) <= asLong(b);
             case FLOAT -> asFloat(a) <= asFloat(b);
             case DOUBLE -> asDouble(a) <= asDouble(b);
+            case BIG -> asBig(a).compareTo(asBig(b)) <= 0;
             default -> throw refusal("<=", a, b);
         };
     }
 
     public static boolean greater(@Nullable Object a, @Nullable Object b) {
-        return switch (width(a, b)) {
+        return switch (comparedWidth(a, b)) {
             case INT -> asInt(a) > asInt(b);
             case LONG -> asLong(a) > asLong(b);
             case FLOAT -> asFloat(a) > asFloat(b);
             case DOUBLE -> asDouble(a) > asDouble(b);
+            case BIG -> asBig(a).compareTo(asBig(b)) > 0;
             default -> throw refusal(">", a, b);
         };
     }
 
     public static boolean greaterOrEqual(@Nullable Object a, @Nullable Object b) {
-        return switch (width(a, b)) {
+        return switch (comparedWidth(a, b)) {
             case INT -> asInt(a) >= asInt(b);
             case LONG -> asLong(a) >= asLong(b);
             case FLOAT -> asFloat(a) >= asFloat(b);
             case DOUBLE -> asDouble(a) >= asDouble(b);
+            case BIG -> asBig(a).compareTo(asBig(b)) >= 0;
             default -> throw refusal(">=", a, b);
         };
     }
 
     public static boolean equal(@Nullable Object a, @Nullable Object b, Run run) {
-        return switch (width(a, b)) {
+        return switch (comparedWidth(a, b)) {
             case INT -> asInt(a) == asInt(b);
             case LONG -> asLong(a) == asLong(b);
             case FLOAT -> asFloat(a) == asFloat(b);
             case DOUBLE -> asDouble(a) == asDouble(b);
+            case BIG -> asBig(a).compareTo(asBig(b)) == 0;
             default -> Values.same(a, b, run);
         };
     }

@@ -1,5 +1,6 @@
 package io.sluice.script.runtime;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +36,16 @@ public final class Casts {
 
     public static long asLong(@Nullable Object value) {
         if (value instanceof Long number) return number;
-        return value instanceof Integer number ? number : small(value, "long");
+        return value instanceof Integer number ? number : rareLong(value);
+    }
+
+    private static long rareLong(@Nullable Object value) {
+        return value instanceof BigInteger big ? fitted(big, Long.SIZE, "long") : small(value, "long");
     }
 
     public static float asFloat(@Nullable Object value) {
         if (value instanceof Float number) return number;
-        if (value instanceof Long number) return number.floatValue();
+        if (value instanceof Long || value instanceof BigInteger) return ((Number) value).floatValue();
         return (float) (value instanceof Integer number ? number : small(value, "float"));
     }
 
@@ -48,14 +53,21 @@ public final class Casts {
         if (value instanceof Double number) return number;
         if (value instanceof Long number) return number.doubleValue();
         if (value instanceof Integer number) return number;
-        return value instanceof Float number ? number.doubleValue() : small(value, "double");
+        return value instanceof Number number ? number.doubleValue() : small(value, "double");
     }
 
     private static int small(@Nullable Object value, String wanted) {
         if (value instanceof Short number) return number;
         if (value instanceof Byte number) return number;
         if (value instanceof Character character) return character;
+        if (value instanceof BigInteger big) return (int) fitted(big, Integer.SIZE, wanted);
         throw refusal(value, wanted);
+    }
+
+    /** Painless would drop the high bits in silence. */
+    private static long fitted(BigInteger big, int bits, String wanted) {
+        if (big.bitLength() < bits) return big.longValue();
+        throw new ArithmeticException("[" + big + "] is too large for [" + wanted + "]. Use its doubleValue() or longValue()");
     }
 
     public static boolean toBoolean(@Nullable Object value) {
@@ -94,6 +106,16 @@ public final class Casts {
 
     public static @Nullable String toText(@Nullable Object value) {
         return value instanceof Character character ? character.toString() : (String) value;
+    }
+
+    /** For a class that may have a {@link StandIn}. */
+    public static boolean isInstance(@Nullable Object value, Class<?> type) {
+        return value instanceof StandIn own ? type.isAssignableFrom(own.standsFor()) : type.isInstance(value);
+    }
+
+    public static @Nullable Object requireInstance(@Nullable Object value, Class<?> type) {
+        if (value == null || isInstance(value, type)) return value;
+        throw refusal(value, type.getSimpleName());
     }
 
     /** As in OpenSearch, {@code x += y} leaves a number with the type that it had. */

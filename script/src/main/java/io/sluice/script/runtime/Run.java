@@ -1,5 +1,7 @@
 package io.sluice.script.runtime;
 
+import java.util.IdentityHashMap;
+import io.sluice.json.RawJson;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,9 @@ public final class Run {
     public @Nullable Object value;
     public double score;
 
+    /** How a source spells the decimals that were read from it, by their identity. Null unless that source will be written. */
+    public @Nullable IdentityHashMap<Object, RawJson> spellings;
+
     /** How many functions have been entered and not left. */
     public int depth;
 
@@ -44,8 +49,7 @@ public final class Run {
     private long bytes;
     private long claimedBytes = FREE_BYTES;
     private long timedFirstStep = -1;
-    private long checkedAtNanos;
-    private long elapsedNanos;
+    private @Nullable Stopwatch stopwatch;
     private int failedAt = -1;
 
     /** The listener is told of further memory, or now and then of none. It may throw, which no script can catch. */
@@ -61,6 +65,10 @@ public final class Run {
         firstStep = steps();
         bytes = 0;
         step();
+    }
+
+    public boolean writesSource() {
+        return spellings != null;
     }
 
     /** For all documents so far. */
@@ -88,13 +96,11 @@ public final class Run {
 
     /** Steps bound nearly everything. This is for what they misjudge, such as keys that were chosen to collide. */
     private void checkTime() {
-        long now = System.nanoTime();
-        // A pause of the whole process is not the script's fault.
-        long gap = Math.min(now - checkedAtNanos, TimeUnit.SECONDS.toNanos(1));
-        elapsedNanos = timedFirstStep == firstStep ? elapsedNanos + gap : 0;
-        timedFirstStep = firstStep;
-        checkedAtNanos = now;
-        if (elapsedNanos > TimeUnit.SECONDS.toNanos(MAX_SECONDS))
+        if (stopwatch == null) stopwatch = new Stopwatch();
+        if (timedFirstStep != firstStep) {
+            timedFirstStep = firstStep;
+            stopwatch.restart();
+        } else if (stopwatch.elapsedNanos() > TimeUnit.SECONDS.toNanos(MAX_SECONDS))
             throw Halt.overLimit("the script ran for more than " + MAX_SECONDS + " seconds on one document");
     }
 

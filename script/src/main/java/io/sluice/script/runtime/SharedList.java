@@ -1,5 +1,6 @@
 package io.sluice.script.runtime;
 
+import java.util.ArrayList;
 import java.util.AbstractList;
 import java.util.Iterator;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.Objects;
 import java.util.RandomAccess;
 
 /** A list in a search's parameters. Threads share it, so it cannot be changed. */
-public final class SharedList extends AbstractList<Object> implements RandomAccess {
+public final class SharedList extends AbstractList<Object> implements RandomAccess, StandIn {
     private final Object[] elements;
 
     public SharedList(List<?> elements) {
@@ -42,5 +43,10 @@ public final class SharedList extends AbstractList<Object> implements RandomAcce
                 return elements[next++];
             }
         };
+    }
+
+    @Override
+    public Class<?> standsFor() {
+        return ArrayList.class;
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.script.runtime;
 
+import java.util.HashMap;
 import java.util.AbstractMap;
 import java.util.Collections;
 import java.util.Map;
@@ -7,7 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A map of a search's parameters. Threads share it, so it cannot be changed. */
-public final class SharedMap extends AbstractMap<String, Object> {
+public final class SharedMap extends AbstractMap<String, Object> implements StandIn {
     private final Map<String, Object> members;
     private final @Nullable NameTable<Object> table;
 
@@ -40,5 +41,10 @@ public final class SharedMap extends AbstractMap<String, Object> {
     @Override
     public Set<Entry<String, Object>> entrySet() {
         return members.entrySet();
+    }
+
+    @Override
+    public Class<?> standsFor() {
+        return HashMap.class;
     }
 }

@@ -1,5 +1,8 @@
 package io.sluice.script.runtime;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -7,11 +10,37 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pays for comparing and hashing, before the JDK does either. Sixty lines can build a list that holds another twice, sixty levels
- * deep, and nothing could stop its {@code hashCode}.
+ * Compares and hashes within a script's meters. Sixty lines can build a list that holds another twice, sixty levels deep, and nothing
+ * could stop the JDK's {@code equals} or {@code hashCode} on it. So values are compared here, a step at a time, and whatever a table of
+ * the JDK will do with a key is first done in the same way here.
  */
 public final class Values {
     public static final int MAX_DEPTH = 100;
+
+    /** Stands in for a key in a look-up, and pays for each comparison that the table makes. */
+    private static final class Probe {
+        private final Object key;
+        private final int depth;
+        private final Run run;
+
+        Probe(Object key, int depth, Run run) {
+            this.key = key;
+            this.depth = depth;
+            this.run = run;
+        }
+
+        @Override
+        public int hashCode() {
+            walk(key, depth, run);
+            return key.hashCode();
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public boolean equals(@Nullable Object stored) {
+            return stored == key || same(key, stored, depth, run);
+        }
+    }
 
     private Values() {}
 
@@ -20,27 +49,124 @@ public final class Values {
             run.read(text);
             return text.equals(b);
         }
-        if (a == null || b == null) return a == null && b == null;
-        if (isContainer(a)) {
-            walk(a, 0, false, run);
-            walk(b, 0, false, run);
+        return isContainer(a) ? same(a, b, 0, run) : Objects.equals(a, b);
+    }
+
+    /** It takes no shortcut that the JDK's collections lack, so its steps bound their work too. */
+    private static boolean same(@Nullable Object a, @Nullable Object b, int depth, Run run) {
+        requireShallow(depth);
+        run.step();
+        if (a == null || !isContainer(a)) return same(a, b, run);
+        return switch (a) {
+            case List<?> list -> b instanceof List<?> other && sameLists(list, other, depth + 1, run);
+            case Set<?> set -> b instanceof Set<?> other && sameSets(set, other, depth + 1, run);
+            case Map<?, ?> map -> b instanceof Map<?, ?> other && sameMaps(map, other, depth + 1, run);
+            case Map.Entry<?, ?> entry ->
+                b instanceof Map.Entry<?, ?> other
+                        && same(entry.getKey(), other.getKey(), depth + 1, run)
+                        && same(entry.getValue(), other.getValue(), depth + 1, run);
+            case Wrapper wrapper ->
+                b instanceof Wrapper other
+                        && wrapper.name().equals(other.name())
+                        && same(wrapper.held(), other.held(), depth + 1, run);
+            // A map's values are equal only to themselves.
+            default -> a.equals(b);
+        };
+    }
+
+    private static boolean sameLists(List<?> list, List<?> other, int depth, Run run) {
+        Iterator<?> others = other.iterator();
+        for (Object element : list) if (!others.hasNext() || !same(element, others.next(), depth, run)) return false;
+        return !others.hasNext();
+    }
+
+    private static boolean sameSets(Set<?> set, Set<?> other, int depth, Run run) {
+        if (set.size() != other.size()) return false;
+        try {
+            for (Object element : other) if (!has(set, element, depth, run)) return false;
+            return true;
+        } catch (ClassCastException | NullPointerException _) {
+            // A sorted set cannot hold what it cannot compare.
+            return false;
         }
-        return Objects.equals(a, b);
     }
 
-    /** Returns the value, which may then be hashed, and compared with a map's keys. */
-    public static @Nullable Object key(@Nullable Object value, Run run) {
-        if (value instanceof String text) run.read(text);
-        else walk(value, 0, true, run);
-        return value;
+    private static boolean sameMaps(Map<?, ?> map, Map<?, ?> other, int depth, Run run) {
+        if (map.size() != other.size()) return false;
+        try {
+            for (Map.Entry<?, ?> entry : map.entrySet()) {
+                Object key = probe(entry.getKey(), depth, run);
+                if (!same(entry.getValue(), other.get(key), depth, run)) return false;
+                if (entry.getValue() == null && !other.containsKey(key)) return false;
+            }
+            return true;
+        } catch (ClassCastException | NullPointerException _) {
+            return false;
+        }
     }
 
-    private static boolean isContainer(Object value) {
+    public static boolean has(Set<?> set, @Nullable Object element, Run run) {
+        return has(set, element, 0, run);
+    }
+
+    private static boolean has(Set<?> set, @Nullable Object element, int depth, Run run) {
+        run.step();
+        if (!(element instanceof Map.Entry<?, ?> entry) || set instanceof HashSet) return set.contains(probe(element, depth, run));
+        // A map's entries take no probe, and each does the comparing itself.
+        walk(entry, depth, run);
+        if (!isContainer(entry.getKey()) && !isContainer(entry.getValue())) return set.contains(entry);
+        boolean found = false;
+        for (Object stored : set) {
+            run.step();
+            found |= stored instanceof Map.Entry<?, ?> candidate
+                    && same(entry.getKey(), candidate.getKey(), depth, run)
+                    && same(candidate, entry, depth, run);
+        }
+        return found;
+    }
+
+    private static @Nullable Object probe(@Nullable Object key, int depth, Run run) {
+        if (key instanceof String text) run.read(text);
+        return key != null && isContainer(key) ? new Probe(key, depth, run) : key;
+    }
+
+    /** Returns the key, once it is paid for that the map hashes it and compares it with its own. */
+    public static @Nullable Object keyFor(Map<?, ?> map, @Nullable Object key, Run run) {
+        if (key instanceof String text) run.read(text);
+        else rehearse(map, key, run);
+        return key;
+    }
+
+    private static void rehearse(Map<?, ?> map, @Nullable Object key, Run run) {
+        // An empty map would not hash the probe.
+        walk(key, 0, run);
+        if (isContainer(key)) {
+            var _ = map.containsKey(probe(key, 0, run));
+        }
+    }
+
+    /** The same for what is added to a set or removed from it. */
+    public static @Nullable Object elementFor(Set<?> set, @Nullable Object element, Run run) {
+        walk(element, 0, run);
+        if (isContainer(element)) {
+            var _ = has(set, element, run);
+        }
+        return element;
+    }
+
+    public static int hash(@Nullable Object value, Run run) {
+        walk(value, 0, run);
+        return Objects.hashCode(value);
+    }
+
+    /** Whether it holds other values. */
+    public static boolean isContainer(@Nullable Object value) {
         return !(value instanceof Number)
-                && (value instanceof Collection || value instanceof Map || value instanceof Map.Entry);
+                && (value instanceof Collection || value instanceof Map || value instanceof Map.Entry || value instanceof Wrapper);
     }
 
-    private static void walk(@Nullable Object value, int depth, boolean isKey, Run run) {
+    /** Pays for a hash. */
+    private static void walk(@Nullable Object value, int depth, Run run) {
         requireShallow(depth);
         run.step();
         switch (value) {
@@ -48,18 +174,16 @@ public final class Values {
             case Number _ -> {}
             case String text -> run.read(text);
             case Collection<?> elements -> {
-                // A set's equals hashes the other's elements, which may have grown since they were paid for.
-                if (isKey && !(elements instanceof List))
-                    throw new IllegalArgumentException("a set cannot be a key, or an element of a set");
-                for (Object element : elements) walk(element, depth + 1, isKey, run);
+                for (Object element : elements) walk(element, depth + 1, run);
             }
             case Map<?, ?> map -> {
-                for (Map.Entry<?, ?> entry : map.entrySet()) walk(entry, depth, isKey, run);
+                for (Map.Entry<?, ?> entry : map.entrySet()) walk(entry, depth, run);
             }
             case Map.Entry<?, ?> entry -> {
-                walk(entry.getKey(), depth + 1, isKey, run);
-                walk(entry.getValue(), depth + 1, isKey, run);
+                walk(entry.getKey(), depth + 1, run);
+                walk(entry.getValue(), depth + 1, run);
             }
+            case Wrapper wrapper -> walk(wrapper.held(), depth + 1, run);
             default -> {}
         }
     }
@@ -73,7 +197,7 @@ public final class Values {
     @SuppressWarnings("unchecked")
     public static int compare(@Nullable Object a, @Nullable Object b, Run run) {
         run.step();
-        if (a instanceof String text) run.read(text);
+        if (a instanceof CharSequence text) run.read(text);
         return ((Comparable<Object>) Objects.requireNonNull(a, "cannot compare null"))
                 .compareTo(Objects.requireNonNull(b, "cannot compare null"));
     }

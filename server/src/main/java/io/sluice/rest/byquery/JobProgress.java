@@ -72,7 +72,7 @@ final class JobProgress {
     }
 
     static boolean hasRoomForLosses() {
-        return Formats.written() >= 5;
+        return Formats.atLevelTwo();
     }
 
     static JobProgress decode(byte[] state) {
