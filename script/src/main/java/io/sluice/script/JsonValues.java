@@ -1,8 +1,5 @@
 package io.sluice.script;
 
-import java.util.Base64;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.temporal.ChronoField;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
 import io.sluice.json.RawJson;
@@ -23,7 +20,10 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -36,8 +36,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Between JSON and the values of scripts. */
 public final class JsonValues {
-    private static final DateTimeFormatter DATES =
-            new DateTimeFormatterBuilder().appendPattern("uuuu-MM-dd'T'HH:mm:ss").appendFraction(ChronoField.NANO_OF_SECOND, 3, 9, true).appendPattern("XXX").toFormatter(Locale.ROOT);
+    private static final DateTimeFormatter DATES = new DateTimeFormatterBuilder()
+            .appendPattern("uuuu-MM-dd'T'HH:mm:ss")
+            .appendFraction(ChronoField.NANO_OF_SECOND, 3, 9, true)
+            .appendPattern("XXX")
+            .toFormatter(Locale.ROOT);
 
     /** Any number of this many digits is an int. */
     private static final int INT_DIGITS = 9;

@@ -1,11 +1,11 @@
 package io.sluice.script;
 
-import java.util.IdentityHashMap;
 import io.sluice.error.SluiceException;
 import io.sluice.json.RawJson;
 import io.sluice.script.runtime.Run;
 import io.sluice.script.runtime.Texts;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,10 +1,10 @@
 package io.sluice.script;
 
-import java.util.HashMap;
-import io.sluice.script.runtime.StandIn;
 import io.sluice.json.RawJson;
 import io.sluice.script.runtime.Run;
+import io.sluice.script.runtime.StandIn;
 import java.util.AbstractMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +25,8 @@ final class SourceMap extends AbstractMap<Object, Object> implements StandIn {
         this.text = text;
         this.original = text.members();
         run.allocateElements(2L * original.size());
-        // As in OpenSearch, only a source that will be written keeps its order. Adding them singly gives the same table.
+        // As in OpenSearch, only a source that will be written keeps its order. Adding them singly gives the same
+        // table.
         this.members = run.writesSource() ? LinkedHashMap.newLinkedHashMap(original.size()) : new HashMap<>();
         original.forEach(members::put);
         this.run = run;

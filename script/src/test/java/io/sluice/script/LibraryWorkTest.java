@@ -117,7 +117,8 @@ final class LibraryWorkTest {
                 Work large = workOf(script, arguments, 4 * SMALL);
                 long steps = Math.max(0, large.steps() - small.steps());
                 if (large.touches() - small.touches() > TOUCHES_PER_STEP * steps
-                        || Math.min(first.bytes(), large.bytes()) - small.bytes() > BYTES_PER_STEP * steps + BYTES_OF_NOISE)
+                        || Math.min(first.bytes(), large.bytes()) - small.bytes()
+                                > BYTES_PER_STEP * steps + BYTES_OF_NOISE)
                     unpaid.put(callOf(member), arguments + ": " + small + ", " + large);
                 calls++;
             }
@@ -129,10 +130,13 @@ final class LibraryWorkTest {
     /** The value that it is called on is the last parameter. */
     private static String callOf(Member member) {
         int count = member.parameters().size();
-        String arguments = IntStream.range(0, count).mapToObj(i -> "params.p" + i).collect(Collectors.joining(",", "(", ")"));
+        String arguments =
+                IntStream.range(0, count).mapToObj(i -> "params.p" + i).collect(Collectors.joining(",", "(", ")"));
         if (!member.isStatic()) return "params.p" + count + "." + member.name() + arguments;
         if (member.owner() == Library.class) return member.name() + arguments;
-        String owner = member.owner() == Lambda.OfTwo.class ? "Comparator" : member.owner().getSimpleName();
+        String owner = member.owner() == Lambda.OfTwo.class
+                ? "Comparator"
+                : member.owner().getSimpleName();
         return (member.name().equals(Member.NEW) ? "new " + owner : owner + "." + member.name()) + arguments;
     }
 
@@ -153,7 +157,8 @@ final class LibraryWorkTest {
 
     private Work workOf(Compiled script, List<String> arguments, int size) {
         Map<String, Object> params = new HashMap<>();
-        for (String name : arguments) params.put("p" + params.size(), values.get(name).apply(size));
+        for (String name : arguments)
+            params.put("p" + params.size(), values.get(name).apply(size));
         Run run = newRun();
         run.params = params;
         touches = 0;

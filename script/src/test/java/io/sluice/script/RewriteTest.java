@@ -93,12 +93,15 @@ final class RewriteTest {
 
     @Test
     void anObjectOfTheSourceIsALinkedHashMap() {
-        assertThat(valueOf("[ctx._source instanceof HashMap, ctx._source.offers[0] instanceof LinkedHashMap, ((HashMap) ctx._source).stock]"))
+        assertThat(
+                        valueOf(
+                                "[ctx._source instanceof HashMap, ctx._source.offers[0] instanceof LinkedHashMap, ((HashMap) ctx._source).stock]"))
                 .isEqualTo("[true,true,5]");
     }
 
     @Test
     void aNumberThatIsMovedKeepsItsSpelling() {
-        assertThat(valueOf("[ctx._source.remove('price'), ctx._source.tags[0], ctx._source.tags[0] * 1]")).isEqualTo("[1.10,1e2,100.0]");
+        assertThat(valueOf("[ctx._source.remove('price'), ctx._source.tags[0], ctx._source.tags[0] * 1]"))
+                .isEqualTo("[1.10,1e2,100.0]");
     }
 }

@@ -42,7 +42,8 @@ final class Conversions {
 
     /** Calls a method of {@link Casts} with a value and a class. */
     static Code askAbout(Code value, Class<?> type, String method, Class<?> result) {
-        Code constant = new Code(Class.class, out -> out.loadConstant(type.describeConstable().orElseThrow()));
+        Code constant = new Code(
+                Class.class, out -> out.loadConstant(type.describeConstable().orElseThrow()));
         return Code.call(Casts.class, method, result, List.of(Types.DEF, Class.class), value, constant);
     }
 

@@ -1,9 +1,9 @@
 package io.sluice.script.compile;
 
-import io.sluice.script.runtime.Values;
 import io.sluice.script.runtime.Arithmetic;
 import io.sluice.script.runtime.Run;
 import io.sluice.script.runtime.Texts;
+import io.sluice.script.runtime.Values;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.OperatorInstruction;
 import java.util.List;

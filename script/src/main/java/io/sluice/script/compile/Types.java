@@ -1,17 +1,17 @@
 package io.sluice.script.compile;
 
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import java.util.Map;
-import io.sluice.script.runtime.StandIn;
 import io.sluice.script.grammar.PainlessParser.TypeContext;
 import io.sluice.script.library.Library;
+import io.sluice.script.runtime.StandIn;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.antlr.v4.runtime.Token;
 
 /** A script's types are Java's classes. */

@@ -60,13 +60,16 @@ public final class LetterCase {
         char[] letters = Strings.toCharArray(text, run);
         for (; at >= 0; at = text.indexOf(SIGMA, at + 1)) {
             run.step(SIGMA_STEPS);
-            String around = withoutSigmas(text, at - SIGMA_REACH, at) + SIGMA + withoutSigmas(text, at + 1, at + SIGMA_REACH);
+            String around =
+                    withoutSigmas(text, at - SIGMA_REACH, at) + SIGMA + withoutSigmas(text, at + 1, at + SIGMA_REACH);
             letters[at] = around.toLowerCase(Locale.ROOT).indexOf('ς') >= 0 ? 'ς' : 'σ';
         }
         return new String(letters);
     }
 
     private static String withoutSigmas(String text, int from, int to) {
-        return text.substring(Math.max(0, from), Math.min(text.length(), to)).replace(SIGMA, 'σ').replace('ς', 'σ');
+        return text.substring(Math.max(0, from), Math.min(text.length(), to))
+                .replace(SIGMA, 'σ')
+                .replace('ς', 'σ');
     }
 }

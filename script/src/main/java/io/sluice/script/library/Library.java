@@ -120,9 +120,7 @@ public final class Library {
                 "charValue valueOf compare isDigit(int) isLetter(int) isLetterOrDigit(int) isWhitespace(int)"
                         + " isUpperCase(int) isLowerCase(int) toUpperCase(char) toLowerCase(char)");
         jdk(BigInteger.class, "signum");
-        jdk(
-                String.class,
-                "substring trim startsWith endsWith equalsIgnoreCase compareToIgnoreCase");
+        jdk(String.class, "substring trim startsWith endsWith equalsIgnoreCase compareToIgnoreCase");
         jdk(Locale.class, "");
         jdk(Map.Entry.class, "getKey getValue setValue");
         jdk(Iterator.class, "hasNext next");
@@ -166,7 +164,7 @@ public final class Library {
         for (Class<?> own : List.of(
                 Basics.class,
                 Strings.class,
- LetterCase.class,
+                LetterCase.class,
                 Lists.class,
                 Maps.class,
                 Orders.class,

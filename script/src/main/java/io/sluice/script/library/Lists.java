@@ -154,9 +154,7 @@ public final class Lists {
 
     public static boolean contains(Collection<?> elements, @Nullable Object wanted, Run run) {
         run.step();
-        return elements instanceof Set<?> set
-                ? Values.has(set, wanted, run)
-                : position(elements, wanted, run) >= 0;
+        return elements instanceof Set<?> set ? Values.has(set, wanted, run) : position(elements, wanted, run) >= 0;
     }
 
     public static int indexOf(List<?> list, @Nullable Object wanted, Run run) {

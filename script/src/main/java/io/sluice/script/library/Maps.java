@@ -1,10 +1,10 @@
 package io.sluice.script.library;
 
-import java.util.AbstractMap;
 import io.sluice.script.runtime.Doc;
 import io.sluice.script.runtime.Lambda;
 import io.sluice.script.runtime.Run;
 import io.sluice.script.runtime.Values;
+import java.util.AbstractMap;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,15 +1,15 @@
 package io.sluice.script.library;
 
-import java.util.Optional;
-import java.util.OptionalDouble;
-import java.util.Objects;
-import io.sluice.script.runtime.Wrapper;
 import io.sluice.script.runtime.Casts;
 import io.sluice.script.runtime.Lambda;
 import io.sluice.script.runtime.Run;
+import io.sluice.script.runtime.Wrapper;
 import java.util.Collection;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +136,8 @@ public final class Streams {
     }
 
     public static Flow limit(Flow flow, long count, Run run) {
-        return new Flow(Lists.arrayList(flow.elements.subList(0, Math.clamp(count, -1, flow.elements.size())), run), flow.kind);
+        return new Flow(
+                Lists.arrayList(flow.elements.subList(0, Math.clamp(count, -1, flow.elements.size())), run), flow.kind);
     }
 
     public static Flow skip(Flow flow, long count, Run run) {
@@ -200,13 +201,11 @@ public final class Streams {
     }
 
     public static Maybe min(Flow flow, Lambda.OfTwo order, Run run) {
-        return new Maybe(
-                flow.elements.stream().min(Orders.comparator(order, run)), flow.kind, run);
+        return new Maybe(flow.elements.stream().min(Orders.comparator(order, run)), flow.kind, run);
     }
 
     public static Maybe max(Flow flow, Lambda.OfTwo order, Run run) {
-        return new Maybe(
-                flow.elements.stream().max(Orders.comparator(order, run)), flow.kind, run);
+        return new Maybe(flow.elements.stream().max(Orders.comparator(order, run)), flow.kind, run);
     }
 
     public static Maybe findFirst(Flow flow, Run run) {

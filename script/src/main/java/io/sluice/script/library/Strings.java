@@ -1,15 +1,14 @@
 package io.sluice.script.library;
 
+import io.sluice.script.runtime.Run;
+import io.sluice.script.runtime.Texts;
+import io.sluice.script.runtime.Values;
+import java.util.ArrayList;
 import java.util.Formattable;
 import java.util.FormattableFlags;
 import java.util.Formatter;
-import io.sluice.script.runtime.Values;
-import io.sluice.script.runtime.Run;
-import io.sluice.script.runtime.Texts;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

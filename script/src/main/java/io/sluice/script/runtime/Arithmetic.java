@@ -1,11 +1,11 @@
 package io.sluice.script.runtime;
 
-import java.math.BigInteger;
 import static io.sluice.script.runtime.Casts.asDouble;
 import static io.sluice.script.runtime.Casts.asFloat;
 import static io.sluice.script.runtime.Casts.asInt;
 import static io.sluice.script.runtime.Casts.asLong;
 
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,12 @@ public final class Arithmetic {
 
     private static int rareWidth(@Nullable Object value) {
         if (value instanceof Float) return FLOAT;
-        return value instanceof Short || value instanceof Byte || value instanceof Character || value instanceof BigInteger ? INT : NO_NUMBER;
+        return value instanceof Short
+                        || value instanceof Byte
+                        || value instanceof Character
+                        || value instanceof BigInteger
+                ? INT
+                : NO_NUMBER;
     }
 
     private static int width(@Nullable Object a, @Nullable Object b) {

@@ -67,7 +67,8 @@ public final class Casts {
     /** Painless would drop the high bits in silence. */
     private static long fitted(BigInteger big, int bits, String wanted) {
         if (big.bitLength() < bits) return big.longValue();
-        throw new ArithmeticException("[" + big + "] is too large for [" + wanted + "]. Use its doubleValue() or longValue()");
+        throw new ArithmeticException(
+                "[" + big + "] is too large for [" + wanted + "]. Use its doubleValue() or longValue()");
     }
 
     public static boolean toBoolean(@Nullable Object value) {

@@ -1,7 +1,7 @@
 package io.sluice.script.runtime;
 
-import java.util.IdentityHashMap;
 import io.sluice.json.RawJson;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;

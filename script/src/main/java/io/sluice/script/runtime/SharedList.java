@@ -1,7 +1,7 @@
 package io.sluice.script.runtime;
 
-import java.util.ArrayList;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;

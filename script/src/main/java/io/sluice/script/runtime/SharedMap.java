@@ -1,8 +1,8 @@
 package io.sluice.script.runtime;
 
-import java.util.HashMap;
 import java.util.AbstractMap;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

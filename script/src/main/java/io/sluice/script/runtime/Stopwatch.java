@@ -43,7 +43,8 @@ final class Stopwatch {
         readAtNanos += gap;
         elapsedNanos += Math.min(gap, LONG_GAP_NANOS);
         if (threadStartNanos < 0 && elapsedNanos > SHORT_NANOS) threadStartNanos = threadClock.getAsLong();
-        else if (gap > LONG_GAP_NANOS) elapsedNanos = Math.max(elapsedNanos, threadClock.getAsLong() - threadStartNanos);
+        else if (gap > LONG_GAP_NANOS)
+            elapsedNanos = Math.max(elapsedNanos, threadClock.getAsLong() - threadStartNanos);
         return elapsedNanos;
     }
 }

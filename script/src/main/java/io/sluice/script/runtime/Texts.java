@@ -1,7 +1,7 @@
 package io.sluice.script.runtime;
 
-import java.util.Collections;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +46,10 @@ public final class Texts {
                 append(out, entry.getKey(), depth + 1, run);
                 append(out.append('='), entry.getValue(), depth + 1, run);
             }
-            case Wrapper wrapper when wrapper.held() == null -> out.append(wrapper.name()).append(".empty");
-            case Wrapper wrapper -> append(out.append(wrapper.name()), Collections.singletonList(wrapper.held()), depth, run);
+            case Wrapper wrapper
+            when wrapper.held() == null -> out.append(wrapper.name()).append(".empty");
+            case Wrapper wrapper ->
+                append(out.append(wrapper.name()), Collections.singletonList(wrapper.held()), depth, run);
             case null, default -> {
                 String text = String.valueOf(value);
                 run.allocate(2L * text.length());

@@ -1,12 +1,12 @@
 package io.sluice.script.runtime;
 
-import java.util.Set;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +111,8 @@ public final class Values {
 
     private static boolean has(Set<?> set, @Nullable Object element, int depth, Run run) {
         run.step();
-        if (!(element instanceof Map.Entry<?, ?> entry) || set instanceof HashSet) return set.contains(probe(element, depth, run));
+        if (!(element instanceof Map.Entry<?, ?> entry) || set instanceof HashSet)
+            return set.contains(probe(element, depth, run));
         // A map's entries take no probe, and each does the comparing itself.
         walk(entry, depth, run);
         if (!isContainer(entry.getKey()) && !isContainer(entry.getValue())) return set.contains(entry);
@@ -162,7 +163,10 @@ public final class Values {
     /** Whether it holds other values. */
     public static boolean isContainer(@Nullable Object value) {
         return !(value instanceof Number)
-                && (value instanceof Collection || value instanceof Map || value instanceof Map.Entry || value instanceof Wrapper);
+                && (value instanceof Collection
+                        || value instanceof Map
+                        || value instanceof Map.Entry
+                        || value instanceof Wrapper);
     }
 
     /** Pays for a hash. */
