@@ -10,7 +10,7 @@
 
 - `Values` compares collections itself, a step at a time. Before a table gets a collection as a key, it is asked for a stand-in that pays for each comparison. So collisions, and keys that have grown since they were stored, are counted and not estimated. A set may now be a key.
 - `LetterCase` gives the JDK 64 characters at a time, also for `%S` in a format. Whether a sigma ends its word is decided by the 32 characters on each side.
-- After a gap of over 1 s, the clock goes by the thread's time on a core. So slow calls count in full, and a pause of the process still does not.
+- After a gap of over 1 s, the clock goes by the thread's time on a core. So slow calls after a script's first millisecond count in full, and a pause of the process still does not.
 
 A first version paid for a key's hash only in that look-up. An empty `HashMap` does not hash what it is asked for, and `LimitsTest` never ended.
 

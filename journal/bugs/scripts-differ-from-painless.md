@@ -22,7 +22,7 @@
 
 Painless cuts an `unsigned_long` to the other side's type, so there 2³² + 7 equals 7. That would again delete the wrong seller. Here it is compared exactly, and arithmetic that would drop bits gets a 400.
 
-**The comparison.** Scripts were generated from `Library.all()`, for declared and `def` receivers, and from pairs of types under the operators. Each printed its result's type and value. Of 31,731 scripts, 19,951 give a value in both engines, and all of those now agree. 7,854 fail in both, and none fails only here. 3,926 run only here, such as `Object o = 1` and `new TreeSet(list)`. They were left, since they may be in use. The functions on vectors were not compared.
+**The comparison.** Scripts were generated from `Library.all()`, for declared and `def` receivers, and from pairs of types under the operators. Each printed its result's type and value. Of 31,731 scripts, 19,951 give a value in both engines, and all of those now agree. 7,854 fail in both, and none fails only here. 3,926 run only here, such as `Object o = 1` and `new TreeSet(list)`. They were left, since they may be in use. The functions on vectors were not compared. Updates and searches on real nodes showed one more difference, which stays: `params` itself is a `HashMap` here, and in OpenSearch only a `Map`.
 
 **Cost.** A script that changes a list while it keeps a `subList` of it now gets a 400, as in OpenSearch.
 

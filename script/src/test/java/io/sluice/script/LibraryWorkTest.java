@@ -68,7 +68,7 @@ final class LibraryWorkTest {
 
     LibraryWorkTest() {
         for (String letter : List.of("Σ", "ß", "İ", "1")) values.put(letter, n -> letter.repeat(200 * n));
-        values.put("builder", n -> new StringBuilder("ß".repeat(200 * n)));
+        values.put("builder", n -> new StringBuilder().repeat("ß", 200 * n));
         values.put("nested", this::nested);
         values.put("list of nested", n -> new ArrayList<>(List.of(nested(n), nested(n))));
         values.put("set of nested", n -> new HashSet<>(List.of(nested(n))));

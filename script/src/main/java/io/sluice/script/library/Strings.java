@@ -22,17 +22,7 @@ public final class Strings {
     private static final Pattern WIDE_FORMAT = Pattern.compile("%[-#+ ,(.$<\\d]*\\d{4}");
 
     /** An argument of a format, which pays for what {@code %S} and {@code %h} do with it. */
-    private static final class Printed implements Formattable {
-        private final Object value;
-        private final String text;
-        private final Run run;
-
-        Printed(Object value, String text, Run run) {
-            this.value = value;
-            this.text = text;
-            this.run = run;
-        }
-
+    private record Printed(Object value, String text, Run run) implements Formattable {
         @Override
         public void formatTo(Formatter out, int flags, int width, int precision) {
             String shown = precision >= 0 && precision < text.length() ? text.substring(0, precision) : text;
@@ -40,6 +30,11 @@ public final class Strings {
             String padding = " ".repeat(Math.max(0, width - shown.length()));
             if ((flags & FormattableFlags.LEFT_JUSTIFY) != 0) out.format("%s%s", shown, padding);
             else out.format("%s%s", padding, shown);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Printed that && Values.same(value, that.value, run);
         }
 
         @Override
