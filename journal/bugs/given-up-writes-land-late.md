@@ -8,8 +8,10 @@
 
 **Fix.** `Arrival` makes one `Deadline`, and `Hold` carries it. It is asked before each attempt is sent, by the primary before it begins a batch or stores a field, before an index is created, and before a job starts. It runs from the request's last byte, since a large body may take minutes to come, and by whichever clock shows more, since a suspended machine's monotonic clock may stand still. The answer to a batch that left in time is still awaited, so that its items learn what became of them.
 
+The simulator then showed that a step back of a primary's wall clock gave a waiting batch that much more time. `PostmarkClock` leaves such steps out.
+
 **Not built.** Ending a write when its client leaves. The manual promises the opposite, and a proxy hides it anyway.
 
 **Cost.** The items of a bulk that are not reached in 30 s get a 503 `was not saved`. A short job waits out overload for 30 s, not 90. A forward jump of the wall clock shortens the requests under way. Each write request asks the kernel once for its socket's age. No format or message changes.
 
-**Test.** `WriteSimulationTest.nothingThatARequestCausesBeginsAfterItsDeadline` holds up bulks and catalog changes by seeded faults, reads the state at 32 s, and requires it to stand and to match each item's answer. `PausedRouterIT.writesThatWereWaitingForTheirIndexAreNotSentLate` has a first write and a short job. Also `ArrivalTest` and `CatalogEditorTest.aWriteCreatesNoIndexAfterItsDeadline`.
+**Test.** `WriteSimulationTest.nothingThatARequestCausesBeginsAfterItsDeadline` holds up bulks and catalog changes by seeded faults, reads the state at 32 s, and requires it to stand and to match each item's answer. Its first form passed without the fix, since its bulks were over too soon and its last pause outlasted the batch under way. With a clock for each batch, 4 of its 12 schedules now fail. With the fix, 1,000 pass. `PausedRouterIT.writesThatWereWaitingForTheirIndexAreNotSentLate` has a first write and a short job. Also `ArrivalTest` and `CatalogEditorTest.aWriteCreatesNoIndexAfterItsDeadline`.

@@ -12,7 +12,6 @@ import io.sluice.runtime.Deadline;
  */
 public record ChangeTerms(Deadline deadline, boolean settlesDoubt) {
     public static final String ALREADY_EXISTS = "resource_already_exists_exception";
-    public static final String TIMED_OUT = "process_cluster_event_timeout_exception";
 
     /** For the cluster's own work. */
     public static final ChangeTerms NONE = onTheWay(Deadline.NONE);
@@ -27,16 +26,13 @@ public record ChangeTerms(Deadline deadline, boolean settlesDoubt) {
         return new ChangeTerms(deadline, false);
     }
 
+    void requireInTime() {
+        deadline.requireTimeLeft();
+    }
+
     /** Whether a refusal tells its client that things are already as it wants them. */
     public static boolean findsItDone(Throwable failure) {
         return failure instanceof SluiceException refusal
                 && (refusal.status() == 404 || refusal.type().equals(ALREADY_EXISTS));
-    }
-
-    /** Throws a 503 once the deadline has passed. */
-    public void requireInTime() {
-        if (deadline.hasPassed())
-            throw new SluiceException(
-                    503, TIMED_OUT, "the request's time ran out, so the change to the catalog was not saved");
     }
 }

@@ -28,11 +28,11 @@ import java.util.stream.IntStream;
 /** Requests of many steps, which arrive at one node together: a bulk of several batches with new fields, and changes to the catalog. */
 final class LateRequests {
     private static final IndexMetadata INDEX = CatalogClients.MARKS;
-    private static final int ITEMS = 8_000;
-    private static final int ITEMS_PER_FIELD = 3_000;
+    private static final int ITEMS = 24_000;
+    private static final int ITEMS_PER_FIELD = 9_000;
 
     /** Every batch has some of the items that are read back. */
-    private static final int SAMPLED = 100;
+    private static final int SAMPLED = 300;
 
     private final World world;
     private CompletableFuture<WriteRouter.Results> bulk = new CompletableFuture<>();
@@ -43,7 +43,11 @@ final class LateRequests {
     }
 
     void sendTo(LuceneNode.Run run) {
-        bulk = send(run, 1, i -> new Operation.Index(Json.toBytes(Map.of("f" + i / ITEMS_PER_FIELD, i))));
+        bulk = send(
+                run,
+                1,
+                i -> new Operation.Index(
+                        Json.toBytes(Map.of(i < ITEMS_PER_FIELD ? "number" : "f" + i / ITEMS_PER_FIELD, i))));
         for (int i = 0; i < 3; i++) addAlias(run, "alias" + i, world.pick(List.of(500L, 5_000L, 30_000L)));
     }
 
@@ -73,7 +77,7 @@ final class LateRequests {
     List<Boolean> readItems(Supplier<LuceneNode.Run> node) {
         return insist(
                         node,
-                        () -> send(node.get(), SAMPLED, _ -> new Operation.Get(false)),
+                        () -> send(node.get(), SAMPLED, _ -> new Operation.Get(true)),
                         read -> read.outcomes().stream().noneMatch(Outcome.Failed.class::isInstance))
                 .outcomes()
                 .stream()

@@ -93,7 +93,8 @@ final class WriteSimulation {
             LateRequests requests = new LateRequests(world);
             requests.sendTo(asked.run());
             holdUp(asked, other, world.now() + LATEST_EFFECT_MILLIS);
-            asked.fibers().pause(RECOVERY_MILLIS, false);
+            // Long enough for the readings, and too short to end the step that is under way.
+            asked.fibers().pause(12_000, false);
             nemesis.heal();
             String catalog = requests.confirmCatalog(other::run);
             nodes.forEach(node -> node.storeFaults().addedMillis = 0);
@@ -113,7 +114,7 @@ final class WriteSimulation {
     private void holdUp(LuceneNode asked, LuceneNode spared, long until) {
         nemesis.begin();
         boolean stutters = world.chance(0.5);
-        long delay = world.random().nextLong(1_500, 9_000);
+        long delay = world.random().nextLong(2_000, 6_000);
         double faultRate = world.pick(List.of(0.0, 0.01));
         for (LuceneNode node : nodes) node.storeFaults().addedMillis = stutters || node.equals(spared) ? 0 : delay;
         while (world.now() < until) {

@@ -12,6 +12,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.format.Stored;
 import io.sluice.load.Caller;
 import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Expiry;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
@@ -116,6 +117,7 @@ public final class JobService implements AutoCloseable {
     /**
      * Returns once the job is in the bucket.
      *
+     * @param deadline of the request. A job that is stored in time may take any time
      * @param order must differ from that of any other job
      * @param first stands in for the job's kind on this first run, and so may use what the request has found out
      */
@@ -123,13 +125,15 @@ public final class JobService implements AutoCloseable {
             String action,
             String description,
             Caller caller,
+            Deadline deadline,
             double rate,
             byte[] order,
             ObjectNode status,
             JobKind first) {
         if (running.size() >= MAX_STARTED)
             throw SluiceException.rejected("this node runs " + MAX_STARTED + " jobs already");
-        JobStore patient = within(WRITE_PATIENCE);
+        deadline.requireTimeLeft();
+        JobStore patient = store.onlyWhile(() -> !deadline.hasPassed());
         while (true) {
             long id = System.currentTimeMillis() * JobRecord.Label.IDS_PER_MILLI
                     + ThreadLocalRandom.current().nextInt(JobRecord.Label.IDS_PER_MILLI);

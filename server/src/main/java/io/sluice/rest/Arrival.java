@@ -1,6 +1,5 @@
 package io.sluice.rest;
 
-import io.sluice.catalog.ChangeTerms;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Clock;
@@ -115,13 +114,6 @@ public final class Arrival {
 
     private long sinceReadMillis() {
         return Duration.ofNanos(System.nanoTime() - readNanos).toMillis();
-    }
-
-    /** Throws a 503 once its deadline has passed. Call it just before the request changes anything. */
-    public void requireInTime() {
-        if (deadline().hasPassed())
-            throw new SluiceException(
-                    503, ChangeTerms.TIMED_OUT, "the request's time ran out. It was not carried out.");
     }
 
     /** Throws a 503 if it may have stood for longer. Call it before the request changes anything. */

@@ -11,6 +11,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.load.Caller;
 import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Expiry;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
@@ -51,13 +52,28 @@ class JobServiceTest {
     }
 
     private static JobService.Started start(JobService node, JobKind kind) {
-        return node.start("count", "", Caller.NONE, JobRecord.Wishes.UNLIMITED, new byte[] {5}, Json.object(), kind);
+        return start(node, Deadline.NONE, kind);
+    }
+
+    private static JobService.Started start(JobService node, Deadline deadline, JobKind kind) {
+        return node.start(
+                "count", "", Caller.NONE, deadline, JobRecord.Wishes.UNLIMITED, new byte[] {5}, Json.object(), kind);
     }
 
     @AfterEach
     void close() {
         first.close();
         second.close();
+    }
+
+    @Test
+    void aJobIsNotStartedOnceItsRequestsTimeHasRunOut() {
+        Deadline afterItsOrder = () -> store.keys().isEmpty() ? 1 : 0;
+
+        assertThatThrownBy(() -> start(first, afterItsOrder, (_, _) -> Json.object()))
+                .hasMessageContaining("has not confirmed the job");
+        assertThatThrownBy(() -> start(first, () -> 0, (_, _) -> Json.object())).hasMessageContaining("time ran out");
+        assertThat(store.keys()).noneMatch(key -> key.startsWith("jobs/records/"));
     }
 
     @Test

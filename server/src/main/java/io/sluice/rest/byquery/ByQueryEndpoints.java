@@ -114,11 +114,11 @@ public final class ByQueryEndpoints {
         order.writeTo(stored);
         JobProgress none = new JobProgress();
         none.total = begun == null ? 0 : begun.total();
-        request.arrival().requireInTime();
         JobService.Started job = jobs.start(
                 verb.action,
                 order.description(),
                 request.caller(),
+                request.arrival().deadline(),
                 rate,
                 stored.list(sources, MatchSource::writeTo).toBytes(),
                 new JobAnswers(order, none, rate).status(),

@@ -139,8 +139,7 @@ final class Copying implements Treatment {
         // A router sends one request's batches for a shard in turn, and each waits for the log.
         List<CompletableFuture<WriteRouter.Results>> sent = gets.stream()
                 .gather(Gatherers.windowFixed(GETS_PER_REQUEST))
-                .map(some ->
-                        means.router().execute(some, WriteRouter.Refresh.NO, new Hold(WriteRouter.MAX_WAIT), memory))
+                .map(some -> means.router().execute(some, WriteRouter.Refresh.NO, Hold.FOR_READS, memory))
                 .toList();
         List<Outcome> found = sent.stream()
                 .flatMap(results -> JobMeans.await(results).outcomes().stream())

@@ -43,6 +43,7 @@ public final class Primaries implements AutoCloseable {
     private final ClusterView cluster;
     private final PrimaryMemory memory;
     private final Scheduler scheduler;
+    private final PostmarkClock postmarks;
     private final MemoryBudget budget;
     private final WriteCapacity capacity;
     private final HelperPool helpers;
@@ -70,6 +71,7 @@ public final class Primaries implements AutoCloseable {
         this.budget = ledger.requests();
         this.memory = new PrimaryMemory(ledger);
         this.scheduler = scheduler;
+        this.postmarks = new PostmarkClock(scheduler);
         this.capacity = new WriteCapacity(scheduler, Runtime.getRuntime().availableProcessors(), budget.limitBytes());
         this.helpers = new HelperPool(
                 scheduler.threads("write-helper"), Runtime.getRuntime().availableProcessors());
@@ -119,7 +121,7 @@ public final class Primaries implements AutoCloseable {
         if (!primary.isActive()) predecessors.onStopped(shard, term);
         active.compute(shard, (_, queue) -> {
             if (primary.isActive())
-                return new ShardQueue(primary, mappings, scheduler, capacity.pools(shard.indexUuid()));
+                return new ShardQueue(primary, mappings, scheduler, postmarks, capacity.pools(shard.indexUuid()));
             return queue != null && queue.serves(primary) ? null : queue;
         });
         if (!parked.isEmpty()) scheduler.after(0, this::wakeParked);
@@ -128,7 +130,7 @@ public final class Primaries implements AutoCloseable {
     private CompletableFuture<byte[]> handleCall(byte[] request) {
         Decoder in = new Decoder(request);
         List<WriteEnvelope> envelopes = in.list(WriteEnvelope::readFrom);
-        if (!Postmark.isCurrent(in.fixedLong(), scheduler.wallMillis()))
+        if (!Postmark.isCurrent(in.fixedLong(), postmarks.millis()))
             return CompletableFuture.completedFuture(
                     encode(Collections.nCopies(envelopes.size(), new ShardReply.NotHere())));
         MemoryClaim claim = budget.open();
@@ -146,7 +148,7 @@ public final class Primaries implements AutoCloseable {
     private byte[] encode(List<ShardReply> replies) {
         return new Encoder()
                 .list(replies, ShardReply::writeTo)
-                .fixedLong(scheduler.wallMillis())
+                .fixedLong(postmarks.millis())
                 .toBytes();
     }
 

@@ -4,7 +4,6 @@ import io.sluice.catalog.Catalog;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.InFlight;
 import io.sluice.write.Operation;
@@ -46,6 +45,7 @@ final class ShardQueue {
     private final PrimaryShard primary;
     private final Mappings mappings;
     private final Scheduler scheduler;
+    private final PostmarkClock postmarks;
     private final Pools pools;
     private final TurnQueue turns;
     private final TurnQueue merges;
@@ -61,10 +61,11 @@ final class ShardQueue {
     /** Large batches have fewer threads than there are cores. Neither they nor {@link Busyness busy} shards take those of the small ones. */
     record Pools(Executor small, Executor large, Executor busy, Executor blocking) {}
 
-    ShardQueue(PrimaryShard primary, Mappings mappings, Scheduler scheduler, Pools pools) {
+    ShardQueue(PrimaryShard primary, Mappings mappings, Scheduler scheduler, PostmarkClock postmarks, Pools pools) {
         this.primary = primary;
         this.mappings = mappings;
         this.scheduler = scheduler;
+        this.postmarks = postmarks;
         this.pools = pools;
         this.turns = new TurnQueue(scheduler, 1);
         this.merges = new TurnQueue(scheduler, 1);
@@ -174,11 +175,7 @@ final class ShardQueue {
     }
 
     private boolean isGivenUp(WriteEnvelope envelope) {
-        return deadlineOf(envelope).hasPassed();
-    }
-
-    private Deadline deadlineOf(WriteEnvelope envelope) {
-        return () -> envelope.wantedUntilMillis() - scheduler.wallMillis();
+        return postmarks.deadlineOf(envelope).hasPassed();
     }
 
     private WriteEnvelope older(WriteEnvelope envelope, long sinceMillis) {
@@ -210,7 +207,7 @@ final class ShardQueue {
 
     private CompletableFuture<Turn.Answered> learnAndTryAgain(
             WriteEnvelope envelope, ShardRequest.Writes writes, NewFields fields, Turn.NeedsMapping needed) {
-        return fields.learn(needed.additions(), writes.addressing(), deadlineOf(envelope))
+        return fields.learn(needed.additions(), writes.addressing(), postmarks.deadlineOf(envelope))
                 .thenCompose(_ -> tryAgain(envelope, writes, fields));
     }
 

@@ -13,11 +13,6 @@ public record Hold(Duration time, Deadline deadline) {
     /** A read does no harm, however late it is. */
     public static final Hold FOR_READS = new Hold(WriteRouter.MAX_WAIT, Deadline.NONE);
 
-    /** For reads only. */
-    public Hold(Duration time) {
-        this(time, Deadline.NONE);
-    }
-
     /** Throws a 503 once the deadline has passed. It is for a write of which nothing has been sent. */
     public void requireTimeLeft() {
         if (deadline.hasPassed()) throw Delivery.unavailable("the write was not saved: " + Delivery.OUT_OF_TIME);

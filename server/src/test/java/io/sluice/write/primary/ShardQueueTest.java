@@ -145,7 +145,11 @@ class ShardQueueTest {
 
     private static ShardQueue queueOf(ShardRig rig, Executor usual, Executor busy) {
         return new ShardQueue(
-                rig.primary, rig.mappings, Scheduler.system(), new ShardQueue.Pools(usual, usual, busy, usual));
+                rig.primary,
+                rig.mappings,
+                Scheduler.system(),
+                new PostmarkClock(Scheduler.system()),
+                new ShardQueue.Pools(usual, usual, busy, usual));
     }
 
     private static WriteEnvelope write(ShardRig rig, String id) {

@@ -86,6 +86,7 @@ final class ShardRig implements AutoCloseable {
                 primary,
                 mappings,
                 Scheduler.system(),
+                new PostmarkClock(Scheduler.system()),
                 new ShardQueue.Pools(Runnable::run, Runnable::run, Runnable::run, Runnable::run));
         publish();
         primary.start();

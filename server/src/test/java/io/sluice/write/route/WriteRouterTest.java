@@ -707,9 +707,26 @@ class WriteRouterTest {
     }
 
     @Test
+    void aStepBackOfThePrimarysClockGivesAHeldUpCallNoMoreTime() {
+        Transport.Handler primaries = handlers.get("a");
+        List<byte[]> held = new CopyOnWriteArrayList<>();
+        handlers.put("a", (_, request) -> {
+            held.add(request);
+            return CompletableFuture.failedFuture(SluiceException.rejected("full"));
+        });
+        send(index("x", "{}")).join();
+
+        for (long aheadMillis : List.of(33_000L, 0L)) {
+            primariesAheadMillis.set(aheadMillis);
+            primaries.handle("router", held.getFirst()).join();
+        }
+        assertThat(link.records).isEmpty();
+    }
+
+    @Test
     void aMisdatedCallIsNotRepeatedOnceItsWriteHasGoneToAnotherNode() throws Exception {
         send(index("x", "{}")).join();
-        primariesAheadMillis.set(-60_000);
+        primariesAheadMillis.set(3_600_000);
         Transport.Handler primaries = handlers.get("a");
         CompletableFuture<Void> replyArrives = new CompletableFuture<>();
         AtomicInteger callsToOld = new AtomicInteger();

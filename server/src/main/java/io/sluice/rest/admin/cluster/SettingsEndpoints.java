@@ -52,7 +52,7 @@ public record SettingsEndpoints(StalenessSetting staleness) {
         if (!values.stream().allMatch(values.getFirst()::equals))
             throw SluiceException.illegalArgument("setting [" + NAME + "] is given two values");
         return staleness
-                .set(parse(values.getFirst()), request.arrival())
+                .set(parse(values.getFirst()), CatalogEditor.terms(request).deadline())
                 .thenApply(everywhere -> describe(request, Json.object().put("acknowledged", everywhere)));
     }
 

@@ -6,7 +6,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
-import io.sluice.rest.Arrival;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Fibers;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
@@ -72,14 +72,14 @@ public final class StalenessSetting {
     }
 
     /** Completes with whether every live node has it. The others get it from the controller. */
-    public CompletableFuture<Boolean> set(@Nullable Duration limit, Arrival request) {
+    public CompletableFuture<Boolean> set(@Nullable Duration limit, Deadline deadline) {
         return fibers.supply(() -> {
             Layout layout = cluster.layout();
             List<String> nodes =
                     layout.nodes().keySet().stream().filter(layout::isAlive).toList();
             // The clock only decides between nodes that cannot reach each other.
             exchange(nodes);
-            request.requireInTime();
+            deadline.requireTimeLeft();
             Choice made = new Choice(
                     Math.max(fibers.wallMillis(), choice.version() + 1), limit == null ? 0 : limit.toMillis());
             learn(made);

@@ -124,7 +124,7 @@ public final class CatalogEditor {
                     if (cause instanceof SluiceException refusal) throw refusal;
                     throw new SluiceException(
                             503,
-                            ChangeTerms.TIMED_OUT,
+                            Deadline.TIMED_OUT,
                             "the change was not confirmed by the blob store, and may or may not take effect: "
                                     + (cause instanceof TimeoutException
                                             ? "it gave no answer in " + leftMillis + " ms"

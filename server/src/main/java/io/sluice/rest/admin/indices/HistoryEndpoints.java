@@ -194,11 +194,11 @@ public final class HistoryEndpoints {
     }
 
     private JobService.Started start(String action, BranchOrder order, RestRequest request) {
-        request.arrival().requireInTime();
         return jobs.start(
                 action,
                 order.description(),
                 request.caller(),
+                request.arrival().deadline(),
                 JobRecord.Wishes.UNLIMITED,
                 order.toBytes(ThreadLocalRandom.current().nextLong()),
                 BranchJob.status("preparing", 0, order.shards()),

@@ -148,7 +148,7 @@ public final class IndexLifecycle implements IndexCreator {
                     if (Failures.unwrap(failure) instanceof TimeoutException)
                         throw unfinished(name, "was not ready in time");
                     SluiceException cause = Errors.explain(failure);
-                    throw cause.type().equals(ChangeTerms.TIMED_OUT)
+                    throw cause.type().equals(Deadline.TIMED_OUT)
                                     || cause.type().equals("blob_store_exception")
                             ? unfinished(name, "was not created in time: " + cause.reason())
                             : cause;

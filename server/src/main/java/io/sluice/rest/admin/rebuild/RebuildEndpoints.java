@@ -2,7 +2,6 @@ package io.sluice.rest.admin.rebuild;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.Failures;
@@ -156,11 +155,11 @@ public final class RebuildEndpoints {
         // A mistake leaves no task behind.
         var _ = order.begin(catalog, 0, lifecycle);
         CompletableFuture<Void> begun = new CompletableFuture<>();
-        request.arrival().requireInTime();
         JobService.Started job = jobs.start(
                 ACTION,
                 order.description(),
                 request.caller(),
+                request.arrival().deadline(),
                 rate,
                 order.encode(),
                 RebuildProgress.NONE.status(null),
@@ -260,7 +259,7 @@ public final class RebuildEndpoints {
                 means,
                 job,
                 (latest, parties) -> {
-                    ChangeTerms.asked(deadline).requireInTime();
+                    deadline.requireTimeLeft();
                     return RebuildOrder.finish(latest, parties, true);
                 },
                 acceptsLoss,
