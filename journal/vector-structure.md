@@ -109,7 +109,7 @@ which is what the matchers of other searches want. A whole search of one segment
 
 OpenSearch's `k` is for each shard, so a page of 100 from 400 shards finds 40,000 neighbours. In that segment 100 took 830 to 930 µs, and a quota of 10 of them 350 to 400. `ShardQuota` gives each shard its share of the page and five deviations, and at least 10.
 Any eligible documents stand in for the rest of its `k`, with no score, so the total is unchanged and no message had to change. If a whole quota is on the page, as when routing
-puts one seller's like listings together, the search is made again in full, for 1.4 times the plain cost.
+puts one seller's like listings together, the search is made again in full, for 1.4 times the plain cost. The quota [changed the hits, and was removed](bugs/knn-pages-repeat-hits.md).
 
 ## Through HTTP
 

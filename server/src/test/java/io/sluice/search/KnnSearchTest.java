@@ -10,7 +10,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -79,6 +83,30 @@ final class KnnSearchTest {
         assertThat(ids(knn("cos", "'vector':[1,0],'min_score':0.8"))).containsExactly("1", "0");
         assertThat(ids(knn("dot", "'vector':[1,0],'max_distance':-2.5"))).containsExactly("0");
         assertThat(ids(knn("dot", "'vector':[1,0],'min_score':3"))).containsExactly("0", "1");
+    }
+
+    @Test
+    void pagesCutOneListOfHits(@TempDir Path root) throws IOException {
+        Random random = new Random(1);
+        Supplier<String> vector = () -> {
+            Random centre = new Random(new SplittableRandom(random.nextInt(300)).nextLong());
+            return Stream.generate(() -> Math.round(centre.nextGaussian(0, 100) + random.nextGaussian(0, 120))).limit(64).toList().toString();
+        };
+        rig.close();
+        rig = new SearchRig(root, 2, 2, new IndexResources(), """
+            {"properties": {"at": {"type": "knn_vector", "dimension": 64}}}""");
+        for (int id = 0; id < 60_000; id++) {
+ if (id == 30_000) rig.publish();
+rig.shards.get(id % 2).put("" + id, "{\"at\":" + vector.get() + "}");
+}
+        for (RigShard each : rig.shards) each.merge();
+        rig.publish();
+        for (int query = 0; query < 10; query++) {
+            String body = "{'from':%d,'size':%d,'query':{'knn':{'at':{'k':100,'vector':" + vector.get() + "}}}}";
+            List<String> paged = new ArrayList<>();
+            for (int from = 0; from < 100; from += 10) paged.addAll(ids(search(body.formatted(from, 10))));
+            assertThat(paged).hasSize(100).isEqualTo(ids(search(body.formatted(0, 100))));
+        }
     }
 
     @Test

@@ -13,8 +13,8 @@ import org.apache.lucene.search.Query;
 
 /** Reads the options of a {@code knn} query. */
 public final class KnnParser {
-    /** The option with which a gatherer says how many of the {@code k} a shard must find, and not only count. */
-    public static final String QUOTA = "_quota";
+    /** A gatherer of release 0.4.0 adds this option to spare a shard some work. It is ignored, since it changed the hits. */
+    private static final String QUOTA = "_quota";
 
     /** Also the most that a shard finds within a distance. */
     private static final int MAX_K = 10_000;
@@ -59,9 +59,9 @@ public final class KnnParser {
                 != 1) throw options.error("requires exactly one of [k], [max_distance] and [min_score]");
         if (options.number("min_score", 1) <= 0) throw options.invalid("min_score", "must be greater than 0");
         int k = options.integer("k", MAX_K, 1, MAX_K);
+        options.integer(QUOTA, k, 1, k);
         return new KnnQuery.Reach(
                 k,
-                options.integer(QUOTA, k, 1, k),
                 (float) options.number("max_distance", Double.POSITIVE_INFINITY),
                 (float) options.number("min_score", 0),
                 effort(options),

@@ -31,11 +31,10 @@ public final class KnnQuery extends Query implements Accountable {
     /**
      * Which of the nearest match.
      *
-     * @param quota how many of the k are the nearest. Any eligible documents stand in for the others, with a score of 0
      * @param effort as in {@link NearestSearch}
      * @param wholeFamilies whether the other nested objects of a match's document do too
      */
-    record Reach(int k, int quota, float maxDistance, float minScore, float effort, boolean wholeFamilies) {}
+    record Reach(int k, float maxDistance, float minScore, float effort, boolean wholeFamilies) {}
 
     private final String field;
     private final Space space;
@@ -66,23 +65,14 @@ public final class KnnQuery extends Query implements Accountable {
         List<Eligible> segments = filter.eligible(shard, field);
         float farthest = Math.min(reach.maxDistance(), space.farthestWith(reach.minScore()));
         SortedMap<Integer, Float> scores = new TreeMap<>();
-        for (NearDoc near : new NearestSearch(space, vector, reach.quota(), farthest, reach.effort())
+        for (NearDoc near : new NearestSearch(space, vector, reach.k(), farthest, reach.effort())
                 .among(segments, RequestWork.listener())) {
             float score = space.score(near.distance());
             if (score < reach.minScore()) break;
             scores.put(near.doc(), score);
             if (reach.wholeFamilies()) addFamily(near.family(), segments, scores);
         }
-        if (reach.quota() < reach.k()) addStandIns(segments, scores);
         return new FoundDocsQuery(field, scores);
-    }
-
-    private void addStandIns(List<Eligible> segments, Map<Integer, Float> scores) throws IOException {
-        for (Eligible segment : segments) {
-            DocIdSetIterator docs = segment.iterator();
-            while (scores.size() < reach.k() && docs.nextDoc() != DocIdSetIterator.NO_MORE_DOCS)
-                scores.putIfAbsent(segment.docBase() + docs.docID(), 0f);
-        }
     }
 
     private void addFamily(int root, List<Eligible> segments, Map<Integer, Float> scores) throws IOException {

@@ -10,7 +10,6 @@ import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeAnswer;
-import io.sluice.search.message.ShardQuota;
 import io.sluice.search.request.SearchRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -115,19 +114,15 @@ public final class Gatherer {
         private final long deadlineNanos;
         private volatile boolean lastTry;
         private volatile boolean fullCounts;
-        private volatile @Nullable ShardQuota quota;
 
         Run(Search search) {
             this.search = search;
-            this.quota = search.quota();
             this.deadlineNanos = startNanos + search.timeLeft().toNanos();
         }
 
         void query() {
-            ShardQuota tried = quota;
-            Search asked = tried == null ? search : search.with(tried.body());
             FanOut fanOut =
-                    new FanOut(asked, chooser, peers, deadlineNanos, CallWording.of(asked, lastTry, fullCounts));
+                    new FanOut(search, chooser, peers, deadlineNanos, CallWording.of(search, lastTry, fullCounts));
             Sections sections = chooser.sectionsOf(search);
             step(
                     sections == null ? fanOut.run() : fanOut.runThrough(sections),
@@ -143,26 +138,12 @@ public final class Gatherer {
             } else if (!fullCounts && countedTooFew(parts)) {
                 fullCounts = true;
                 query();
-            } else if (quotaFellShort(parts)) {
-                quota = null;
-                query();
             } else {
                 step(
                         FetchRound.run(search, merge(search, parts), peers, deadlineNanos),
                         result::complete,
                         this::startOver);
             }
-        }
-
-        private boolean quotaFellShort(List<Part> parts) {
-            ShardQuota tried = quota;
-            if (tried == null) return false;
-            List<Matches> found = new ArrayList<>();
-            for (Part part : parts) {
-                if (part instanceof Part.Answered answered)
-                    found.add(answered.answer().findings().matches());
-            }
-            return !tried.sufficed(found);
         }
 
         /** Whether a node stopped counting, though all together have not passed the limit. See {@link Search#countLimitFor}. */

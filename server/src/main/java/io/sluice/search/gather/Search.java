@@ -3,7 +3,6 @@ package io.sluice.search.gather;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Moment;
 import io.sluice.search.message.SearchBody;
-import io.sluice.search.message.ShardQuota;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import io.sluice.search.request.SearchRequest;
@@ -37,16 +36,6 @@ public record Search(
     /** The same search, for which no shard is asked. */
     public Search outOfTime() {
         return new Search(task, shards, preference, allowPartial, Duration.ZERO, started, memory);
-    }
-
-    Search with(SearchBody body) {
-        return new Search(task.with(body), shards, preference, allowPartial, timeout, started, memory);
-    }
-
-    /** Null if every shard is to find all that the search asks for. A second round would have no time left after a partial first. */
-    @Nullable
-    ShardQuota quota() {
-        return allowPartial || task.lease() != null ? null : ShardQuota.of(task.body(), shards);
     }
 
     public Duration timeLeft() {
