@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -40,6 +41,67 @@ class CompositePagesTest {
 
             assertThat(allPages(rig, List.of(tag, price))).isEqualTo(expected);
             assertThat(allPages(rig, List.of(price, tag))).isEqualTo(expected);
+        }
+    }
+
+    /** Facets copy the price into the rows of their keywords, which give changed values last. */
+    @Test
+    void aPriceThatChangesInPlaceMovesOnlyItsDocument(@TempDir Path root) throws IOException {
+        System.setProperty(Thresholds.EAGER, "true");
+        try (var rig = new SearchRig(root, 1)) {
+            RigShard shard = rig.shards.getFirst();
+            for (int n = 0; n < 6_000; n++)
+                shard.put(
+                        "" + n,
+                        object(
+                                        "brand",
+                                        "b" + n % 200,
+                                        "tags",
+                                        "t" + n % 3,
+                                        "labels",
+                                        "l",
+                                        "price",
+                                        n % 7,
+                                        "cost",
+                                        n % 7)
+                                .toString());
+            for (int round = 0; round < 5; round++) {
+                rig.publish();
+                JsonNode buckets = rig.node("client").request("search", "", """
+                    {'size':0,'query':{'term':{'brand':'b0'}},'aggs':{
+                      'a':{'terms':{'field':'brand'}},'b':{'terms':{'field':'tags'}},'c':{'terms':{'field':'labels'}},'d':{'stats':{'field':'price'}},
+                      'page':{'composite':{'sources':[{'price':{'terms':{'field':'price'}}}]},'aggs':{'cost':{'avg':{'field':'cost'}}}}}}""").at("/aggregations/page/buckets");
+                assertThat(buckets)
+                        .hasSize(7)
+                        .allSatisfy(
+                                bucket -> assertThat(bucket.at("/cost/value").asDouble())
+                                        .isEqualTo(bucket.at("/key/price").asDouble()));
+                shard.amend("" + 200 * round, "{\"price\":6,\"cost\":6}");
+            }
+        } finally {
+            System.clearProperty(Thresholds.EAGER);
+        }
+    }
+
+    @Test
+    void bucketsThatArePushedOffThePageGiveTheirRoomBack(@TempDir Path root) throws IOException {
+        ObjectNode metrics = object();
+        for (int n = 0; n < 90; n++) metrics.set("m" + n, clause("max", "field", "price"));
+        try (var rig = new SearchRig(root, 1)) {
+            for (int n = 0; n < 30_000; n++) rig.shards.getFirst().put("" + n, "{\"price\":" + n + "}");
+            rig.publish();
+            for (String order : List.of("asc", "desc")) {
+                ObjectNode price = object("price", clause("terms", "field", "price", "order", order));
+                ObjectNode page = clause("composite", "sources", List.of(price)).set("aggs", metrics);
+                JsonNode answer = rig.node("client")
+                        .request(
+                                "search",
+                                "",
+                                object("size", 0, "aggs", object("page", page)).toString());
+                assertThat(answer.at("/aggregations/page/buckets"))
+                        .as("%s", answer.get("error"))
+                        .hasSize(10);
+            }
         }
     }
 

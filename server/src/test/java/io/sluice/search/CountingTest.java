@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random facets and totals, asked again and again while items are replaced, amended, deleted and merged, and time passes: of the newest view, of
@@ -135,6 +136,34 @@ class CountingTest {
             views.forEach(ShardView::close);
             assertThat(shown.at("/a/sum_other_doc_count").asInt()).isEqualTo(2 * (60_000 - 10));
         }
+    }
+
+    /** The two segments' terms fit a dictionary apart, and at some of these sizes not together. */
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 4_500, 6_000})
+    void noKeptCountOutlastsItsDictionary(int termsPerSegment) throws IOException {
+        System.setProperty(Thresholds.EAGER, "true");
+        lucene = new LuceneSearch(new MemoryLedger(16 << 20));
+        try (SearchRig opened = new SearchRig(root, SHARDS)) {
+            rig = opened;
+            for (int id = 0; id < 2 * termsPerSegment; id++) {
+                if (id == termsPerSegment) rig.publish();
+                shardOf(0).put("wide" + id, "{\"brand\":\"%0120d\"}".formatted(id));
+                shardOf(0).put("" + id, "{\"brand\":\"b%d\",\"sold\":true}".formatted(id % 7));
+            }
+            SearchBody body = new SearchBody(Json.toBytes(SearchRig.json(
+                    "{'size':0,'query':{'term':{'sold':true}},'aggs':{'a':{'terms':{'field':'brand','size':5}}}}")));
+            for (int round = 0; round < 6; round++) {
+                rig.publish();
+                List<ShardView> views =
+                        rig.shards.stream().map(RigShard::acquire).toList();
+                check(body, views);
+                views.forEach(ShardView::close);
+                shardOf(0).delete("" + round);
+            }
+        }
+        // A count that is kept would keep its dropped dictionary, which no account of the heap has.
+        assertThat(lucene.keptCounts().corrected() > 0).isEqualTo(termsPerSegment == 3_000);
     }
 
     private void run(long seed, int items, int rounds, int searches, long heapBytes) throws IOException {

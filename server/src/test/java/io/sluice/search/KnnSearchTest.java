@@ -8,15 +8,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.index.IndexResources;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import java.util.Map;
-import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -90,15 +89,18 @@ final class KnnSearchTest {
         Random random = new Random(1);
         Supplier<String> vector = () -> {
             Random centre = new Random(new SplittableRandom(random.nextInt(300)).nextLong());
-            return Stream.generate(() -> Math.round(centre.nextGaussian(0, 100) + random.nextGaussian(0, 120))).limit(64).toList().toString();
+            return Stream.generate(() -> Math.round(centre.nextGaussian(0, 100) + random.nextGaussian(0, 120)))
+                    .limit(64)
+                    .toList()
+                    .toString();
         };
         rig.close();
         rig = new SearchRig(root, 2, 2, new IndexResources(), """
             {"properties": {"at": {"type": "knn_vector", "dimension": 64}}}""");
         for (int id = 0; id < 60_000; id++) {
- if (id == 30_000) rig.publish();
-rig.shards.get(id % 2).put("" + id, "{\"at\":" + vector.get() + "}");
-}
+            if (id == 30_000) rig.publish();
+            rig.shards.get(id % 2).put("" + id, "{\"at\":" + vector.get() + "}");
+        }
         for (RigShard each : rig.shards) each.merge();
         rig.publish();
         for (int query = 0; query < 10; query++) {

@@ -90,10 +90,10 @@ final class Composite implements Aggregation {
         private final BitSet offThePage = new BitSet();
 
         private final CompositeCodes codes;
-        /** Where the first document with a code went. A key that is off the page stays off it, so its bucket does no harm. */
-        private final LongObjectHashMap<Optional<TallyBucket>> byCode = new LongObjectHashMap<>();
+        /** Where the first document with a code went. A key that is off the page stays off it. */
+        private final LongObjectHashMap<Optional<Place>> byCode = new LongObjectHashMap<>();
 
-        private @Nullable TallyBucket lastFilled;
+        private @Nullable Place lastFilled;
         private @Nullable Tally first;
         private int steps;
 
@@ -131,11 +131,15 @@ final class Composite implements Aggregation {
             if (found == null) return false;
             int[] docs = batch.docs();
             for (int i = 0; i < batch.size(); i++) {
-                Optional<TallyBucket> known = byCode.get(found[i]);
+                Optional<Place> known = byCode.get(found[i]);
                 if (known == null) collectAndRemember(docs[i], found[i], tally);
-                else if (known.isPresent()) filler.collect(docs[i], known.get());
+                else if (known.isPresent()) fill(docs[i], known.get());
             }
             return true;
+        }
+
+        private void fill(int doc, Place place) throws IOException {
+            if (place.bucket != null) filler.collect(doc, place.bucket);
         }
 
         private void collectAndRemember(int doc, long code, Tally tally) throws IOException {
@@ -181,16 +185,36 @@ final class Composite implements Aggregation {
                 if (part + 1 < key.length) {
                     combine(part + 1, doc, page);
                 } else {
-                    lastFilled = page.bucket(key);
-                    filler.collect(doc, lastFilled);
+                    lastFilled = page.placeOf(key);
+                    fill(doc, lastFilled);
                 }
             }
         }
     }
 
+    /** A key's bucket, for as long as that is on the page. */
+    private static final class Place {
+        private final Workspace room;
+        private @Nullable TallyBucket bucket;
+
+        Place(Workspace room, TallyBucket bucket) {
+            this.room = room;
+            this.bucket = bucket;
+        }
+
+        TallyBucket onThePage() {
+            return Objects.requireNonNull(bucket);
+        }
+
+        void vacate() {
+            bucket = null;
+            room.giveBack();
+        }
+    }
+
     private final class FirstKeys implements Tally {
         private final Workspace workspace;
-        private final NavigableMap<@Nullable Object[], TallyBucket> buckets =
+        private final NavigableMap<@Nullable Object[], Place> buckets =
                 new TreeMap<>((one, other) -> compare(one, other, one.length));
 
         /** The last key, once the page is full. */
@@ -200,24 +224,36 @@ final class Composite implements Aggregation {
             this.workspace = workspace;
         }
 
-        /** That of a key past the end is kept nowhere. */
-        TallyBucket bucket(@Nullable Object[] key) {
-            TallyBucket bucket = buckets.get(key);
-            if (bucket != null) return bucket;
-            for (Object part : key) workspace.charge(part instanceof String text ? text.length() : Long.BYTES);
-            bucket = children.newBucket(workspace);
-            buckets.put(key.clone(), bucket);
-            if (buckets.size() > size) buckets.pollLastEntry();
+        /** That of a key past the end is vacated at once. */
+        Place placeOf(@Nullable Object[] key) {
+            Place place = admit(key);
+            trim();
+            return place;
+        }
+
+        private Place admit(@Nullable Object[] key) {
+            Place place = buckets.get(key);
+            if (place != null) return place;
+            Workspace room = workspace.returnable();
+            for (Object part : key) room.charge(part instanceof String text ? text.length() : Long.BYTES);
+            place = new Place(room, children.newBucket(room));
+            buckets.put(key.clone(), place);
             if (buckets.size() == size) end = buckets.lastKey();
-            return bucket;
+            return place;
+        }
+
+        private void trim() {
+            if (buckets.size() <= size) return;
+            buckets.pollLastEntry().getValue().vacate();
+            end = buckets.lastKey();
         }
 
         @Override
         public void writeTo(Encoder out, boolean whole) {
             out.number(buckets.size());
-            buckets.forEach((key, bucket) -> {
+            buckets.forEach((key, place) -> {
                 for (Object part : key) Scalars.write(part, out);
-                bucket.writeTo(out, whole);
+                place.onThePage().writeTo(out, whole);
             });
         }
 
@@ -226,7 +262,8 @@ final class Composite implements Aggregation {
             @Nullable Object[] key = new Object[parts.size()];
             for (int left = in.count(); left > 0; left--) {
                 for (int i = 0; i < key.length; i++) key[i] = Scalars.read(in);
-                bucket(key).add(in);
+                admit(key).onThePage().add(in);
+                trim();
             }
         }
 
@@ -237,7 +274,7 @@ final class Composite implements Aggregation {
             for (var entry : buckets.entrySet()) {
                 output.startBucket(null);
                 renderKey("key", entry.getKey(), output);
-                entry.getValue().render(output);
+                entry.getValue().onThePage().render(output);
                 output.json.writeEndObject();
             }
             output.endBuckets(false);

@@ -38,7 +38,8 @@ final class CompositeCodes {
             parts.add(
                     switch (columns.get(i)) {
                         case KeywordColumn keywords -> new Keywords(keywords.packed(scope), segment, i * bitsEach);
-                        case NumberColumn numbers -> numbers(sources.get(i), numbers, segment, i * bitsEach);
+                        case NumberColumn numbers
+                        when !numbers.isScripted() -> numbers(sources.get(i), numbers, segment, i * bitsEach);
                         default -> _ -> false;
                     });
         }
@@ -63,16 +64,20 @@ final class CompositeCodes {
         NumberColumn.Numbers values = column.open(segment);
         var known = new LongIntHashMap();
         return batch -> {
-            if (!values.readOneForEach(batch)) return false;
-            double[] numbers = batch.numbers();
+            int[] docs = batch.docs();
             for (int i = 0; i < batch.size(); i++) {
-                long step = Double.doubleToLongBits(source.stepOf(numbers[i], column));
+                if (values.advance(docs[i]) != 1) {
+                    codes[i] = UNKNOWN;
+                    continue;
+                }
+                double number = values.next();
+                long step = Double.doubleToLongBits(source.stepOf(number, column));
                 int code = known.get(step);
                 if (code == 0 && known.size() < MAX_NUMBERS) {
                     code = known.size() + 1;
                     known.put(step, code);
                 }
-                add(i, code == 0 || column.blurs(numbers[i]) ? UNKNOWN : code, shift);
+                add(i, code == 0 || column.blurs(number) ? UNKNOWN : code, shift);
             }
             return true;
         };

@@ -109,6 +109,13 @@ final class IdCounts {
         few = new IntIntHashMap();
     }
 
+    /** Joins a kept list with its corrections. It comes before {@link #take} and {@link #forEachOfTop}, which do not read that list. */
+    void unkeep() {
+        if (kept.length == 0) return;
+        add(kept, 1);
+        kept = new long[0];
+    }
+
     /** Returns the count, and makes it zero. */
     int take(int id) {
         if (id >= all.length) return few.remove(id);

@@ -96,6 +96,10 @@ final class NumberColumn implements Column {
                 : Scalars.key(number);
     }
 
+    boolean isScripted() {
+        return script != null;
+    }
+
     @Override
     public Numbers open(LeafReaderContext segment) {
         return new Numbers(segment);
@@ -131,7 +135,7 @@ final class NumberColumn implements Column {
             return file;
         }
 
-        /** Puts the batch's values into {@link MatchBatch#numbers}, and returns how many there are. -1 if a document may have several. */
+        /** Puts the batch's values into {@link MatchBatch#numbers} in any order, and returns how many there are. -1 if a document may have several. */
         int readAll(MatchBatch batch) throws IOException {
             if (script != null) return -1;
             int count = mapped ? batch.numbersRead(field.name()) : 0;
@@ -145,11 +149,6 @@ final class NumberColumn implements Column {
             if (!mapped) batch.forgetNumbers();
             Arrays.fill(batch.numbers(), count, batch.size(), missing.doubleValue());
             return batch.size();
-        }
-
-        /** As {@link #readAll}. True if each document has one value of its own, so that they are in the batch's order. */
-        boolean readOneForEach(MatchBatch batch) throws IOException {
-            return missing == null && readAll(batch) == batch.size();
         }
 
         private int readFromFile(MatchBatch batch) throws IOException {

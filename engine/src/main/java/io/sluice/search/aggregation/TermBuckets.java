@@ -85,6 +85,7 @@ class TermBuckets {
         ids = null;
         if (counted != null) {
             IdCounts counts = counted.counts();
+            counts.unkeep();
             int lacking = counts.take(TermIds.NONE);
             String missing = counted.column().missing();
             if (missing != null && lacking != 0) count(counted, missing, lacking);

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The memory that one search's aggregations hold on one node. It refuses to grow past its limit. Any thread may charge it. */
 public final class Workspace {
@@ -20,7 +21,8 @@ public final class Workspace {
 
     private final long limitBytes;
     private final LongConsumer hold;
-    private final IdentityHashMap<Aggregation, Set<Object>> knownKeys = new IdentityHashMap<>(2);
+    private final IdentityHashMap<Aggregation, Set<Object>> knownKeys;
+    private final @Nullable Workspace whole;
     private final Set<TermIds> dictionaries = new HashSet<>(2);
     private long usedBytes;
     private long heldBytes;
@@ -34,6 +36,12 @@ public final class Workspace {
 
     /** The limit is raised to what the largest allowed answer needs. {@code hold} is told of its growth, and may refuse it. */
     public Workspace(long limitBytes, LongConsumer hold) {
+        this(limitBytes, hold, null);
+    }
+
+    private Workspace(long limitBytes, LongConsumer hold, @Nullable Workspace whole) {
+        this.whole = whole;
+        this.knownKeys = whole == null ? new IdentityHashMap<>(2) : whole.knownKeys;
         this.hold = hold;
         this.limitBytes = Math.max(limitBytes, 2L * MAX_BUCKETS * BYTES_PER_BUCKET);
     }
@@ -61,6 +69,15 @@ public final class Workspace {
         return heldBytes;
     }
 
+    /** For one bucket that may be dropped. It charges this workspace, until {@link #giveBack}. */
+    Workspace returnable() {
+        return new Workspace(limitBytes, hold, this);
+    }
+
+    void giveBack() {
+        charge(-usedBytes());
+    }
+
     /** For counts that outlast the search. Their cache limits them. */
     public Workspace forKeeping() {
         return new Workspace(Long.MAX_VALUE);
@@ -75,12 +92,12 @@ public final class Workspace {
     }
 
     synchronized void noteUseOf(TermIds dictionary) {
-        dictionaries.add(dictionary);
+        if (isForKeeping()) dictionaries.add(dictionary);
     }
 
-    /** Whether its buckets may keep the dictionary alive, which it is not charged for. */
-    public synchronized boolean uses(TermIds dictionary) {
-        return dictionaries.contains(dictionary);
+    /** Whether its buckets keep a dictionary alive that nothing is charged for any more. */
+    public synchronized boolean usesDroppedDictionary() {
+        return dictionaries.stream().anyMatch(TermIds::isDropped);
     }
 
     static SluiceException tooManyBuckets(String reason) {
@@ -89,6 +106,10 @@ public final class Workspace {
 
     synchronized void charge(long bytes) {
         usedBytes += bytes;
+        if (whole != null) {
+            whole.charge(bytes);
+            return;
+        }
         if (usedBytes > limitBytes) {
             throw tooManyBuckets("Counting them needs more than the " + (limitBytes >> 20)
                     + " MB that one search may use. Narrow the query, or split the terms with [include.partition].");

@@ -14,9 +14,19 @@ public final class TermIds {
 
     private final BytesRefHash terms = new BytesRefHash();
     private volatile long[] beginnings = {};
+    private volatile boolean dropped;
 
     /** Columns name it by this, so that they do not keep it alive. */
     final Object identity = new Object();
+
+    /** No account of the heap has it from now on, so only searches that are under way may hold it. */
+    public void drop() {
+        dropped = true;
+    }
+
+    public boolean isDropped() {
+        return dropped;
+    }
 
     synchronized int add(BytesRef term) {
         int found = terms.add(term);

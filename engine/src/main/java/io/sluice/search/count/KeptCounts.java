@@ -93,6 +93,8 @@ public final class KeptCounts {
     /** Call it again when it has grown. */
     void put(Key key, KeptCount count) {
         counts.put(key, count);
+        // In this order, either this or the sweep that follows the drop sees the count.
+        if (count.workspace.usesDroppedDictionary()) drop(key, count);
     }
 
     void drop(Key key, KeptCount count) {
@@ -100,7 +102,8 @@ public final class KeptCounts {
     }
 
     public void dropUsersOf(TermIds dictionary) {
-        counts.asMap().values().removeIf(count -> count.workspace.uses(dictionary));
+        dictionary.drop();
+        counts.asMap().values().removeIf(count -> count.workspace.usesDroppedDictionary());
     }
 
     public ChangeLog logOf(LiveSegment segment) {

@@ -2,13 +2,11 @@ package io.sluice.search.gather;
 
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Moment;
-import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import io.sluice.search.request.SearchRequest;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A search with its indices and routing resolved.
