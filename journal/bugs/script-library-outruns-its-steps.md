@@ -12,7 +12,7 @@
 - `LetterCase` gives the JDK 64 characters at a time, also for `%S` in a format. Whether a sigma ends its word is decided by the 32 characters on each side.
 - After a gap of over 1 s, the clock goes by the thread's time on a core. So slow calls after a script's first millisecond count in full, and a pause of the process still does not.
 
-A first version paid for a key's hash only in that look-up. An empty `HashMap` does not hash what it is asked for, and `LimitsTest` never ended.
+A first version paid for a key's hash only in that look-up. An empty `HashMap` does not hash what it is asked for, and `LimitsTest` never ended. A second really looked such keys up twice. It ended at the limit of steps, but on a busy machine that outlasted a search's timeout of 500 ms. Now the second look-up is only paid for.
 
 **Cost.** A key that is a collection is looked up twice. Strings and numbers are not.
 

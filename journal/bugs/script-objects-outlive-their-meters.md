@@ -15,4 +15,4 @@ Counting every lost runner was rejected. A kill leaves no more word than an exit
 
 **Cost.** For its first 196,608 matches, a resumed reindex makes one more PUT for each 250 matches and each round. After a runner is lost under a mark, the next makes one for each of up to 250 matches. The marks are a new field of format 5, so a cluster at feature level 1 has none.
 
-**Test.** `RewriteTest`, `RunnerLossesTest`, `JobServiceTest`.
+**Test.** `RewriteTest`, `RunnerLossesTest`, `JobServiceTest`. A node that was patched to exit on one of 3,000 documents exited four times, and the job then failed with that id.

@@ -127,6 +127,14 @@ final class LibraryWorkTest {
         assertThat(calls).isGreaterThan(3_000);
     }
 
+    @Test
+    void whatTheJdkWouldRepeatIsPaidForButNotDone() {
+        Compiled script = new Script("params.p0 == params.p1 ? 1 : 0", "{}").compile(Purpose.NUMBER);
+        Work work = workOf(script, List.of("nested", "nested"), 15);
+        assertThat(work.steps()).isGreaterThan(1 << 15);
+        assertThat(work.touches()).isLessThan(100);
+    }
+
     /** The value that it is called on is the last parameter. */
     private static String callOf(Member member) {
         int count = member.parameters().size();

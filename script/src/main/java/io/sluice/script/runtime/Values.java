@@ -22,6 +22,7 @@ public final class Values {
         private final Object key;
         private final int depth;
         private final Run run;
+        private boolean found;
 
         Probe(Object key, int depth, Run run) {
             this.key = key;
@@ -38,7 +39,8 @@ public final class Values {
         @Override
         @SuppressWarnings("ReferenceEquality")
         public boolean equals(@Nullable Object stored) {
-            return stored == key || same(key, stored, depth, run);
+            found = stored == key || same(key, stored, depth, run);
+            return found;
         }
     }
 
@@ -52,7 +54,7 @@ public final class Values {
         return isContainer(a) ? same(a, b, 0, run) : Objects.equals(a, b);
     }
 
-    /** It takes no shortcut that the JDK's collections lack, so its steps bound their work too. */
+    /** It pays for all that the JDK's collections would do, so its steps bound their work too. */
     private static boolean same(@Nullable Object a, @Nullable Object b, int depth, Run run) {
         requireShallow(depth);
         run.step();
@@ -96,8 +98,12 @@ public final class Values {
         try {
             for (Map.Entry<?, ?> entry : map.entrySet()) {
                 Object key = probe(entry.getKey(), depth, run);
+                long before = run.steps();
                 if (!same(entry.getValue(), other.get(key), depth, run)) return false;
-                if (entry.getValue() == null && !other.containsKey(key)) return false;
+                if (entry.getValue() != null) continue;
+                // The JDK would now look the key up a second time.
+                run.step(run.steps() - before);
+                if (!(key instanceof Probe probe ? probe.found : other.containsKey(key))) return false;
             }
             return true;
         } catch (ClassCastException | NullPointerException _) {
