@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import java.util.function.LongFunction;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import io.sluice.memory.MemoryClaim;
@@ -25,10 +26,22 @@ final class ScriptAccount {
     private static final int COPIES_OF_PARAMS = 2;
 
     private final MemoryClaim memory;
-    private final AtomicLong steps = new AtomicLong();
+    private final AtomicLong steps;
+    private final LongFunction<SluiceException> refusal;
 
     ScriptAccount(MemoryClaim memory) {
+        this(memory, new AtomicLong(), memory::refusalOf);
+    }
+
+    private ScriptAccount(MemoryClaim memory, AtomicLong steps, LongFunction<SluiceException> refusal) {
         this.memory = memory;
+        this.steps = steps;
+        this.refusal = refusal;
+    }
+
+    /** The same account, for a write that holds other memory too, and so has its own error for a script that needs so many bytes. */
+    ScriptAccount refusingWith(LongFunction<SluiceException> ofTheWrite) {
+        return new ScriptAccount(memory, steps, ofTheWrite);
     }
 
     /**
@@ -52,7 +65,7 @@ final class ScriptAccount {
         long[] claimed = {0};
         LongConsumer claim = more -> {
             if (more == 0) return;
-            if (!memory.tryAdd(more)) throw memory.refusalOf(claimed[0] + more);
+            if (!memory.tryAdd(more)) throw refusal.apply(claimed[0] + more);
             claimed[0] += more;
         };
         Run run = new Run(scripted.nowMillis(), claim);

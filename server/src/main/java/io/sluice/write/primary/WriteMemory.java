@@ -47,7 +47,7 @@ final class WriteMemory {
         Meter meter = Meter.forNewDocument(shared, bill::cover);
         try {
             bill.cover(0);
-            Decision decision = meter.run(() -> decider.apply(scripts));
+            Decision decision = meter.run(() -> decider.apply(scripts.refusingWith(bill::refusalOfMore)));
             if (decision instanceof Decision.Answer(Outcome.Failed _)) return bill.cancel(decision);
             // One that has used up its steps is too costly to try by another mapping.
             if (decision instanceof Decision.Unfit unfit)
@@ -107,13 +107,17 @@ final class WriteMemory {
             }
         }
 
-        /** Its refusal is final if the write would hardly fit an idle node either. */
         void cover(long made) {
             long needed = sourceBytes + Math.max(usualBytes, made);
             if (needed <= claimed) return;
-            if (!memory.tryAdd(needed - claimed))
-                throw memory.refusalOf(needed + needed / 8 + COPIES_ON_THE_WAY * operation.costBytes());
+            if (!memory.tryAdd(needed - claimed)) throw refusalOfMore(needed - claimed);
             claimed = needed;
+        }
+
+        /** It is final if the write would hardly fit an idle node either. */
+        SluiceException refusalOfMore(long more) {
+            long needed = claimed + more;
+            return memory.refusalOf(needed + needed / 8 + COPIES_ON_THE_WAY * operation.costBytes());
         }
 
         Decision cancel(Decision failure) {

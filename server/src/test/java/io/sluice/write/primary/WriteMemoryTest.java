@@ -86,6 +86,14 @@ class WriteMemoryTest {
     }
 
     @Test
+    void aScriptThatCouldNeverFitBesideItsDocumentIsRefusedForGood() {
+        rig.catalog.replaceMappings("{\"dynamic\": false}");
+        rig.write(index("a", "{'list':[" + "'abc',".repeat(800_000) + "'x'],'unread':[" + "{'a':1},".repeat(1_400_000) + "{}]}"));
+        assertThat(rig.write(Operations.script("a", "ctx._source.list.add('y')", "{}")))
+                .containsExactly("failed 413");
+    }
+
+    @Test
     void copiesOfAKeywordAreCounted() {
         String values = ("'" + noise(30_000) + "',").repeat(4);
         assertThat(rig.write(index("a", "{'k':[" + values + "'x']}"))).containsExactly("failed 413");
