@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.SourceVector;
 import io.sluice.json.Json;
@@ -58,9 +59,14 @@ public final class DocumentParser {
     private final Map<String, JsonNode> additions = new LinkedHashMap<>();
     private final boolean lenient;
     private final Meter meter = Meter.current();
+    /** Until then a node of 0.4.0 may have to replay the document, so it must be one that 0.4.0 takes. */
+    private final boolean atLevelTwo = Formats.atLevelTwo();
+
     private long addedCharacters;
     private int values;
     private boolean copying;
+    /** As in OpenSearch, a member that is null passes a {@code strict} that its object only inherits. */
+    private boolean passesStrict;
 
     private DocumentParser(Schema schema, String id, JsonParser json, boolean lenient) {
         this.lenient = lenient;
@@ -146,7 +152,9 @@ public final class DocumentParser {
             return;
         }
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
-            json.nextToken();
+            passesStrict = json.nextToken() == JsonToken.VALUE_NULL
+                    && atLevelTwo
+                    && !object.definition().has("dynamic");
             try {
                 property(object, name);
             } catch (SluiceException e) {
@@ -236,7 +244,8 @@ public final class DocumentParser {
 
     private void field(MappedField field, JsonToken token) throws IOException {
         if (token == JsonToken.START_OBJECT) {
-            if (!field.ignoresMalformed()) throw malformed(field, "{...}", "an object is not a value");
+            if (!(field.lenientByIndex() ? atLevelTwo : field.ignoresMalformed()))
+                throw malformed(field, "{...}", "an object is not a value");
             json.skipChildren();
             return;
         }
@@ -268,7 +277,8 @@ public final class DocumentParser {
             for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {
             meter.addSteps(STEPS_FOR_A_FAILURE + text.length());
-            if (!field.ignoresMalformed()) refuse(malformed(field, text, String.valueOf(e.getMessage())));
+            boolean skipped = field.ignoresMalformed() && (atLevelTwo || !field.lenientByIndex());
+            if (!skipped) refuse(malformed(field, text, String.valueOf(e.getMessage())));
         } catch (SluiceException e) {
             refuse(e);
         }
@@ -296,6 +306,7 @@ public final class DocumentParser {
                     "Field [" + name + "] is a metadata field and cannot be added inside a document."
                             + " Use the index API request parameters.");
         }
+        if (parent.dynamic() == Dynamic.STRICT && passesStrict) return false;
         if (parent.dynamic() == Dynamic.STRICT) throw notAllowed(parent, name);
         if (parent.dynamic() == Dynamic.FALSE) json.skipChildren();
         return parent.dynamic() != Dynamic.FALSE;

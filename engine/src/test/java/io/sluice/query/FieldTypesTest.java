@@ -27,7 +27,7 @@ class FieldTypesTest {
                             "{'at': ['u09tvw0', [179.5, 0], null]}",
                             "{'at': 'POINT (-0.12 51.5)', 'host': '10.0.0.1', 'near': '1,1'}",
                             "{'at': [{'type': 'Point', 'coordinates': [-179.5, 1]}, '40.7, -74']}",
-                            "{'at': [{'lat': 91, 'lon': 0}, 'here!', [1]], 'name': 'y'}")
+                            "{'at': [{'lat': 'NaN', 'lon': 0}, 'here!', [1]], 'name': 'y'}")
                     .map(FieldTypesTest::json)
                     .toList());
 

@@ -7,6 +7,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
@@ -26,6 +27,9 @@ public abstract non-sealed class MappedField implements Mapped {
     /** Lists a document's fields that have neither doc values nor norms to show that they exist. */
     public static final String FIELD_NAMES = "_field_names";
 
+    /** The types that heed the index's {@code ignore_malformed}, though they have no such parameter. */
+    private static final Set<String> LENIENT_BY_INDEX = Set.of("boolean", "keyword", "text", "rank_feature");
+
     /** How values are kept for sorting and aggregating. */
     public enum DocValues {
         NONE,
@@ -41,6 +45,7 @@ public abstract non-sealed class MappedField implements Mapped {
 
     final boolean indexed;
     private final boolean stored;
+    private final boolean lenientByIndex;
     private final String name;
     private final String type;
     private final ObjectNode definition;
@@ -53,6 +58,7 @@ public abstract non-sealed class MappedField implements Mapped {
         name = spec.name();
         type = spec.type();
         subfields = spec.subfields();
+        lenientByIndex = spec.rules().ignoreMalformed() && LENIENT_BY_INDEX.contains(type);
         definition = options.changed();
         indexed = !type.equals("binary") && options.flag("index", true);
         copyTo = options.texts("copy_to");
@@ -159,6 +165,7 @@ public abstract non-sealed class MappedField implements Mapped {
 
     /** The text that {@link #index} takes a source's value for, or null if it leaves the value out. */
     public @Nullable String indexedText(JsonNode value) {
+        if (value.isObject() && !takesObjects()) return null;
         if (!isNull(value.asToken(), value.asText()))
             return ignoresMalformed() && isMalformed(value) ? null : value.asText();
         return nullValue == null ? null : nullValue.asText();
@@ -197,8 +204,13 @@ public abstract non-sealed class MappedField implements Mapped {
         return false;
     }
 
+    /** Any value fits a keyword or a text, so those skip only objects, and only if they are {@link #lenientByIndex}. */
     public boolean ignoresMalformed() {
-        return false;
+        return lenientByIndex && !(this instanceof MappedTerms);
+    }
+
+    public final boolean lenientByIndex() {
+        return lenientByIndex;
     }
 
     public final List<MappedField> subfields() {

@@ -49,8 +49,8 @@ public final class MappedGeoPoint extends MappedOpaque {
         // The text of a whole number, or of true, would pass for a geohash.
         if (token.isNumeric() || token.isBoolean()) throw new IllegalArgumentException("the value is not a point");
         GeoPoint point = token.isStructStart()
-                ? GeoPoint.parse(Json.parse(text.getBytes(StandardCharsets.UTF_8)))
-                : GeoPoint.parse(text);
+                ? GeoPoint.parse(Json.parse(text.getBytes(StandardCharsets.UTF_8)), ignoresMalformed)
+                : GeoPoint.parse(text, ignoresMalformed);
         out.add(new LatLonPoint(name(), point.latitude(), point.longitude()));
         if (sortable) out.add(new LatLonDocValuesField(sortField(), point.latitude(), point.longitude()));
     }
@@ -67,7 +67,10 @@ public final class MappedGeoPoint extends MappedOpaque {
                 SourcePaths.follow(source, path).flatMap(GeoPoint::values).toList()) {
             try {
                 String standIn = value.isNull() ? indexedText(value) : null;
-                places.add(standIn == null ? GeoPoint.parse(value) : GeoPoint.parse(standIn));
+                places.add(
+                        standIn == null
+                                ? GeoPoint.parse(value, ignoresMalformed)
+                                : GeoPoint.parse(standIn, ignoresMalformed));
             } catch (IllegalArgumentException malformed) {
                 // It was not indexed either.
             }

@@ -1,6 +1,5 @@
 package io.sluice.write.primary;
 
-import java.util.function.LongFunction;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import io.sluice.memory.MemoryClaim;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the scripts of one batch, and keeps them within the node's memory and a fair share of the shard's turn. Thread-safe. */

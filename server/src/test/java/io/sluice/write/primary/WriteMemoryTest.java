@@ -88,7 +88,9 @@ class WriteMemoryTest {
     @Test
     void aScriptThatCouldNeverFitBesideItsDocumentIsRefusedForGood() {
         rig.catalog.replaceMappings("{\"dynamic\": false}");
-        rig.write(index("a", "{'list':[" + "'abc',".repeat(800_000) + "'x'],'unread':[" + "{'a':1},".repeat(1_400_000) + "{}]}"));
+        rig.write(index(
+                "a",
+                "{'list':[" + "'abc',".repeat(800_000) + "'x'],'unread':[" + "{'a':1},".repeat(1_400_000) + "{}]}"));
         assertThat(rig.write(Operations.script("a", "ctx._source.list.add('y')", "{}")))
                 .containsExactly("failed 413");
     }
