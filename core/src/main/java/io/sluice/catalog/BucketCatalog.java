@@ -185,7 +185,7 @@ public final class BucketCatalog {
             Catalog changed = fibers.call(() -> batch.applyTo(old));
             if (changed.equals(old) && !batch.settlesDoubt() && latest.value().format() >= Formats.written())
                 return CatalogDelta.between(old, old);
-            CatalogObject next = latest.value().next(definitions.upload(changed), id);
+            CatalogObject next = latest.value().next(definitions.upload(changed, old), id);
             bucket.testConditions();
             try {
                 latest = replace(latest, next, requests.onlyWhile(batch::isInTime));

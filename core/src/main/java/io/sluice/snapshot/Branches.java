@@ -32,8 +32,6 @@ import java.util.stream.IntStream;
  * job, which keeps cleanup away until the loan is in the catalog. Any thread may call it, and no call blocks.
  */
 public final class Branches {
-    private static final int DEFINITIONS_AT_ONCE = 16;
-
     private final Fibers fibers;
     private final CatalogService catalogs;
     private final Jobs jobs;
@@ -97,7 +95,7 @@ public final class Branches {
                     }
                 }
                 return new Past(
-                        source.with(copyDefinitions(ways, source.uuid(), target.uuid(), snapshots.requestsFor(job))),
+                        new PastDefinitions(fibers, snapshots.requestsFor(job), source).lend(ways, instantMillis, target.uuid()),
                         ways.stream()
                                 .map(way -> new Restoration.Origin(
                                         new PinnedShard(
@@ -113,27 +111,6 @@ public final class Branches {
                             .boxed()
                             .toList());
         });
-    }
-
-    /** Gives the target the definitions that the records name, and returns the last of them under a version of its own. */
-    private Definition copyDefinitions(List<WayBack.Found> ways, String source, String target, Requests requests) {
-        List<Annalist.MappingId> named = ways.stream()
-                .flatMap(way -> way.mappings().stream())
-                .distinct()
-                .sorted(Comparator.comparingLong(Annalist.MappingId::version))
-                .toList();
-        Function<Annalist.MappingId, Definition> copy = id -> {
-            String key = Keys.definition(source, id.version(), id.tag());
-            BlobStore.Blob blob = requests.get(key);
-            if (blob == null) throw new CorruptDataException(key + " is missing from the bucket");
-            Definition definition =
-                    fibers.call(() -> Stored.of(key, blob, Definition::decode).value());
-            requests.putWhole(Keys.definition(target, id.version(), id.tag()), BlobStore.Body.of(blob.bytes()));
-            return definition;
-        };
-        var _ = fibers.map(named.subList(0, named.size() - 1), DEFINITIONS_AT_ONCE, copy.andThen(Definition::id));
-        Definition last = copy.apply(named.getLast());
-        return fibers.call(() -> new Definition(last.id().version() + 1, last.settings(), last.mappings()));
     }
 
     private CatalogService.Change branch(IndexMetadata source, Offshoot target, Function<Holds.Job, Past> find) {

@@ -197,6 +197,21 @@ final class HistoryFaultsTest {
         rewind(rig.world.now());
     }
 
+    @Test
+    void aRewindHasTheDefinitionOfItsInstantThoughNoWriteUsedIt() {
+        for (int hours = 1; hours <= 5; hours++) {
+            int replicas = hours;
+            rig.change(catalog -> catalog.with(catalog.byUuid("source").withReplicas(replicas)));
+            retain(hours + "h");
+            instants.add(rig.world.now());
+        }
+        for (int hours = 1; hours <= 5; hours++) {
+            IndexMetadata made = rewind(instants.get(hours - 1));
+            assertThat(made.retentionMillis()).isEqualTo(hours * DAY / 24);
+            assertThat(made.replicas()).isEqualTo(hours);
+        }
+    }
+
     private void retain(String retention) {
         rig.change(catalog -> catalog.with(
                 BackupRig.withSettings(catalog.byUuid("source"), "{'history': {'retention': '" + retention + "'}}")));
@@ -212,7 +227,7 @@ final class HistoryFaultsTest {
         }
     }
 
-    private void rewind(long instant) {
+    private IndexMetadata rewind(long instant) {
         String name = "target" + targets++;
         rig.finish(branches()
                 .rewind(source(), instant, new Branches.Offshoot(name, name, index -> catalog -> catalog.with(index))));
@@ -221,7 +236,9 @@ final class HistoryFaultsTest {
                 "the rewound shard",
                 () -> copyOf(shard) != null && copyOf(shard).freshness() != null);
         model.check(copyOf(shard), instant, instant);
-        rig.change(catalog -> catalog.without(catalog.byUuid(name)));
+        IndexMetadata made = rig.node.run().catalog.current().byUuid(name);
+        rig.change(catalog -> catalog.without(made));
+        return made;
     }
 
     private Copy copyOf(ShardId shard) {

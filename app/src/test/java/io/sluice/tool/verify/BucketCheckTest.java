@@ -1,5 +1,6 @@
 package io.sluice.tool.verify;
 
+import io.sluice.catalog.DefinitionChange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -186,6 +187,11 @@ class BucketCheckTest {
         assertThat(check().findings().damage).isEmpty();
         bucket.objects().get(definition)[9] ^= 1;
         assertDamage(definition + ": ");
+
+        String present = bucket.matching("definitions/.*/1-.*").findFirst().orElseThrow();
+        var change = new DefinitionChange(1, 0, new Definition.Id(0, 8));
+        bucket.objects().compute(present, (_, bytes) -> change.encodeAfter(Definition.decode(bytes)));
+        assertDamage(Keys.definition(entry.shard().indexUuid(), 0, 8) + " is missing");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sluice.tool.verify;
 
+import io.sluice.catalog.DefinitionChange;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
@@ -150,10 +151,13 @@ final class BucketCheck {
         CatalogObject stored = bucket.require(Keys.CATALOG, CatalogObject::decode);
         IndexMetadata index = stored.catalog().byUuid(uuid);
         if (index == null || stored.format() == 1) return;
-        String key = Keys.definition(
-                uuid, index.mappingVersion(), index.definition().id().tag());
-        findings.referenced.add(key);
-        bucket.require(key, Definition::decode);
+        // A rewind finds the definition of its instant by following each to the one before.
+        long first = Math.min(findings.firstInHistory.getOrDefault(uuid, Long.MAX_VALUE), index.mappingVersion());
+        for (Definition.Id id = index.definition().id(); id != null && id.version() >= first; ) {
+            String key = Keys.definition(uuid, id.version(), id.tag());
+            findings.referenced.add(key);
+            id = bucket.require(key, DefinitionChange::decode).map(DefinitionChange::previous).orElse(null);
+        }
     }
 
     private void checkSnapshot(String uuid, Set<String> problems) {

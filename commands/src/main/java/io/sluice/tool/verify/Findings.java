@@ -25,6 +25,9 @@ final class Findings {
 
     final Set<String> soundDefinitions = ConcurrentHashMap.newKeySet();
     final Set<ShardId> withChapters = ConcurrentHashMap.newKeySet();
+    /** For each index with a history, by uuid, the version of the definition that its earliest instant has. */
+    final Map<String, Long> firstInHistory = new ConcurrentHashMap<>();
+
     final Set<String> damage = new ConcurrentSkipListSet<>();
     final Set<String> doubts = new ConcurrentSkipListSet<>();
     final LongAdder files = new LongAdder();

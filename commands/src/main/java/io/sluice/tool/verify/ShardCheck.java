@@ -59,10 +59,10 @@ final class ShardCheck {
         Owner.Rewind rewind = entry == null ? owner.base().rewind() : null;
         if (rewind != null) checkRewind(rewind, base.mappingVersion());
         if (!history.reaches(checkpoint.id().term())) return;
-        long oldestMapping = history.each(HistoryEntry.Waypoint.class)
-                .mapToLong(HistoryEntry.Waypoint::oldestMapping)
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
+        HistoryEntry.Waypoint first = history.each(HistoryEntry.Waypoint.class).findFirst().orElse(null);
+        if (first == null) return;
+        long oldestMapping = first.oldestMapping();
+        findings.firstInHistory.merge(shard.indexUuid(), first.mapping().version(), Math::max);
         history.entries().stream()
                 .dropWhile(each -> !(each instanceof HistoryEntry.Waypoint))
                 .forEach(each -> Findings.note(problems, () -> checkEntry(each, oldestMapping, problems)));
