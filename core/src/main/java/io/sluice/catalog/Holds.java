@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * All that keeps a shard's objects in the bucket, beside its own checkpoints.
  *
  * @param snapshots oldest first
- * @param jobs the snapshots and restores that are under way. While there is one, no shard's objects are deleted.
+ * @param jobs the snapshots and restores that are under way. Each keeps all objects of the indices that it may read.
  */
 public record Holds(List<SnapshotEntry> snapshots, List<Job> jobs, List<Loan> loans) {
     public static final Holds NONE = new Holds(List.of(), List.of(), List.of());

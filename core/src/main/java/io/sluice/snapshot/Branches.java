@@ -116,7 +116,7 @@ public final class Branches {
     private CatalogService.Change branch(IndexMetadata source, Offshoot target, Function<Holds.Job, Past> find) {
         long now = fibers.wallMillis();
         Holds.Job job =
-                jobs.newJob(source.copy(target.name(), target.uuid(), now).shardIds());
+                JobScopes.limit(jobs.newJob(source.copy(target.name(), target.uuid(), now).shardIds()), JobScopes.andLenders(source.uuid(), catalogs.current().holds()));
         UnaryOperator<Catalog> start = catalog -> {
             if (catalog.byUuid(source.uuid()) == null) throw SluiceException.indexNotFound(source.name());
             return catalog;

@@ -1,5 +1,6 @@
 package io.sluice.snapshot;
 
+import io.sluice.catalog.Catalog;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Chores;
@@ -52,11 +53,11 @@ public final class Pins {
      */
     public List<String> unpinned(List<String> garbage) {
         if (garbage.isEmpty()) return garbage;
-        Holds holds = readHolds();
-        if (!holds.jobs().isEmpty()) return List.of();
-        List<String> free = outside(holds, garbage);
+        Catalog catalog = readCatalog();
+        Holds holds = catalog.holds();
+        List<String> free = outside(holds, JobScopes.outside(catalog, garbage));
         // A restored shard may have given an object back just after a snapshot of it pinned that object.
-        return free.isEmpty() || holds.loans().isEmpty() || holds.equals(readHolds()) ? free : List.of();
+        return free.isEmpty() || holds.loans().isEmpty() || holds.equals(readCatalog().holds()) ? free : List.of();
     }
 
     private List<String> outside(Holds holds, List<String> garbage) {
@@ -106,9 +107,9 @@ public final class Pins {
         return known == null ? _ -> true : known.keys()::contains;
     }
 
-    private Holds readHolds() {
+    private Catalog readCatalog() {
         BlobStore.Blob blob = requests.get(Keys.CATALOG);
         if (blob == null) throw new CorruptDataException("the catalog is missing from the bucket");
-        return fibers.call(() -> CatalogObject.decode(blob.bytes())).catalog().holds();
+        return fibers.call(() -> CatalogObject.decode(blob.bytes())).catalog();
     }
 }

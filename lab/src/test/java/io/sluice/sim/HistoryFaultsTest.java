@@ -1,5 +1,6 @@
 package io.sluice.sim;
 
+import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -203,6 +204,7 @@ final class HistoryFaultsTest {
             int replicas = hours;
             rig.change(catalog -> catalog.with(catalog.byUuid("source").withReplicas(replicas)));
             retain(hours + "h");
+            rig.await("the history", () -> rig.bucket.objects().containsKey(LIST));
             instants.add(rig.world.now());
         }
         for (int hours = 1; hours <= 5; hours++) {
@@ -210,6 +212,24 @@ final class HistoryFaultsTest {
             assertThat(made.retentionMillis()).isEqualTo(hours * DAY / 24);
             assertThat(made.replicas()).isEqualTo(hours);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"snapshot", "clone"})
+    void aJobThatIsStuckHoldsUpOnlyTheCleanupOfItsOwnIndices(String kind) {
+        rig.change(catalog -> catalog.with(BackupRig.withSettings(
+                CatalogClients.index("other", 1, 500, RewindModel.MAPPING), "{'history': {'retention': '1h'}}")));
+        writeFor(4);
+        BooleanSupplier otherHasFiles = () ->
+                rig.bucket.objects().keySet().stream().anyMatch(key -> key.startsWith(Keys.segments(new ShardId("other", 0))));
+        rig.await("a waypoint", otherHasFiles);
+        rig.node.storeFaults().unwritable = key -> key.startsWith(Keys.segments(SHARD));
+        if (kind.equals("snapshot")) rig.node.run().snapshots.take("stuck", _ -> List.of(source()), "{}", false);
+        else branches().cloneOf(source(), new Branches.Offshoot("twin", "twin", index -> catalog -> catalog.with(index)));
+        rig.await("the job", () -> !rig.catalog().holds().jobs().isEmpty());
+        rig.change(catalog -> catalog.without(catalog.byUuid("other")));
+        rig.await("cleanup", () -> !otherHasFiles.getAsBoolean());
+        assertThat(rig.catalog().holds().jobs()).hasSize(1);
     }
 
     private void retain(String retention) {

@@ -188,7 +188,7 @@ class BucketCheckTest {
         bucket.objects().get(definition)[9] ^= 1;
         assertDamage(definition + ": ");
 
-        String present = bucket.matching("definitions/.*/1-.*").findFirst().orElseThrow();
+        String present = bucket.objects().keySet().stream().filter(key -> key.matches("definitions/.*/1-.*")).findFirst().orElseThrow();
         var change = new DefinitionChange(1, 0, new Definition.Id(0, 8));
         bucket.objects().compute(present, (_, bytes) -> change.encodeAfter(Definition.decode(bytes)));
         assertDamage(Keys.definition(entry.shard().indexUuid(), 0, 8) + " is missing");

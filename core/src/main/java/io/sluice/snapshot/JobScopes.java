@@ -1,0 +1,61 @@
+package io.sluice.snapshot;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.Holds;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.SnapshotEntry;
+import io.sluice.format.Keys;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The indices whose objects a job may come to pin, and so the only ones whose cleanup it holds up. A snapshot's entry names its indices,
+ * which cannot be deleted meanwhile. Any other job lists their uuids in its id, which every release stores as it is.
+ */
+final class JobScopes {
+    private static final String SEPARATOR = "/";
+
+    private JobScopes() {}
+
+    static Holds.Job limit(Holds.Job job, Stream<String> indexUuids) {
+        String id = Stream.concat(Stream.of(job.id()), indexUuids.distinct()).collect(Collectors.joining(SEPARATOR));
+        return new Holds.Job(id, job.node(), job.prepared());
+    }
+
+    static Stream<String> andLenders(String indexUuid, Holds holds) {
+        return Stream.concat(
+                Stream.of(indexUuid),
+                holds.loans().stream()
+                        .filter(loan -> loan.borrower().equals(indexUuid))
+                        .flatMap(loan -> loan.lenders().stream()));
+    }
+
+    static String indexOf(String key) {
+        return Objects.requireNonNull(Keys.parseSegmentKey(key)).shard().indexUuid();
+    }
+
+    /** Those of the shards' objects that no job under way can need. */
+    static List<String> outside(Catalog catalog, List<String> keys) {
+        Holds holds = catalog.holds();
+        Set<String> held = new HashSet<>();
+        for (Holds.Job job : holds.jobs()) {
+            List<String> parts = List.of(job.id().split(SEPARATOR, -1));
+            // An earlier release began it, and did not say.
+            if (parts.size() == 1 && !holds.lists(job.id())) return List.of();
+            held.addAll(parts.subList(1, parts.size()));
+        }
+        for (SnapshotEntry entry : holds.snapshots()) {
+            if (!holds.runs(entry.uuid())) continue;
+            for (String name : entry.indices()) {
+                IndexMetadata index = catalog.indices().get(name);
+                if (index == null) return List.of();
+                andLenders(index.uuid(), holds).forEach(held::add);
+            }
+        }
+        return keys.stream().filter(key -> !held.contains(indexOf(key))).toList();
+    }
+}
