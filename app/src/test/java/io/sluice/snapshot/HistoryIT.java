@@ -102,6 +102,7 @@ final class HistoryIT {
         assertRefused("GET", "/kept/_history?from=now-7d", "", 400, "longer [interval]");
         assertRefused("PUT", "/kept/_settings", "{'history.retention': '32d'}", 400, "<= 31d");
         assertRefused("PUT", "/kept/_settings", "{'snapshot.interval': '1m'}", 400, "500 snapshots");
+        assertRefused("PUT", "/kept,plain/_settings", "{'snapshot.interval': '30m'}", 400, "together");
         assertThat(CLUSTER.get("/wrong").status()).isEqualTo(404);
     }
 

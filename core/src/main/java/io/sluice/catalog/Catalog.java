@@ -225,7 +225,11 @@ public final class Catalog {
                     "cannot delete [" + index.name() + "] while the snapshot [" + entry.name()
                             + "] of it is being taken. Wait for that snapshot, or delete it.");
         }
-        return withIndices(indices().values().stream()
+        // Its snapshots keep the retention that it has last had, even if that was set a moment ago.
+        boolean hasScheduled =
+                holds().snapshots().stream().anyMatch(entry -> entry.metadata().contains(index.uuid()));
+        return (hasScheduled ? ScheduledSnapshot.withPresentRetentions(this) : this)
+                .withIndices(indices().values().stream()
                         .filter(other -> !other.name().equals(index.name()))
                         .toList())
                 .withRebuilds(rebuilds().stream().filter(rebuild -> !rebuild.involves(index.uuid())))

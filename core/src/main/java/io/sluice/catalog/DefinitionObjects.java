@@ -23,7 +23,8 @@ final class DefinitionObjects {
     /** A change that loses a race is tried again, and its uploads are good for as long as the fence stays. */
     private final Map<Draft, Definition> uploaded = new HashMap<>();
 
-    private record Draft(long fence, String indexUuid, Definition definition, int replicas, Definition.@Nullable Id previous) {}
+    private record Draft(
+            long fence, String indexUuid, Definition definition, int replicas, Definition.@Nullable Id previous) {}
 
     DefinitionObjects(Fibers fibers, Requests requests) {
         this.fibers = fibers;
@@ -67,13 +68,16 @@ final class DefinitionObjects {
     Catalog upload(Catalog changed, Catalog old) {
         return replace(changed, definition -> !definition.isUploaded(), index -> {
             IndexMetadata before = old.byUuid(index.uuid());
-            Definition.Id previous = before == null || !before.definition().isUploaded() ? null : before.definition().id();
+            Definition.Id previous = before == null || !before.definition().isUploaded()
+                    ? null
+                    : before.definition().id();
             Draft draft = new Draft(changed.fence(), index.uuid(), index.definition(), index.replicas(), previous);
             Definition earlier = uploaded.get(draft);
             if (earlier != null) return earlier;
             Definition tagged = index.definition().tagged(fibers.random().nextLong(1, Long.MAX_VALUE));
             var change = new DefinitionChange(Math.max(0, fibers.wallMillis()), index.replicas(), previous);
-            requests.putWhole(key(index.uuid(), tagged.id()), BlobStore.Body.of(fibers.call(() -> change.encodeAfter(tagged))));
+            requests.putWhole(
+                    key(index.uuid(), tagged.id()), BlobStore.Body.of(fibers.call(() -> change.encodeAfter(tagged))));
             uploaded.put(draft, tagged);
             return tagged;
         });

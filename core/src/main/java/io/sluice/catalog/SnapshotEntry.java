@@ -40,6 +40,11 @@ public record SnapshotEntry(
         return state == wanted ? shards : 0;
     }
 
+    SnapshotEntry withMetadata(String next) {
+        return new SnapshotEntry(
+                name, uuid, indices, shards, next, startMillis, endMillis, state, failure, hasGlobalState);
+    }
+
     SnapshotEntry ended(State outcome, String reason, long nowMillis) {
         return new SnapshotEntry(
                 name,

@@ -1,25 +1,17 @@
 package io.sluice.snapshot;
 
-import io.sluice.binary.CorruptDataException;
-import io.sluice.blob.BlobStore;
-import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
-import io.sluice.catalog.Definition;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
-import io.sluice.format.Keys;
 import io.sluice.format.Owner;
-import io.sluice.format.Stored;
 import io.sluice.history.Retrospect;
 import io.sluice.history.WayBack;
 import io.sluice.runtime.Fibers;
-import io.sluice.shard.Annalist;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -95,7 +87,8 @@ public final class Branches {
                     }
                 }
                 return new Past(
-                        new PastDefinitions(fibers, snapshots.requestsFor(job), source).lend(ways, instantMillis, target.uuid()),
+                        new PastDefinitions(fibers, snapshots.requestsFor(job), source)
+                                .lend(ways, instantMillis, target.uuid()),
                         ways.stream()
                                 .map(way -> new Restoration.Origin(
                                         new PinnedShard(
@@ -115,8 +108,9 @@ public final class Branches {
 
     private CatalogService.Change branch(IndexMetadata source, Offshoot target, Function<Holds.Job, Past> find) {
         long now = fibers.wallMillis();
-        Holds.Job job =
-                JobScopes.limit(jobs.newJob(source.copy(target.name(), target.uuid(), now).shardIds()), JobScopes.andLenders(source.uuid(), catalogs.current().holds()));
+        Holds.Job job = JobScopes.limit(
+                jobs.newJob(source.copy(target.name(), target.uuid(), now).shardIds()),
+                JobScopes.andLenders(source.uuid(), catalogs.current().holds()));
         UnaryOperator<Catalog> start = catalog -> {
             if (catalog.byUuid(source.uuid()) == null) throw SluiceException.indexNotFound(source.name());
             return catalog;

@@ -1,10 +1,10 @@
 package io.sluice.snapshot;
 
-import io.sluice.catalog.Catalog;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Chores;
 import io.sluice.blob.Requests;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.SnapshotEntry;
@@ -57,7 +57,11 @@ public final class Pins {
         Holds holds = catalog.holds();
         List<String> free = outside(holds, JobScopes.outside(catalog, garbage));
         // A restored shard may have given an object back just after a snapshot of it pinned that object.
-        return free.isEmpty() || holds.loans().isEmpty() || holds.equals(readCatalog().holds()) ? free : List.of();
+        return free.isEmpty()
+                        || holds.loans().isEmpty()
+                        || holds.equals(readCatalog().holds())
+                ? free
+                : List.of();
     }
 
     private List<String> outside(Holds holds, List<String> garbage) {

@@ -199,9 +199,14 @@ public final class Snapshots {
             return add.apply(catalog);
         };
         return offFiber(() -> {
-            Holds.Job job = jobs.newJob(indices.stream()
-                    .flatMap(restored -> restored.index().shardIds().stream())
-                    .toList());
+            Holds.Job job = JobScopes.limit(
+                    jobs.newJob(indices.stream()
+                            .flatMap(restored -> restored.index().shardIds().stream())
+                            .toList()),
+                    indices.stream()
+                            .flatMap(restored -> restored.source().shards().stream())
+                            .flatMap(shard -> shard.keys().stream())
+                            .map(JobScopes::indexOf));
             UnaryOperator<Catalog> trial = catalog -> {
                 var _ = checked.apply(catalog);
                 return catalog;
@@ -227,12 +232,12 @@ public final class Snapshots {
         Chores<String> chores = requests.chores(0, graceMillis);
         Chores<String> lists = requests.chores(Chores.SHORT_MILLIS, graceMillis);
         Deletions deletions = requests.deletions();
-        SnapshotSchedule schedule = new SnapshotSchedule(fibers, catalogs, this, graceMillis);
+        SnapshotSchedule schedule = new SnapshotSchedule(fibers, catalogs, this, bucket.health(), graceMillis);
         for (long sweptAt = fibers.millis(), rounds = 0; ; ) {
             fibers.sleep(ORPHANS_EVERY_MILLIS);
+            schedule.tend(isController.getAsBoolean());
             if (!isController.getAsBoolean()) continue;
             jobs.endOrphans();
-            schedule.tend();
             if (fibers.millis() - sweptAt < graceMillis) continue;
             sweptAt = fibers.millis();
             long round = rounds++;

@@ -1,6 +1,5 @@
 package io.sluice.sim;
 
-import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -220,12 +220,14 @@ final class HistoryFaultsTest {
         rig.change(catalog -> catalog.with(BackupRig.withSettings(
                 CatalogClients.index("other", 1, 500, RewindModel.MAPPING), "{'history': {'retention': '1h'}}")));
         writeFor(4);
-        BooleanSupplier otherHasFiles = () ->
-                rig.bucket.objects().keySet().stream().anyMatch(key -> key.startsWith(Keys.segments(new ShardId("other", 0))));
+        BooleanSupplier otherHasFiles = () -> rig.bucket.objects().keySet().stream()
+                .anyMatch(key -> key.startsWith(Keys.segments(new ShardId("other", 0))));
         rig.await("a waypoint", otherHasFiles);
         rig.node.storeFaults().unwritable = key -> key.startsWith(Keys.segments(SHARD));
         if (kind.equals("snapshot")) rig.node.run().snapshots.take("stuck", _ -> List.of(source()), "{}", false);
-        else branches().cloneOf(source(), new Branches.Offshoot("twin", "twin", index -> catalog -> catalog.with(index)));
+        else
+            branches()
+                    .cloneOf(source(), new Branches.Offshoot("twin", "twin", index -> catalog -> catalog.with(index)));
         rig.await("the job", () -> !rig.catalog().holds().jobs().isEmpty());
         rig.change(catalog -> catalog.without(catalog.byUuid("other")));
         rig.await("cleanup", () -> !otherHasFiles.getAsBoolean());

@@ -1,6 +1,5 @@
 package io.sluice.tool.verify;
 
-import io.sluice.catalog.DefinitionChange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.sluice.blob.s3.TestSettings;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
+import io.sluice.catalog.DefinitionChange;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.format.Head;
@@ -188,7 +188,10 @@ class BucketCheckTest {
         bucket.objects().get(definition)[9] ^= 1;
         assertDamage(definition + ": ");
 
-        String present = bucket.objects().keySet().stream().filter(key -> key.matches("definitions/.*/1-.*")).findFirst().orElseThrow();
+        String present = bucket.objects().keySet().stream()
+                .filter(key -> key.matches("definitions/.*/1-.*"))
+                .findFirst()
+                .orElseThrow();
         var change = new DefinitionChange(1, 0, new Definition.Id(0, 8));
         bucket.objects().compute(present, (_, bytes) -> change.encodeAfter(Definition.decode(bytes)));
         assertDamage(Keys.definition(entry.shard().indexUuid(), 0, 8) + " is missing");

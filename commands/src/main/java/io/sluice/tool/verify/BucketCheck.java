@@ -1,10 +1,10 @@
 package io.sluice.tool.verify;
 
-import io.sluice.catalog.DefinitionChange;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
+import io.sluice.catalog.DefinitionChange;
 import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SnapshotEntry;
@@ -156,7 +156,9 @@ final class BucketCheck {
         for (Definition.Id id = index.definition().id(); id != null && id.version() >= first; ) {
             String key = Keys.definition(uuid, id.version(), id.tag());
             findings.referenced.add(key);
-            id = bucket.require(key, DefinitionChange::decode).map(DefinitionChange::previous).orElse(null);
+            id = bucket.require(key, DefinitionChange::decode)
+                    .map(DefinitionChange::previous)
+                    .orElse(null);
         }
     }
 

@@ -59,7 +59,8 @@ final class ShardCheck {
         Owner.Rewind rewind = entry == null ? owner.base().rewind() : null;
         if (rewind != null) checkRewind(rewind, base.mappingVersion());
         if (!history.reaches(checkpoint.id().term())) return;
-        HistoryEntry.Waypoint first = history.each(HistoryEntry.Waypoint.class).findFirst().orElse(null);
+        HistoryEntry.Waypoint first =
+                history.each(HistoryEntry.Waypoint.class).findFirst().orElse(null);
         if (first == null) return;
         long oldestMapping = first.oldestMapping();
         findings.firstInHistory.merge(shard.indexUuid(), first.mapping().version(), Math::max);
