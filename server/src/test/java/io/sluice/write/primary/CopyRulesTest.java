@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.catalog.Rebuild;
+import io.sluice.write.FakeCatalog;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.Routing;
@@ -14,6 +15,8 @@ import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,24 +42,49 @@ final class CopyRulesTest {
     @ParameterizedTest
     @ValueSource(longs = {2, 5})
     void aLaterDeleteRenewsTheMarkerAndNeverLowersIt(long laterVersion, @TempDir Path folder) throws IOException {
-        try (ShardRig rig = new ShardRig(folder, "{}", 64 << 20)) {
-            rig.catalog
-                    .update(old ->
-                            old.with(rig.catalog.index().copy("old", "u0", 0)).with(Rebuild.begun(7, "u0", "u1", "{}")))
-                    .join();
+        try (ShardRig rig = targetOfTwoShards(folder)) {
             for (long version : List.of(5L, laterVersion)) {
-                var copy = new ShardRequest.Writes(
-                        BatchStamp.NONE,
-                        1,
-                        Addressing.of(0, new CopyStep(7, 0, 1)),
-                        List.of(Operations.delete("lamp", WriteCondition.copied(version))));
-                rig.send(copy, false).join();
+                copy(rig, 0, Operations.delete("lamp", WriteCondition.copied(version)));
                 rig.pass(40_000);
             }
-            rig.catalog.update(old -> old.without(old.rebuild(7))).join();
-            assertThat(rig.write(Operations.index("lamp", "{}", Operations.external(4)))
-                            .getFirst())
-                    .containsIgnoringCase("conflict");
+            assertThat(writeAfterTheSwitch(rig, null, 4)).containsIgnoringCase("conflict");
         }
+    }
+
+    /** A known issue: the write should get a conflict. Release 0.4.0 knows no {@code Lineage}, so this target has none. */
+    @Test
+    void aRebuildFromFeatureLevelOneForgetsADeleteBesideAnotherShardsDocument(@TempDir Path folder) throws IOException {
+        try (ShardRig rig = targetOfTwoShards(folder)) {
+            int home = Routing.shardOf(2, "lamp");
+            String otherKey = Stream.of("a", "b", "c", "d", "e")
+                    .filter(key -> Routing.shardOf(2, key) != home)
+                    .findFirst()
+                    .orElseThrow();
+            copy(rig, home, Operations.index("lamp", "{}", WriteCondition.copied(3)));
+            copy(rig, 1 - home, Operations.delete("lamp", WriteCondition.copied(100)));
+            assertThat(writeAfterTheSwitch(rig, otherKey, 50)).containsIgnoringCase("updated");
+        }
+    }
+
+    private static ShardRig targetOfTwoShards(Path folder) throws IOException {
+        ShardRig rig = new ShardRig(folder, "{}", 64 << 20);
+        var source = new FakeCatalog(2, "{}").index().copy("old", "u0", 0);
+        rig.catalog
+                .update(old -> old.with(source).with(Rebuild.begun(7, "u0", "u1", "{}")))
+                .join();
+        return rig;
+    }
+
+    private static void copy(ShardRig rig, int sourceShard, Operation operation) {
+        var addressing = Addressing.of(0, new CopyStep(7, sourceShard, 1));
+        rig.send(new ShardRequest.Writes(BatchStamp.NONE, 1, addressing, List.of(operation)), false)
+                .join();
+    }
+
+    private static String writeAfterTheSwitch(ShardRig rig, @Nullable String key, long version) {
+        rig.catalog.update(old -> old.without(old.rebuild(7))).join();
+        return rig.write(new Operation(
+                        "lamp", key, Operations.external(version), new Operation.Index(Operations.json("{}"))))
+                .getFirst();
     }
 }
