@@ -87,6 +87,20 @@ class LoadIT {
     }
 
     @Test
+    void anExportKeepsItsVersionsAndYieldsToOtherWrites() throws IOException {
+        CLUSTER.call("PUT", "/versioned/_doc/written", "{}").ok();
+        CLUSTER.call("DELETE", "/versioned/_doc/deleted", "");
+        byte[] hits = """
+            {"_id": "written", "_version": 100, "_source": {}}
+            {"_id": "deleted", "_version": 100, "_source": {}}
+            {"_id": "untouched", "_version": 100, "_source": {}}
+            """.getBytes(StandardCharsets.UTF_8);
+        assertThat(load("versioned", hits).succeeded().output()).contains("1 loaded, 0 rejected, 2 skipped");
+        assertThat(CLUSTER.get("/versioned/_search?version=true").ok().findValuesAsText("_version"))
+                .containsExactlyInAnyOrder("1", "100");
+    }
+
+    @Test
     void inputOfAnotherKindOrCutShortIsAnError() throws IOException {
         assertThat(load("other", "{}".getBytes(StandardCharsets.UTF_16)).failure())
                 .contains("UTF-16");

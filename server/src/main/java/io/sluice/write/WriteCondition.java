@@ -32,7 +32,9 @@ public record WriteCondition(Kind kind, long value, long term) {
         /** A rebuild's deletion of an older copy. The value is the fingerprint of the one state that stays. */
         OUTDATED,
         /** A delete that was sent to a rebuild's source. It finds no document that lay in another shard there. Only version 5 has it. */
-        OWN_SHARD
+        OWN_SHARD,
+        /** An external version for an id that nothing has written or deleted, unless with version 0. Only version 5 has it. */
+        EXTERNAL_INITIAL
     }
 
     public static WriteCondition copied(long version) {
@@ -63,7 +65,7 @@ public record WriteCondition(Kind kind, long value, long term) {
     }
 
     boolean isExternal() {
-        return kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_GTE;
+        return kind == Kind.EXTERNAL || kind == Kind.EXTERNAL_GTE || kind == Kind.EXTERNAL_INITIAL;
     }
 
     /** Only an external version is compared with a delete marker; for the rest a deleted document is absent. */
@@ -75,6 +77,7 @@ public record WriteCondition(Kind kind, long value, long term) {
             case OUTDATED -> fingerprint(current) != value;
             case ABSENT -> current.deleted();
             case EXTERNAL -> value > revision.version();
+            case EXTERNAL_INITIAL -> revision.version() == 0;
             case EXTERNAL_GTE -> value >= revision.version();
             case SEQ_NO -> !current.deleted() && revision.seqNo() == value && revision.term() == term;
         };
@@ -108,7 +111,8 @@ public record WriteCondition(Kind kind, long value, long term) {
         if (found == null) return required + "but no document was found";
         String current = "current version [" + found.version() + "]";
         return switch (kind) {
-            case NONE, ABSENT, COPIED, OUTDATED, OWN_SHARD -> "document already exists (" + current + ")";
+            case NONE, ABSENT, COPIED, OUTDATED, OWN_SHARD, EXTERNAL_INITIAL ->
+                "document already exists (" + current + ")";
             case EXTERNAL -> current + " is higher or equal to the one provided [" + value + "]";
             case EXTERNAL_GTE -> current + " is higher than the one provided [" + value + "]";
             case SEQ_NO ->

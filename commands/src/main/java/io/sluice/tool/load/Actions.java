@@ -10,7 +10,16 @@ final class Actions {
     private Actions() {}
 
     static Action index(Item item, boolean winsTies) {
-        ObjectNode options = options(item, item.routing(), item.version(), winsTies);
+        return index(item, options(item, item.routing(), item.version(), winsTies));
+    }
+
+    /** For an id that this load has not written. */
+    static Action indexFirst(Item item) {
+        ObjectNode options = options(item, item.routing(), item.version(), item.rank() == Item.LOWEST_VERSION);
+        return index(item, item.yields() ? options.put("version_type", "external_initial") : options);
+    }
+
+    private static Action index(Item item, ObjectNode options) {
         return action(item, Json.object().set("index", options) + "\n" + item.source() + "\n");
     }
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * One line of the input.
  *
  * @param version null to replace whatever has its id
+ * @param yields it keeps its version, but gives way to any other write or delete of its id
  * @param origin a hash of the index and routing key that an exported hit had, which with its id tell it from any other
  *     document. It is {@link #NO_ORIGIN} for other lines.
  * @param source on one line
@@ -16,6 +17,7 @@ record Item(
         IdKind idKind,
         @Nullable String routing,
         @Nullable Long version,
+        boolean yields,
         long origin,
         String source) {
     /** Below that of every ordinary write and delete, so that such a line yields to all of them. */
@@ -24,12 +26,21 @@ record Item(
     static final long NO_ORIGIN = 0;
 
     Item withRouting(String key) {
-        return new Item(line, id, idKind, key, version, origin, source);
+        return new Item(line, id, idKind, key, version, yields, origin, source);
+    }
+
+    Item withLowestVersion() {
+        return new Item(line, id, idKind, routing, LOWEST_VERSION, false, origin, source);
     }
 
     /** The version, or the lowest if it has none. */
     long rank() {
         return version == null ? LOWEST_VERSION : version;
+    }
+
+    /** What it counts as against a document that this load has not written. */
+    long rankAmongOthers() {
+        return yields ? LOWEST_VERSION : rank();
     }
 
     enum IdKind {

@@ -21,6 +21,7 @@ final class ItemParser {
     private static final String ID = "_id";
     private static final String ROUTING = "_routing";
     private static final String SOURCE = "_source";
+    private static final String VERSION = "_version";
 
     @Option(
             names = "--id-field",
@@ -54,7 +55,7 @@ final class ItemParser {
             negatable = true,
             description =
                     "Skip a line if anything but such a load has written its id, or deleted it within index.gc_deletes."
-                            + " Default: on for exported hits, unless --version-field or --source-field is given.")
+                            + " It stores no versions. Without options, exported hits keep theirs, and skip any id that has one.")
     private @Nullable Boolean keepExisting;
 
     /** Ids are made here and not by the cluster, so that a bulk can be sent twice without doubling its documents. */
@@ -90,12 +91,15 @@ final class ItemParser {
         else kind.checkDocument(line.number(), document);
         String idName = idField == null && hit && document.has(ID) ? ID : idField;
         String sourceName = sourceField == null && hit ? SOURCE : sourceField;
+        boolean yields =
+                hit && document.has(VERSION) && versionField == null && sourceField == null && keepExisting == null;
         Item item = new Item(
                 line.number(),
                 idName == null ? idPrefix + line.number() : key(document, idName),
                 idKind(idName, hit),
                 routing(document, hit),
-                version(document, hit),
+                version(document, yields ? VERSION : versionField, hit),
+                yields,
                 hit && ID.equals(idName) ? origin(document) : Item.NO_ORIGIN,
                 sourceName == null ? text : written(text, document, sourceName));
         return new Parsed(item, sourceName == null ? document : field(document, sourceName));
@@ -128,13 +132,13 @@ final class ItemParser {
         return name == null || (name.equals(ROUTING) && !document.hasNonNull(ROUTING)) ? null : key(document, name);
     }
 
-    private @Nullable Long version(JsonNode document, boolean hit) throws BadLineException {
-        if (versionField == null)
+    private @Nullable Long version(JsonNode document, @Nullable String name, boolean hit) throws BadLineException {
+        if (name == null)
             return Objects.requireNonNullElse(keepExisting, hit && sourceField == null) ? Item.LOWEST_VERSION : null;
         try {
-            return Long.parseLong(key(document, versionField));
+            return Long.parseLong(key(document, name));
         } catch (NumberFormatException e) {
-            throw new BadLineException("the field [" + versionField + "] must be a whole number of at most 18 digits");
+            throw new BadLineException("the field [" + name + "] must be a whole number of at most 18 digits");
         }
     }
 

@@ -87,7 +87,7 @@ final class LastLines implements Closeable {
         if (before == null || item.rank() >= before.version()) {
             if (before != null && past.holdsLine) return Actions.index(item, item.rank() == before.version());
             Stored newer = asNewAs(item, past.documents);
-            if (newer == null) return Actions.index(item, item.rank() == Item.LOWEST_VERSION);
+            if (newer == null) return Actions.indexFirst(item);
             remember(item, newer.routing(), false);
         }
         tally.skipped.increment();
@@ -181,12 +181,12 @@ final class LastLines implements Closeable {
      */
     private static @Nullable Stored asNewAs(Item item, List<Stored> documents) {
         if (item.version() == null) return null;
-        boolean winsTies = item.rank() == Item.LOWEST_VERSION
+        long rank = item.rankAmongOthers();
+        boolean winsTies = rank == Item.LOWEST_VERSION
                 || documents.stream().anyMatch(document -> Objects.equals(document.routing(), item.routing()));
         return documents.stream()
                 .filter(document -> !Objects.equals(document.routing(), item.routing()))
-                .filter(document ->
-                        document.version() > item.rank() || (document.version() == item.rank() && !winsTies))
+                .filter(document -> document.version() > rank || (document.version() == rank && !winsTies))
                 .findFirst()
                 .orElse(null);
     }

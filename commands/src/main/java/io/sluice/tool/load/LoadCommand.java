@@ -77,10 +77,12 @@ public final class LoadCommand implements Callable<Integer> {
             JsonNode mappedBefore = mappings(connection);
             try (progress) {
                 NewFields newFields = new NewFields(UnmappedTargets.filledBy(mappedBefore));
+                ExportedVersions versions = new ExportedVersions(connection, progress);
                 Doubts doubts = new Doubts(progress::report);
                 BulkSender sender = new BulkSender(new Tries(connection, patience), index, patience, tally, doubts);
-                load(in, sender, Existing.in(connection, index), newFields, progress);
+                load(in, sender, Existing.in(connection, index), newFields, versions, progress);
                 doubts.awaitAll();
+                versions.explainSkips(tally);
             } finally {
                 System.out.println(tally.summary());
             }
@@ -100,7 +102,13 @@ public final class LoadCommand implements Callable<Integer> {
         return connection.call("GET", "/" + Connection.segment(index) + "/_mapping?ignore_unavailable=true");
     }
 
-    private void load(FileInputStream in, BulkSender sender, Existing existing, NewFields newFields, Progress progress)
+    private void load(
+            FileInputStream in,
+            BulkSender sender,
+            Existing existing,
+            NewFields newFields,
+            ExportedVersions versions,
+            Progress progress)
             throws IOException, InterruptedException, ExecutionException {
         long size = !file.equals("-") && Files.isRegularFile(Path.of(file))
                 ? in.getChannel().size()
@@ -116,7 +124,7 @@ public final class LoadCommand implements Callable<Integer> {
             long dueNanos = System.nanoTime();
             for (Lines.Line line; (line = lines.next()) != null; ) {
                 ItemParser.Parsed parsed = parse(line, sender.tally());
-                if (parsed != null) deal(parsed.item(), parsed.source(), newFields, lanes);
+                if (parsed != null) deal(versions.adapt(parsed.item()), parsed.source(), newFields, lanes);
                 if (rate > 0) dueNanos = pace(dueNanos);
                 if (line.number() % bulk == 0)
                     progress.show(size == 0 ? 0 : in.getChannel().position(), size, sender.tally()::summary);

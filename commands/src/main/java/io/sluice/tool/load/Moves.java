@@ -69,7 +69,7 @@ record Moves(BulkSender sender) {
             if (document == null || !Documents.hasKey(document, move.earlier().routing())) continue;
             long version = document.path("_version").asLong();
             Item item = move.item();
-            if (item.version() != null && version != move.earlier().version() && version >= item.rank())
+            if (item.version() != null && version != move.earlier().version() && version >= item.rankAmongOthers())
                 overtaken.add(move);
             else deletes.add(Actions.delete(item, move.index(), move.earlier().routing(), version));
         }

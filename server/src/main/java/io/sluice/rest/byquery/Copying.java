@@ -223,7 +223,7 @@ final class Copying implements Treatment {
     private WriteCondition condition(long version) {
         return switch (copy.condition()) {
             case ABSENT -> WriteCondition.ABSENT;
-            case EXTERNAL, EXTERNAL_GTE -> new WriteCondition(copy.condition(), version, 0);
+            case EXTERNAL, EXTERNAL_GTE, EXTERNAL_INITIAL -> new WriteCondition(copy.condition(), version, 0);
             case NONE, SEQ_NO, COPIED, OUTDATED, OWN_SHARD -> WriteCondition.NONE;
         };
     }

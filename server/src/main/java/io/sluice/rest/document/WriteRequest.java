@@ -2,6 +2,7 @@ package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One write, from a URL or from a bulk's lines. A wrong value fails it alone. */
 final class WriteRequest extends DocumentRequest {
+    private static final String INITIAL = "external_initial";
+
     enum Verb {
         INDEX,
         CREATE,
@@ -81,7 +84,7 @@ final class WriteRequest extends DocumentRequest {
                 case "_id" -> id = value;
                 case "routing" -> routing = value;
                 case "version" -> version = Checks.unless(Checks.ANY_VERSION, RestRequest.parseNumber(name, value));
-                case "version_type" -> versionType = Checks.versionType(value);
+                case "version_type" -> versionType = value.equals(INITIAL) ? value : Checks.versionType(value);
                 case "if_seq_no" -> ifSeqNo = Checks.unless(NO_SEQ_NO, RestRequest.parseNumber(name, value));
                 case "if_primary_term" -> ifPrimaryTerm = Checks.unless(NO_TERM, RestRequest.parseNumber(name, value));
                 case "require_alias" -> requireAlias = value.isEmpty() || RestRequest.parseFlag(name, value);
@@ -181,8 +184,14 @@ final class WriteRequest extends DocumentRequest {
             throw SluiceException.invalid("illegal version value [" + (version == null ? Checks.ANY_VERSION : version)
                     + "] for version type [" + versionType.toUpperCase(Locale.ROOT) + "]");
         }
+        if (versionType.equals(INITIAL) && !Formats.atLevelTwo())
+            throw SluiceException.invalid("version type [" + INITIAL + "] needs feature level 2");
         return new WriteCondition(
-                versionType.equals("external") ? WriteCondition.Kind.EXTERNAL : WriteCondition.Kind.EXTERNAL_GTE,
+                switch (versionType) {
+                    case "external" -> WriteCondition.Kind.EXTERNAL;
+                    case INITIAL -> WriteCondition.Kind.EXTERNAL_INITIAL;
+                    default -> WriteCondition.Kind.EXTERNAL_GTE;
+                },
                 version,
                 0);
     }
