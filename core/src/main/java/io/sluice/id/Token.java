@@ -8,17 +8,29 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * A lower bound on what a reader has seen: for some shards, a sequence number. A search that presents it is answered
- * only from checkpoints that hold those operations. Clients treat its text as opaque.
+ * A lower bound on what a reader has seen: for some shards, a sequence number, and the version of the catalog whose names led to
+ * them. A search that presents it goes by no older catalog, and is answered only from checkpoints that hold those operations.
+ * Clients treat its text as opaque.
  */
-public record Token(SortedMap<ShardId, Long> seqNos) {
-    public static final Token EMPTY = new Token(new TreeMap<>());
+public record Token(SortedMap<ShardId, Long> seqNos, long catalogVersion) {
+    public static final Token EMPTY = new Token(new TreeMap<>(), 0);
+
+    /** The version for a token that release 0.4.0 made or added to. Only the latest catalog is sure to be new enough. */
+    public static final long LATEST_CATALOG = Long.MAX_VALUE;
+
     private static final int FORMAT = 1;
+
+    /** In the text, the version is a shard of an index that cannot exist. Release 0.4.0 ignores that and hands it on. */
+    private static final ShardId VERSION = new ShardId(".", 0);
+
+    /** The {@link #weight} of the sequence numbers that the version is good for. */
+    private static final ShardId VERSIONED_WEIGHT = new ShardId(".", 1);
 
     public Token {
         SortedMap<ShardId, Long> copy = new TreeMap<>(seqNos);
@@ -27,22 +39,27 @@ public record Token(SortedMap<ShardId, Long> seqNos) {
     }
 
     public static Token of(Map<ShardId, Long> seqNos) {
-        return new Token(new TreeMap<>(seqNos));
+        return new Token(new TreeMap<>(seqNos), 0);
     }
 
     /** Reads one token, or merges several that are separated by commas. Anything else is a 400. */
     public static Token parse(String text) {
         SortedMap<ShardId, Long> seqNos = new TreeMap<>();
+        long catalogVersion = 0;
         try {
-            for (String part : text.split(",", -1))
-                read(new Decoder(Base64.getUrlDecoder().decode(part)), seqNos);
+            for (String part : text.split(",", -1)) {
+                Token one = read(new Decoder(Base64.getUrlDecoder().decode(part)));
+                one.addTo(seqNos);
+                catalogVersion = Math.max(catalogVersion, one.catalogVersion);
+            }
         } catch (IllegalArgumentException | CorruptDataException e) {
             throw SluiceException.illegalArgument("[token] is not one that Sluice returned: " + e.getMessage());
         }
-        return new Token(seqNos);
+        return new Token(seqNos, catalogVersion);
     }
 
-    private static void read(Decoder in, Map<ShardId, Long> seqNos) {
+    private static Token read(Decoder in) {
+        SortedMap<ShardId, Long> seqNos = new TreeMap<>();
         in.requireFormat(FORMAT, "token");
         for (int indices = in.count(); indices > 0; indices--) {
             String uuid = in.string();
@@ -51,6 +68,14 @@ public record Token(SortedMap<ShardId, Long> seqNos) {
             }
         }
         if (in.remaining() > 0) throw new CorruptDataException("it has bytes left over");
+        long version = Objects.requireNonNullElse(seqNos.remove(VERSION), 0L);
+        long versionedWeight = Objects.requireNonNullElse(seqNos.remove(VERSIONED_WEIGHT), 0L);
+        return new Token(seqNos, versionedWeight == weight(seqNos) ? version : LATEST_CATALOG);
+    }
+
+    /** It grows with every merge that adds anything, so it shows one that did not raise the version. */
+    private static long weight(Map<ShardId, Long> seqNos) {
+        return seqNos.values().stream().mapToLong(seqNo -> seqNo + 1).sum();
     }
 
     /** The operation that a copy of the shard must hold, or -1 if any checkpoint will do. */
@@ -61,18 +86,30 @@ public record Token(SortedMap<ShardId, Long> seqNos) {
     /** The token that asks for all that either one asks for. */
     public Token merge(Token other) {
         SortedMap<ShardId, Long> merged = new TreeMap<>(seqNos);
-        other.seqNos.forEach((shard, seqNo) -> merged.merge(shard, seqNo, Math::max));
-        return new Token(merged);
+        other.addTo(merged);
+        return new Token(merged, Math.max(catalogVersion, other.catalogVersion));
+    }
+
+    private void addTo(Map<ShardId, Long> merged) {
+        seqNos.forEach((shard, seqNo) -> merged.merge(shard, seqNo, Math::max));
+    }
+
+    /** For the catalog that has been found new enough for this token. So a demand for the latest one is met only once. */
+    public Token coveredBy(long version) {
+        return new Token(seqNos, version);
     }
 
     /** Safe in a URL or a header as it is. */
     @Override
     public String toString() {
-        Map<String, List<ShardId>> byIndex = seqNos.keySet().stream()
-                .collect(Collectors.groupingBy(ShardId::indexUuid, TreeMap::new, Collectors.toList()));
+        SortedMap<ShardId, Long> entries = new TreeMap<>(seqNos);
+        entries.put(VERSION, catalogVersion);
+        entries.put(VERSIONED_WEIGHT, weight(seqNos));
+        Map<String, List<Map.Entry<ShardId, Long>>> byIndex = entries.entrySet().stream()
+                .collect(Collectors.groupingBy(entry -> entry.getKey().indexUuid(), TreeMap::new, Collectors.toList()));
         Encoder out = new Encoder().number(FORMAT).number(byIndex.size());
         byIndex.forEach((uuid, shards) -> out.string(uuid)
-                .list(shards, (shard, _) -> out.number(shard.number()).number(seqNo(shard))));
+                .list(shards, (shard, _) -> out.number(shard.getKey().number()).number(shard.getValue())));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
     }
 }

@@ -20,6 +20,7 @@ public final class LaggingCatalog implements CatalogService {
     public final AtomicInteger refreshes = new AtomicInteger();
     public volatile long ageMillis;
     public volatile long unansweredMillis;
+    volatile boolean hearsOfChanges = true;
     volatile Runnable onRead = () -> {};
     volatile RuntimeException failure;
     volatile Freshness reading = () -> ageMillis;
@@ -46,6 +47,11 @@ public final class LaggingCatalog implements CatalogService {
     }
 
     @Override
+    public boolean hearsOfChanges() {
+        return hearsOfChanges;
+    }
+
+    @Override
     public long unansweredMillis() {
         return unansweredMillis;
     }
@@ -54,8 +60,9 @@ public final class LaggingCatalog implements CatalogService {
     public CompletableFuture<Catalog> refresh() {
         refreshes.incrementAndGet();
         if (unansweredMillis > 0) return new CompletableFuture<>();
+        if (ageMillis > 0) return CompletableFuture.failedFuture(new IOException("the store is down"));
         heldBack = null;
-        return ageMillis > 0 ? CompletableFuture.failedFuture(new IOException("the store is down")) : latest.refresh();
+        return latest.refresh();
     }
 
     @Override

@@ -3,15 +3,14 @@ package io.sluice.rest;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
-import io.sluice.error.Failures;
+import io.sluice.catalog.RecentCatalog;
 import io.sluice.error.SluiceException;
+import io.sluice.id.Token;
 import io.sluice.shard.Freshness;
 import io.sluice.source.Wildcards;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,25 +19,19 @@ import org.jspecify.annotations.Nullable;
  * is missing it reads the catalog again, since another node may just have created it.
  */
 public final class IndexResolver {
-
-    private static final long REFRESH_TIMEOUT_MILLIS = 5_000;
-
-    private final CatalogService catalogs;
-    private final boolean readsOnce;
-    private @Nullable CompletableFuture<Catalog> onlyRead;
+    private final RecentCatalog catalogs;
 
     public IndexResolver(CatalogService catalogs) {
-        this(catalogs, false);
+        this(new RecentCatalog(catalogs));
     }
 
-    private IndexResolver(CatalogService catalogs, boolean readsOnce) {
+    private IndexResolver(RecentCatalog catalogs) {
         this.catalogs = catalogs;
-        this.readsOnce = readsOnce;
     }
 
     /** One for the names of a request that has arrived. They may be thousands, and all that are missing share one read. */
     public IndexResolver forOneRequest() {
-        return new IndexResolver(catalogs, true);
+        return new IndexResolver(catalogs.readingOnce());
     }
 
     public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression) {
@@ -67,63 +60,35 @@ public final class IndexResolver {
 
     /** The same, for a search that may have asked for an older view. */
     public <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, Duration maxStaleness) {
-        long acceptedAgeMillis = maxStaleness.toMillis() > Freshness.LIMIT_MILLIS ? maxStaleness.toMillis() : 0;
-        long maxAgeMillis = Math.max(CatalogService.MAX_AGE_MILLIS, acceptedAgeMillis);
-        if (catalogs.freshness().ageMillis() > maxAgeMillis && catalogs.unansweredMillis() >= REFRESH_TIMEOUT_MILLIS)
-            return CompletableFuture.failedFuture(unreadable("it does not answer"));
-        if (isRecent(acceptedAgeMillis)) {
-            try {
-                return CompletableFuture.completedFuture(question.apply(catalogs.current()));
-            } catch (SluiceException e) {
-                if (e.status() != 404) return CompletableFuture.failedFuture(e);
-            }
-        }
-        return latest().thenApply(question);
+        return catalogs.lookUp(question, maxStaleness);
     }
 
     /** Whether the cached catalog is good for any request. */
     public boolean needsNoRead() {
-        return isRecent(0);
+        return catalogs.needsNoRead();
     }
 
-    private boolean isRecent(long acceptedAgeMillis) {
-        boolean told = catalogs.hearsOfChanges();
-        long leaseMillis = Math.max(catalogs.leaseMillis(), acceptedAgeMillis);
-        long ageMillis = catalogs.freshness().ageMillis();
-        return told ? ageMillis <= Math.max(CatalogService.MAX_AGE_MILLIS, acceptedAgeMillis) : ageMillis < leaseMillis;
+    /** See {@link RecentCatalog#lag}. */
+    public Freshness lag() {
+        return catalogs.lag();
     }
 
     /** The catalog that this node has, however old. */
     public Catalog cached() {
-        return catalogs.current();
+        return catalogs.cached();
     }
 
     /** The catalog as it is now, or a 503. */
     public CompletableFuture<Catalog> latest() {
-        return readsOnce ? onlyRead() : read();
+        return catalogs.latest();
     }
 
-    private synchronized CompletableFuture<Catalog> onlyRead() {
-        if (onlyRead == null) onlyRead = read();
-        return onlyRead;
-    }
-
-    private CompletableFuture<Catalog> read() {
-        // The read is shared, so the timeout goes on a copy.
-        return catalogs.refresh()
-                .copy()
-                .orTimeout(REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                .exceptionally(failure -> {
-                    Throwable cause = Failures.unwrap(failure);
-                    throw unreadable(cause instanceof TimeoutException ? "it does not answer" : cause.getMessage());
-                });
-    }
-
-    private static SluiceException unreadable(@Nullable String why) {
-        return new SluiceException(
-                503,
-                "cluster_block_exception",
-                "this node cannot read the catalog of indices from the blob store, and nothing was done: " + why);
+    /** Completes once no name can lead to an older place than it did for the token's maker, or with a 503. */
+    public CompletableFuture<Catalog> covering(@Nullable Token token) {
+        Catalog known = cached();
+        return token == null || known.version() >= token.catalogVersion()
+                ? CompletableFuture.completedFuture(known)
+                : latest();
     }
 
     public static IndexTarget single(Catalog catalog, String name) {

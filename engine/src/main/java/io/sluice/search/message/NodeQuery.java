@@ -40,6 +40,15 @@ public record NodeQuery(Task task, List<ShardRef> shards, Share share, int count
                 in.flag());
     }
 
+    /** Whether later calls may need the views that answer this one, though no lease keeps them: a fetch, or the groups of collapsed hits. */
+    public boolean holdsViews() {
+        return task.lease() == null
+                && (share == Share.FETCH_BEST
+                        || share == Share.FETCH_LATER
+                        || !task.body().request().groupHits().isEmpty()
+                        || (!shards.isEmpty() && shards.getFirst().pin() != null));
+    }
+
     public byte[] encode() {
         Encoder out = new Encoder();
         task.writeTo(out);

@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds each request's index, sends those that have not failed yet, and gives every one its outcome. The futures
@@ -140,6 +141,12 @@ final class Dispatcher {
                     return targets;
                 },
                 executorFor(writes));
+    }
+
+    /** An old primary knows as little of a moved alias as this node may, so only the token can tell. */
+    CompletableFuture<Token> getAfter(
+            @Nullable Token presented, List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
+        return resolver.covering(presented).thenCompose(_ -> get(gets, refreshFirst, memory));
     }
 
     CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {

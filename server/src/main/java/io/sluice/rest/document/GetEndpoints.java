@@ -129,7 +129,7 @@ final class GetEndpoints {
             List<GetRequest> gets, RestRequest request, Function<@Nullable Token, RestResponse> answer) {
         Token presented = request.token();
         return dispatcher
-                .get(gets, request.flag("refresh", false), request.memory())
+                .getAfter(presented, gets, request.flag("refresh", false), request.memory())
                 .thenCompose(token -> CompletableFuture.supplyAsync(
                         () -> {
                             request.memory().spare(2L * gets.size() * DocumentRequest.ANSWER_BYTES);

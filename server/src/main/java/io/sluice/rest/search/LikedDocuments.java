@@ -1,61 +1,122 @@
 package io.sluice.rest.search;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.RawJson;
-import io.sluice.rest.RestRequest;
+import io.sluice.search.answer.Premises;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.TermsLookup;
+import io.sluice.search.request.SearchRequest;
 import io.sluice.source.Wildcards;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Fetches the documents that {@code more_like_this} names. Every product page asks for one, so a replica is searched first. A get
  * waits for its primary's log, and is left for a document that searches do not show yet.
+ *
+ * @param outer the search that names them
+ * @param premises is given the state in which each was looked for
  */
-record LikedDocuments(Searches searches, RestRequest request) {
+record LikedDocuments(
+        Searches searches, SearchParameters parameters, SearchRequest outer, Consumer<Premises> premises) {
+    private static final long GET_PATIENCE_MILLIS = 2_000;
+
+    /** A point in time takes no routing, and an id may be in use under several. */
+    private static final int MOST_NAMESAKES = 10;
+
     CompletableFuture<Optional<byte[]>> sourceOf(TermsLookup liked) {
         String index = indexOf(liked);
+        return or(or(inPointInTime(index, liked), () -> search(index, liked)), () -> get(index, liked));
+    }
+
+    private static CompletableFuture<Optional<byte[]>> or(
+            CompletableFuture<Optional<byte[]>> first, Supplier<CompletableFuture<Optional<byte[]>>> second) {
         return Cancellable.then(
-                search(index, liked),
-                found -> found.isPresent()
-                        ? CompletableFuture.completedFuture(found)
-                        : searches.sources().get(index, liked.id(), liked.routing(), request.memory()));
+                first, found -> found.isPresent() ? CompletableFuture.completedFuture(found) : second.get());
+    }
+
+    /** An edit of the document must not change the order between two pages. */
+    private CompletableFuture<Optional<byte[]>> inPointInTime(String index, TermsLookup liked) {
+        SearchRequest.PointInTime held = outer.pointInTime();
+        if (held == null) return CompletableFuture.completedFuture(Optional.empty());
+        ObjectNode body = bodyFor(liked.routing() == null ? 1 : MOST_NAMESAKES);
+        body.putObject("pit").put("id", held.id());
+        ArrayNode filter = body.putObject("query").putObject("bool").putArray("filter");
+        filter.addObject().putObject("term").put("_id", liked.id());
+        filter.addObject().putObject("term").put("_index", index);
+        return firstSource(
+                parameters.inner(Map.of(), Json.toBytes(body)),
+                hit -> liked.routing() == null || liked.routing().equals(routingOf(hit)));
+    }
+
+    private static String routingOf(Map<String, RawJson> hit) {
+        return Json.parse(hit.getOrDefault("_routing", Objects.requireNonNull(hit.get("_id")))
+                        .toBytes())
+                .asText();
     }
 
     private CompletableFuture<Optional<byte[]>> search(String index, TermsLookup liked) {
-        ObjectNode body = Json.object().put("size", 1).put("track_total_hits", false);
+        ObjectNode body = bodyFor(1);
         body.putObject("query").putObject("term").put("_id", liked.id());
         // Without a routing every shard is asked, since the document may have been given one.
-        RestRequest asked = searchOf(index, liked.routing(), Json.toBytes(body), request);
-        return Cancellable.map(
-                searches.of(new SearchParameters(asked), new SearchBody(asked.body()), false)
-                        .answer(),
-                answer -> answer.gathered().page().stream()
-                        .findFirst()
-                        .map(hit -> RawJson.of(hit.json()).members().get("_source"))
-                        .map(RawJson::toBytes));
+        return firstSource(parameters.inner(index, liked.routing(), Json.toBytes(body)), _ -> true);
     }
 
-    /** A search that is made on behalf of a request. */
-    static RestRequest searchOf(String index, @Nullable String routing, byte[] body, RestRequest request) {
-        Map<String, String> params = new HashMap<>(Map.of("index", index));
-        if (routing != null) params.put("routing", routing);
-        if (request.has("max_staleness")) params.put("max_staleness", request.required("max_staleness"));
-        return new RestRequest(
-                "POST", params, body, request.memory(), request.user(), request.arrival(), request.caller());
+    private ObjectNode bodyFor(int size) {
+        return Json.object()
+                .put("size", size)
+                .put("track_total_hits", false)
+                .put("timeout", parameters.timeout(outer).toMillis() + "ms");
+    }
+
+    private CompletableFuture<Optional<byte[]>> firstSource(
+            SearchParameters inner, Predicate<Map<String, RawJson>> wanted) {
+        return Cancellable.map(
+                searches.asAsked(inner, new SearchBody(inner.request().body()), false)
+                        .answer(),
+                answer -> {
+                    premises.accept(answer.asPremises());
+                    return answer.gathered().page().stream()
+                            .map(hit -> RawJson.of(hit.json()).members())
+                            .filter(wanted)
+                            .findFirst()
+                            .map(hit -> hit.get("_source"))
+                            .map(RawJson::toBytes);
+                });
+    }
+
+    /** A search has shown the document to be missing from a state that is new enough. That stands if no primary can say more. */
+    private CompletableFuture<Optional<byte[]>> get(String index, TermsLookup liked) {
+        long patienceMillis =
+                Math.min(GET_PATIENCE_MILLIS, parameters.timeout(outer).toMillis() / 2);
+        return Cancellable.recover(
+                searches.sources()
+                        .get(
+                                index,
+                                liked.id(),
+                                liked.routing(),
+                                parameters.request().memory())
+                        .copy()
+                        .completeOnTimeout(Optional.empty(), patienceMillis, TimeUnit.MILLISECONDS),
+                failure -> failure instanceof SluiceException refusal && refusal.status() == 503
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private String indexOf(TermsLookup lookup) {
         if (!lookup.index().isEmpty()) return lookup.index();
-        List<String> searched = request.list("index");
+        List<String> searched = parameters.request().list("index");
         if (searched.size() == 1 && !Wildcards.isPattern(searched.getFirst()) && !searched.contains("_all"))
             return searched.getFirst();
         throw SluiceException.illegalArgument(

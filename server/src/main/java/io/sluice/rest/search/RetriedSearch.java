@@ -7,14 +7,17 @@ import io.sluice.rest.Survivors;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.answer.Answer;
+import io.sluice.search.answer.Premises;
 import io.sluice.search.gather.Search;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.TermsLookup;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -98,10 +101,15 @@ final class RetriedSearch {
     }
 
     private CompletableFuture<Answer> attemptAsAsked(Moment started) {
+        AtomicReference<Premises> premises = new AtomicReference<>(Premises.NONE);
+        CompletableFuture<Search> resolved =
+                searches.resolve(parameters, body, started, read -> premises.accumulateAndGet(read, Premises::and));
         return Cancellable.then(
-                inTime(searches.resolve(parameters, body, started), started, () -> withoutTerms(started)),
+                inTime(resolved, started, () -> withoutTerms(started)),
                 search -> Cancellable.recover(
-                        runner.apply(search),
+                        Cancellable.map(
+                                runner.apply(search),
+                                answer -> answer.restingOn(Objects.requireNonNull(premises.get()))),
                         failure -> lostAnIndex(failure) ? lookAgain(search) : CompletableFuture.failedFuture(failure)));
     }
 
@@ -139,7 +147,7 @@ final class RetriedSearch {
     private CompletableFuture<Search> withoutTerms(Moment started) {
         if (!parameters.allowPartial() || body.lookups().isEmpty()) return timeExceeded();
         CompletableFuture<Search> search =
-                searches.resolve(parameters, TermsLookup.inline(body, _ -> Optional.empty()), started);
+                searches.resolve(parameters, TermsLookup.inline(body, _ -> Optional.empty()), started, _ -> {});
         return search.isDone() ? search.thenApply(Search::outOfTime) : timeExceeded();
     }
 

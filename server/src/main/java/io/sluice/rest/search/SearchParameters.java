@@ -5,11 +5,14 @@ import io.sluice.json.TimeValues;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.RestRequest;
 import io.sluice.search.answer.AnswerStyle;
+import io.sluice.search.gather.Preference;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.view.FixedViews;
 import io.sluice.shard.Freshness;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +65,33 @@ record SearchParameters(RestRequest request, @Nullable Duration fallback) {
 
     SearchParameters(RestRequest request) {
         this(request, null);
+    }
+
+    /**
+     * For a search that is made on behalf of this one. It demands the same state and age, and prefers the same copies.
+     *
+     * @param where its index and routing, or nothing in a point in time
+     */
+    SearchParameters inner(Map<String, String> where, byte[] body) {
+        Map<String, String> params = new HashMap<>(where);
+        for (String name : List.of("token", "max_staleness", "timeout")) {
+            if (request.has(name)) params.put(name, request.param(name, ""));
+        }
+        Preference preference = Preference.parse(request.param("preference"));
+        // Another shard may have none of the only copies that are allowed.
+        boolean rulesOutCopies = switch (preference.kind()) {
+            case ONLY_LOCAL, ONLY_NODES, REPLICA -> true;
+            default -> false;
+        };
+        if (!rulesOutCopies) params.put("preference", preference.text());
+        return new SearchParameters(
+                new RestRequest(
+                        "POST", params, body, request.memory(), request.user(), request.arrival(), request.caller()),
+                fallback);
+    }
+
+    SearchParameters inner(String index, @Nullable String routing, byte[] body) {
+        return inner(routing == null ? Map.of("index", index) : Map.of("index", index, "routing", routing), body);
     }
 
     boolean totalAsInt() {

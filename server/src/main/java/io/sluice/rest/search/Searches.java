@@ -1,6 +1,7 @@
 package io.sluice.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
@@ -17,6 +18,7 @@ import io.sluice.runtime.Moment;
 import io.sluice.search.SearchService;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.AnswerStyle;
+import io.sluice.search.answer.Premises;
 import io.sluice.search.gather.Preference;
 import io.sluice.search.gather.Search;
 import io.sluice.search.message.IndexRef;
@@ -28,6 +30,7 @@ import io.sluice.search.message.TermsLookup;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
 import io.sluice.search.request.SortTypes;
+import io.sluice.shard.Freshness;
 import io.sluice.write.Routing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,6 +42,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request's index names, routing and preference into the shards to search. */
@@ -76,7 +80,8 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
         return asked.orStale(() -> asAsked(new SearchParameters(parameters.request(), limit), body, countOnly));
     }
 
-    private RetriedSearch asAsked(SearchParameters parameters, SearchBody body, boolean countOnly) {
+    /** Without the operator's default for {@code max_staleness}, unless the parameters have it already. */
+    RetriedSearch asAsked(SearchParameters parameters, SearchBody body, boolean countOnly) {
         AnswerStyle style = parameters.style(body.request(), countOnly);
         SearchRequest.PointInTime pointInTime = body.request().pointInTime();
         return new RetriedSearch(this, parameters, body, search -> {
@@ -88,18 +93,39 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
         });
     }
 
-    CompletableFuture<Search> resolve(SearchParameters parameters, SearchBody body, Moment started) {
+    /** @param premises is given what was read on the way, by any thread */
+    CompletableFuture<Search> resolve(
+            SearchParameters parameters, SearchBody body, Moment started, Consumer<Premises> premises) {
+        return Cancellable.then(
+                resolver.covering(parameters.request().token()),
+                _ -> Cancellable.then(catalogLag(parameters), lag -> {
+                    premises.accept(new Premises(lag, Token.EMPTY));
+                    return fillIn(parameters, body, started, premises);
+                }));
+    }
+
+    /** Of the oldest catalog that the search can use, for its scripts and pipelines as for its names. */
+    private CompletableFuture<Freshness> catalogLag(SearchParameters parameters) {
+        Duration accepted = parameters.maxStaleness();
+        return accepted.toMillis() > Freshness.LIMIT_MILLIS
+                ? resolver.lookUp(_ -> resolver.lag(), accepted)
+                : CompletableFuture.completedFuture(() -> 0);
+    }
+
+    private CompletableFuture<Search> fillIn(
+            SearchParameters parameters, SearchBody body, Moment started, Consumer<Premises> premises) {
         if (body.usesStoredScripts()) {
             return resolver.lookUp(
                             catalog -> StoredScriptUses.inline(body, catalog.scripts()::require),
                             parameters.maxStaleness())
                     .thenCompose(filled -> {
                         parameters.request().memory().add(filled.memoryBytes());
-                        return resolve(parameters, filled, started);
+                        return fillIn(parameters, filled, started, premises);
                     });
         }
         if (!body.lookups().isEmpty())
-            return lookUpTerms(body, parameters.request()).thenCompose(filled -> resolve(parameters, filled, started));
+            return lookUpTerms(body, parameters, premises)
+                    .thenCompose(filled -> fillIn(parameters, filled, started, premises));
         CompletableFuture<?> learning = pipelines().learning(parameters.request(), body);
         return learning == null
                 ? inShards(parameters, body, started)
@@ -118,14 +144,15 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
     }
 
     /** One node fetches the values, so every shard filters by the same ones. */
-    private CompletableFuture<SearchBody> lookUpTerms(SearchBody body, RestRequest request) {
-        MemoryClaim memory = request.memory();
+    private CompletableFuture<SearchBody> lookUpTerms(
+            SearchBody body, SearchParameters parameters, Consumer<Premises> premises) {
+        MemoryClaim memory = parameters.request().memory();
         Map<TermsLookup, CompletableFuture<Optional<byte[]>>> documents = new HashMap<>();
         for (TermsLookup lookup : body.lookups())
             documents.computeIfAbsent(
                     lookup,
                     _ -> lookup.path().isEmpty()
-                            ? new LikedDocuments(this, request).sourceOf(lookup)
+                            ? new LikedDocuments(this, parameters, body.request(), premises).sourceOf(lookup)
                             : sources.get(lookup.index(), lookup.id(), lookup.routing(), memory));
         // A large source must not be parsed on an I/O thread.
         return CompletableFuture.allOf(documents.values().toArray(CompletableFuture<?>[]::new))
@@ -171,7 +198,7 @@ record Searches(SearchService service, IndexResolver resolver, Sources sources, 
                         "[" + (name.equals("index") ? "indices" : name) + "] cannot be used with point in time");
         }
         Token token = parameters.request().token();
-        if (token != null && !token.equals(Token.EMPTY))
+        if (token != null && !token.seqNos().isEmpty())
             throw SluiceException.invalid("a [token] cannot be presented to a point in time, only when it is opened");
 
         return service.fixedViews()

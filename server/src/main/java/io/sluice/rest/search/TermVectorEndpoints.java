@@ -79,24 +79,22 @@ record TermVectorEndpoints(Searches searches) {
                                 .put("field", ""));
         var search = new SearchBody(Json.toBytes(body));
         String index = indexOf(entry, request);
-        RestRequest asked = LikedDocuments.searchOf(
-                index, entry.path("routing").asText(request.param("routing")), search.bytes(), request);
+        SearchParameters asked = new SearchParameters(request)
+                .inner(index, entry.path("routing").asText(request.param("routing")), search.bytes());
         return Cancellable.then(
                 searches.resolver().single(index),
-                target -> Cancellable.map(
-                        searches.of(new SearchParameters(asked), search, false).answer(), answer -> {
-                            byte[] rendered = answer.render().body();
-                            request.memory().add(JsonSize.of(rendered).treeBytes());
-                            JsonNode found = Json.parse(rendered);
-                            return Json.object()
-                                    .put("_index", target.index().name())
-                                    .put("_version", 0)
-                                    .put("found", true)
-                                    .put("took", found.path("took").asLong())
-                                    .set(
-                                            TermVectors.NAME,
-                                            found.at("/suggest/only/0/options/0")
-                                                    .get(TermVectors.NAME));
-                        }));
+                target -> Cancellable.map(searches.of(asked, search, false).answer(), answer -> {
+                    byte[] rendered = answer.render().body();
+                    request.memory().add(JsonSize.of(rendered).treeBytes());
+                    JsonNode found = Json.parse(rendered);
+                    return Json.object()
+                            .put("_index", target.index().name())
+                            .put("_version", 0)
+                            .put("found", true)
+                            .put("took", found.path("took").asLong())
+                            .set(
+                                    TermVectors.NAME,
+                                    found.at("/suggest/only/0/options/0").get(TermVectors.NAME));
+                }));
     }
 }

@@ -86,12 +86,6 @@ final class UnfitIndices {
             SluiceException cause = causes.get(shard.index());
             if (cause != null) missing.add(new Gathered.Missing(shard, cause));
         }
-        return new Answer(
-                rest.search(),
-                rest.gathered().withMissing(missing),
-                rest.style(),
-                rest.schemas(),
-                rest.catalog(),
-                null);
+        return rest.withMissing(missing);
     }
 }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schemas those of the indices searched, which say how to show bucket keys
  * @param catalog how old the list of indices and aliases is that the search went by
+ * @param catalogVersion at least that of the list, which covers the token that was presented
  * @param scrollId null unless this is a page of a scroll
  */
 public record Answer(
@@ -37,6 +38,8 @@ public record Answer(
         AnswerStyle style,
         List<Schema> schemas,
         Freshness catalog,
+        long catalogVersion,
+        Premises premises,
         @Nullable String scrollId) {
     /** {@code staleness_millis} allows this long for the answer to leave. */
     private static final long LEAVING_MILLIS = 1_000;
@@ -52,7 +55,21 @@ public record Answer(
 
     /** The total is that of the scroll's first page. */
     public Answer asScrollPage(String id, long total) {
-        return new Answer(search, gathered.withTotal(total), style, schemas, catalog, id);
+        return new Answer(search, gathered.withTotal(total), style, schemas, catalog, catalogVersion, premises, id);
+    }
+
+    public Answer withMissing(List<Gathered.Missing> missing) {
+        return new Answer(
+                search, gathered.withMissing(missing), style, schemas, catalog, catalogVersion, premises, scrollId);
+    }
+
+    public Answer restingOn(Premises read) {
+        return new Answer(search, gathered, style, schemas, catalog, catalogVersion, read, scrollId);
+    }
+
+    /** For the search that this one was made for. */
+    public Premises asPremises() {
+        return new Premises(this::oldestMillis, seen());
     }
 
     public Rendered render() {
@@ -69,13 +86,18 @@ public record Answer(
     private long oldestMillis() {
         return gathered.sources().stream()
                 .mapToLong(Gathered.Source::ageMillis)
-                .max()
-                .orElse(0);
+                .reduce(premises.oldest().ageMillis(), Math::max);
     }
 
     private @Nullable SluiceException tooOld(long limitMillis) {
         SluiceException oldCopy = gathered.tooOld(limitMillis);
         if (oldCopy != null) return oldCopy;
+        if (style.staleness() && premises.oldest().ageMillis() > limitMillis)
+            return new SluiceException(
+                    503,
+                    "search_phase_execution_exception",
+                    "the catalog of indices, or a document that the query names, grew older than " + limitMillis
+                            + " ms while the answer was on its way");
         long ageMillis = catalog.ageMillis();
         if (ageMillis <= Math.max(CatalogService.MAX_AGE_MILLIS, search.task().maxAgeMillis())) return null;
         return new SluiceException(
@@ -109,7 +131,9 @@ public record Answer(
         if (style.checkpoints()) writeCheckpoints(json);
         if (style.staleness()) json.writeNumberField("staleness_millis", limitMillis);
         if (style.token() != null)
-            json.writeStringField("token", style.token().merge(seen()).toString());
+            json.writeStringField(
+                    "token",
+                    style.token().merge(seen()).coveredBy(catalogVersion).toString());
         json.writeEndObject();
         return out.finish();
     }
@@ -196,7 +220,9 @@ public record Answer(
 
     private Token seen() {
         return Token.of(gathered.sources().stream()
-                .collect(Collectors.toMap(
-                        source -> source.shard().id(), source -> source.served().maxSeqNo())));
+                        .collect(Collectors.toMap(
+                                source -> source.shard().id(),
+                                source -> source.served().maxSeqNo())))
+                .merge(premises.seen());
     }
 }

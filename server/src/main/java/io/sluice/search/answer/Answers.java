@@ -4,6 +4,7 @@ import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RecentCatalog;
 import io.sluice.error.SluiceException;
 import io.sluice.load.JobKind;
 import io.sluice.mapping.Schema;
@@ -14,9 +15,12 @@ import io.sluice.search.gather.Renewal;
 import io.sluice.search.gather.Search;
 import io.sluice.search.insight.RunningSearches;
 import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.message.Task;
 import io.sluice.search.serve.SearchThreads;
 import io.sluice.shard.Freshness;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -30,7 +34,10 @@ public final class Answers {
     /** Partial results come when no time is left, and most mappings are ready in less than this. */
     private static final long LEAST_WAIT_MILLIS = 250;
 
+    private static final int MOST_TRIES_AT_GROUPS = 5;
+
     private final Gatherer gatherer;
+    private final RecentCatalog recent;
     private final CatalogService catalog;
     private final Schemas schemas;
     private final SearchThreads threads;
@@ -39,6 +46,7 @@ public final class Answers {
     public Answers(Gatherer gatherer, CatalogService catalog, Schemas schemas, SearchThreads threads) {
         this.gatherer = gatherer;
         this.catalog = catalog;
+        this.recent = new RecentCatalog(catalog);
         this.schemas = schemas;
         this.threads = threads;
     }
@@ -55,14 +63,32 @@ public final class Answers {
 
     private CompletableFuture<Answer> run(Search search, AnswerStyle style) {
         boolean fixed = !search.shards().isEmpty() && search.shards().getFirst().pin() != null;
-        Freshness readAt = fixed ? () -> 0 : catalog.freshness();
+        if (!fixed) return run(search, style, catalog.freshness());
+        // No name was looked up, and the nodes that hold the views may have missed a change.
+        return Cancellable.then(
+                recent.lookUpAtAnyAge(known -> requireOpen(search, known)), _ -> run(search, style, () -> 0));
+    }
+
+    private static Search requireOpen(Search fixed, Catalog known) {
+        for (ShardRef shard : fixed.shards()) {
+            IndexMetadata index = known.byUuid(shard.index().uuid());
+            if (index == null)
+                throw Task.Lease.missing(
+                        Objects.requireNonNull(fixed.task().lease()).id());
+            SluiceException closed = index.closedRefusal();
+            if (closed != null) throw closed;
+        }
+        return fixed;
+    }
+
+    private CompletableFuture<Answer> run(Search search, AnswerStyle style, Freshness readAt) {
         Catalog resolvedBy = catalog.current();
-        CompletableFuture<Gathered> found =
-                Cancellable.then(gather(search, style), parts -> Renewal.of(search, parts, gatherer));
+        CompletableFuture<Gathered> found = Cancellable.then(
+                gather(search, style, MOST_TRIES_AT_GROUPS), parts -> Renewal.of(search, parts, gatherer));
         return Cancellable.then(Cancellable.then(found, parts -> withSchemasCompiled(search, parts)), gathered -> {
             Freshness catalogAge = renewed(readAt, resolvedBy, search);
-            Function<Gathered, Answer> made =
-                    shown -> new Answer(search, shown, style, schemasOf(shown), catalogAge, null);
+            Function<Gathered, Answer> made = shown -> new Answer(
+                    search, shown, style, schemasOf(shown), catalogAge, resolvedBy.version(), Premises.NONE, null);
             if (lacksAMappingOf(gathered))
                 return Cancellable.then(
                         after(catalog.refresh(), search, gathered),
@@ -78,7 +104,7 @@ public final class Answers {
         return threads.submit(JobKind.FOLLOW_UP, search.task().caller(), work, () -> {});
     }
 
-    private CompletableFuture<Gathered> gather(Search search, AnswerStyle style) {
+    private CompletableFuture<Gathered> gather(Search search, AnswerStyle style, int tries) {
         CompletableFuture<Gathered> found = gatherer.gather(search);
         if (search.task().body().request().groupHits().isEmpty()) return found;
         GroupExpansion expansion = new GroupExpansion(
@@ -86,7 +112,20 @@ public final class Answers {
                 gatherer,
                 style.totalAsInt(),
                 ref -> schemas.ofEach(List.of(indexOf(ref, catalog.current()))).getFirst());
-        return Cancellable.then(Cancellable.then(found, parts -> withSchemas(search, parts)), expansion::of);
+        return Cancellable.then(
+                Cancellable.then(found, parts -> withSchemas(search, parts)),
+                hits -> Cancellable.recover(expansion.of(hits), failure -> {
+                    if (search.task().lease() != null || !GroupExpansion.lostAView(failure))
+                        return CompletableFuture.failedFuture(failure);
+                    // No other copy can stand in for the one that found a hit, so the hits are found again.
+                    return tries > 1 && search.timeLeft().isPositive()
+                            ? gather(search, style, tries - 1)
+                            : CompletableFuture.failedFuture(new SluiceException(
+                                    503,
+                                    "search_phase_execution_exception",
+                                    "the copies that found the hits could not give their groups: "
+                                            + failure.getMessage()));
+                }));
     }
 
     private static IndexMetadata indexOf(IndexRef ref, Catalog known) {

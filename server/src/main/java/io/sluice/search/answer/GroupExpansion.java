@@ -2,6 +2,7 @@ package io.sluice.search.answer;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.capacity.Cancellable;
+import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.RawJson;
 import io.sluice.mapping.Schema;
@@ -27,7 +28,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Gives collapsed hits their {@code inner_hits}. A group may lie in any shards, so each is a search of its own, as in OpenSearch. */
+/**
+ * Gives collapsed hits their {@code inner_hits}. A group may lie in any shards, so each is a search of its own, as in OpenSearch.
+ * All read the very views that found the hits, which their nodes hold as for a fetch.
+ */
 final class GroupExpansion {
     private static final int HITS_AT_ONCE = 8;
 
@@ -50,13 +54,8 @@ final class GroupExpansion {
         // Those that a partial answer lacks are not asked again.
         List<ShardRef> shards = new ArrayList<>();
         for (Gathered.Source source : found.sources()) {
-            ShardRef shard = source.shard();
-            shards.add(new ShardRef(
-                    shard.index(),
-                    shard.number(),
-                    shards.size(),
-                    Math.max(shard.minSeqNo(), source.served().maxSeqNo()),
-                    shard.pin()));
+            ShardRef shard = source.pinned();
+            shards.add(new ShardRef(shard.index(), shard.number(), shards.size(), shard.minSeqNo(), shard.pin()));
         }
         CompletableFuture<List<Hit>> page = CompletableFuture.completedFuture(new ArrayList<>());
         for (int from = 0; from < found.page().size(); from += HITS_AT_ONCE) {
@@ -70,6 +69,12 @@ final class GroupExpansion {
                             }));
         }
         return Cancellable.map(page, found::withPage);
+    }
+
+    /** Whether a view has been let go, or its node does not answer. */
+    static boolean lostAView(Throwable failure) {
+        return failure instanceof SluiceException known
+                && (known.status() == 503 || known.type().equals(Task.Lease.MISSING));
     }
 
     private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> parts) {

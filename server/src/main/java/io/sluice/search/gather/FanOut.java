@@ -126,9 +126,8 @@ final class FanOut {
         if (understudy != null) PracticeCall.send(peers, understudy, query, deadlineNanos);
     }
 
-    void onAnswered(Part.Answered part, NodeQuery.Share share) {
-        boolean fetchesLater = share == NodeQuery.Share.FETCH_BEST || share == NodeQuery.Share.FETCH_LATER;
-        if (fetchesLater && search.task().lease() == null) holds.keep(part, peers.now());
+    void onAnswered(Part.Answered part, NodeQuery query) {
+        if (query.holdsViews()) holds.keep(part, peers.now());
     }
 
     void onWaiting(long nowNanos) {

@@ -138,7 +138,7 @@ final class NodeCall implements Peers.Listener {
             usable = false;
         }
         Part.Answered part = new Part.Answered(peer, answer, sent);
-        if (usable) fanOut.onAnswered(part, query.share());
+        if (usable) fanOut.onAnswered(part, query);
         List<Part> own = usable ? List.of(part) : List.of();
         if (refusals.isEmpty()) {
             result.complete(own);

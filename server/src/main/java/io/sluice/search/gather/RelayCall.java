@@ -46,7 +46,7 @@ final class RelayCall implements Peers.Listener {
         reply.thenApply(this::read).whenComplete((answered, failure) -> {
             if (failure == null) round.pace().answered(peers.now() - sentNanos);
             if (result.isDone() || settled.getAndSet(true)) return;
-            if (failure == null) answered.forEach(part -> fanOut.onAnswered(part, query.share()));
+            if (failure == null) answered.forEach(part -> fanOut.onAnswered(part, query));
             if (failure == null) askForRest(answered);
             else if (peers.now() - round.deadlineNanos() >= 0) timeOut();
             else broke(Failures.unwrap(failure));

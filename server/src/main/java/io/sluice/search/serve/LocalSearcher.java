@@ -175,7 +175,7 @@ public final class LocalSearcher implements ShardSearcher {
         // A hit shows its score, and a candidate has none before all shards have answered.
         if (share != Share.WHOLE && task.body().request().fusing() != null) share = Share.FETCH_LATER;
         CompletableFuture<Findings> found = find(task, taken, share, query.countLimit());
-        if (task.lease() == null && (share == Share.FETCH_BEST || share == Share.FETCH_LATER))
+        if (query.holdsViews() || (task.lease() == null && share == Share.FETCH_LATER))
             found = taken.holdForFetch(found, held);
         return Cancellable.map(found, findings -> {
             // Read before the ages, so that a pause between the two can only make a proof look older.
@@ -187,7 +187,7 @@ public final class LocalSearcher implements ShardSearcher {
     /** Adds the shard's view to the list, or says why the copy will not serve. */
     private @Nullable Refusal take(Task task, ShardRef shard, TakenViews taken) {
         if (shard.pin() != null) {
-            // A scroll or point in time looks up no name, so nothing else has asked.
+            // The gatherer may not have heard of the close yet.
             IndexMetadata index = catalog.current().byUuid(shard.index().uuid());
             SluiceException closed = task.lease() == null || index == null ? null : index.closedRefusal();
             if (closed != null) throw closed;

@@ -146,7 +146,9 @@ public final class WriteRouter implements AutoCloseable {
             for (Outcome outcome : outcomes) {
                 if (outcome.isRefusal() && !isMisdirected(outcome)) rejected.increment();
             }
-            return new Results(Arrays.asList(outcomes), new Token(seqNos));
+            return new Results(
+                    Arrays.asList(outcomes),
+                    new Token(seqNos, services.catalog().current().version()));
         });
     }
 

@@ -1,0 +1,110 @@
+package io.sluice.catalog;
+
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.shard.Freshness;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a request may go by this node's cached catalog, and reads the latest one when it may not. Any thread may call it. */
+public final class RecentCatalog {
+    private static final long REFRESH_TIMEOUT_MILLIS = 5_000;
+
+    private final CatalogService catalogs;
+    private final boolean readsOnce;
+    private @Nullable CompletableFuture<Catalog> onlyRead;
+
+    public RecentCatalog(CatalogService catalogs) {
+        this(catalogs, false);
+    }
+
+    private RecentCatalog(CatalogService catalogs, boolean readsOnce) {
+        this.catalogs = catalogs;
+        this.readsOnce = readsOnce;
+    }
+
+    /** One whose look-ups all share one read. */
+    public RecentCatalog readingOnce() {
+        return new RecentCatalog(catalogs, true);
+    }
+
+    /** For how long the cached catalog may have lacked a change that was acknowledged. Call it before using that catalog. */
+    public Freshness lag() {
+        Freshness lastRead = catalogs.freshness();
+        return needsNoRead() ? () -> 0 : lastRead;
+    }
+
+    /** Asks the cached catalog if it is recent, and else, or if the answer is a 404, the latest one. */
+    public <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, Duration maxStaleness) {
+        long acceptedAgeMillis = maxStaleness.toMillis() > Freshness.LIMIT_MILLIS ? maxStaleness.toMillis() : 0;
+        long maxAgeMillis = Math.max(CatalogService.MAX_AGE_MILLIS, acceptedAgeMillis);
+        if (catalogs.freshness().ageMillis() > maxAgeMillis && catalogs.unansweredMillis() >= REFRESH_TIMEOUT_MILLIS)
+            return CompletableFuture.failedFuture(unreadable("it does not answer"));
+        return ask(question, isRecent(acceptedAgeMillis));
+    }
+
+    /** For a scroll or point in time. It outlasts an outage of the store for as long as this node would hear of a change. */
+    public <T> CompletableFuture<T> lookUpAtAnyAge(Function<Catalog, T> question) {
+        return catalogs.hearsOfChanges() ? ask(question, true) : lookUp(question, Duration.ZERO);
+    }
+
+    private <T> CompletableFuture<T> ask(Function<Catalog, T> question, boolean cachedWillDo) {
+        if (cachedWillDo) {
+            try {
+                return CompletableFuture.completedFuture(question.apply(catalogs.current()));
+            } catch (SluiceException e) {
+                if (e.status() != 404) return CompletableFuture.failedFuture(e);
+            }
+        }
+        return latest().thenApply(question);
+    }
+
+    /** Whether the cached catalog is good for any request. */
+    public boolean needsNoRead() {
+        return isRecent(0);
+    }
+
+    private boolean isRecent(long acceptedAgeMillis) {
+        boolean told = catalogs.hearsOfChanges();
+        long leaseMillis = Math.max(catalogs.leaseMillis(), acceptedAgeMillis);
+        long ageMillis = catalogs.freshness().ageMillis();
+        return told ? ageMillis <= Math.max(CatalogService.MAX_AGE_MILLIS, acceptedAgeMillis) : ageMillis < leaseMillis;
+    }
+
+    /** The catalog that this node has, however old. */
+    public Catalog cached() {
+        return catalogs.current();
+    }
+
+    /** The catalog as it is now, or a 503. */
+    public CompletableFuture<Catalog> latest() {
+        return readsOnce ? onlyRead() : read();
+    }
+
+    private synchronized CompletableFuture<Catalog> onlyRead() {
+        if (onlyRead == null) onlyRead = read();
+        return onlyRead;
+    }
+
+    private CompletableFuture<Catalog> read() {
+        // The read is shared, so the timeout goes on a copy.
+        return catalogs.refresh()
+                .copy()
+                .orTimeout(REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> {
+                    Throwable cause = Failures.unwrap(failure);
+                    throw unreadable(cause instanceof TimeoutException ? "it does not answer" : cause.getMessage());
+                });
+    }
+
+    private static SluiceException unreadable(@Nullable String why) {
+        return new SluiceException(
+                503,
+                "cluster_block_exception",
+                "this node cannot read the catalog of indices from the blob store, and nothing was done: " + why);
+    }
+}
