@@ -44,7 +44,7 @@ final class ArchitectureTest {
             entry("probe", "blob cluster format runtime transport"),
             entry("snapshot", "blob catalog cluster format history runtime shard transport"),
             entry("replication", "blob cluster format history runtime shard snapshot transport"),
-            entry("job", "blob cluster format runtime transport"),
+            entry("job", "blob catalog cluster format runtime transport"),
             entry("vector", ""),
             entry("index", "shard vector"),
             entry("mapping", "catalog index vector"),

@@ -3,6 +3,7 @@ package io.sluice.catalog;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
+import java.util.Objects;
 
 /**
  * An index that is being built from another. While the catalog lists it, the source's primaries keep their delete markers, and the target
@@ -48,6 +49,22 @@ public record Rebuild(
     public static Catalog released(Catalog catalog, long job) {
         Rebuild rebuild = catalog.rebuild(job);
         return rebuild != null && rebuild.stage == Stage.HOLDING ? catalog.with(rebuild.at(Stage.BUILDING)) : catalog;
+    }
+
+    /** Ends that job's rebuild, unless it has switched. The target goes too, or is closed if somebody has pointed an alias at it. */
+    public static Catalog cancelled(Catalog catalog, long job) {
+        Rebuild rebuild = catalog.rebuild(job);
+        if (rebuild == null || !rebuild.isUnderWay()) return catalog;
+        IndexMetadata target = Objects.requireNonNull(catalog.byUuid(rebuild.target));
+        return target.aliases().isEmpty()
+                ? catalog.without(target)
+                : rebuild.closeTarget(catalog).without(rebuild);
+    }
+
+    /** For a target that stays though it will get no more copies. Searches would take a part for the whole. */
+    public Catalog closeTarget(Catalog catalog) {
+        IndexMetadata index = catalog.byUuid(target);
+        return index != null && index.closedRefusal() == null ? catalog.with(index.withClosed(true)) : catalog;
     }
 
     public static SluiceException takesNoWrites(IndexMetadata target) {

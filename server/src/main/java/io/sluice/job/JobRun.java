@@ -1,6 +1,8 @@
 package io.sluice.job;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.catalog.CatalogService;
+import io.sluice.error.SluiceException;
 import io.sluice.format.Stored;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
@@ -25,11 +27,15 @@ public final class JobRun {
     /** For how long a runner goes on after it last saw its name in the record. */
     private static final long LEASE_MILLIS = 60_000;
 
+    /** For how long a look may hold up the node's changes to the catalog. */
+    private static final long HURRIED_LOOK_MILLIS = 5_000;
+
     static final long WAKE_MILLIS = 50;
 
     private final JobStore store;
     private final JobRecord.Runner self;
     private final boolean resumed;
+    private final JobFence fence;
     private final ReentrantLock writing = new ReentrantLock();
     private final Set<String> storedParts = ConcurrentHashMap.newKeySet();
     private volatile Stored<JobRecord> known;
@@ -39,13 +45,18 @@ public final class JobRun {
     private volatile boolean over;
 
     /** The record was written after that moment. */
-    JobRun(JobStore store, Stored<JobRecord> record, Moment before) {
+    JobRun(JobStore store, CatalogService catalogs, Stored<JobRecord> record, Moment before) {
         this.self = record.value().runner();
         this.resumed = record.value().revision() > 0;
         this.known = record;
         this.progress = record.value().progress();
         this.confirmed = before;
         this.store = store.onlyWhile(() -> !over);
+        this.fence = new JobFence(catalogs, this, resumed);
+    }
+
+    public JobFence fence() {
+        return fence;
     }
 
     public long id() {
@@ -94,6 +105,22 @@ public final class JobRun {
     public void requireLease() {
         while (!over && confirmed.ageMillis() > LEASE_MILLIS) look();
         if (!store.wanted().getAsBoolean()) throw new CancellationException("the job is no longer this node's");
+    }
+
+    /** Throws a 503 unless the bucket says, in time, that the job is still this runner's. */
+    void requireStillRunner() {
+        Moment began = Moment.now(Clock.SYSTEM);
+        try {
+            if (store.onlyWhile(() -> began.ageMillis() < HURRIED_LOOK_MILLIS)
+                    .record(id())
+                    .filter(job ->
+                            job.value().runner().equals(self) && job.value().ending() == null)
+                    .isPresent()) return;
+        } catch (CancellationException _) {
+            // Its next try waits for the store.
+        }
+        throw new SluiceException(
+                503, "blob_store_exception", "the blob store did not confirm that the job is still this node's");
     }
 
     /** Waits while the test holds, unless the job is cancelled. */

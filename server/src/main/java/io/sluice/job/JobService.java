@@ -5,6 +5,8 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.Bucket;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.CreatedIndices;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.error.Failures;
@@ -63,6 +65,7 @@ public final class JobService implements AutoCloseable {
     private final JobStore store;
     private final Transport transport;
     private final ClusterView cluster;
+    private final CatalogService catalogs;
     private final Map<String, JobKind> kinds = new ConcurrentHashMap<>();
 
     /** A job is here before the bucket names this node, and has its run once it does. */
@@ -81,7 +84,8 @@ public final class JobService implements AutoCloseable {
     /** Asking for the ending waits for it, whichever node then has the job. */
     public record Started(JobRecord.Label label, Supplier<JobRecord.Ending> ending) {}
 
-    public JobService(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster) {
+    public JobService(Fibers fibers, Bucket bucket, Transport transport, ClusterView cluster, CatalogService catalogs) {
+        this.catalogs = catalogs;
         this.store = new JobStore(fibers, bucket, () -> !closed);
         this.transport = transport;
         this.cluster = cluster;
@@ -192,7 +196,7 @@ public final class JobService implements AutoCloseable {
 
     private CompletableFuture<Optional<JobRecord.Ending>> launch(
             JobRecord.Runner runner, Stored<JobRecord> stored, Moment before, byte[] order, JobKind kind) {
-        JobRun run = new JobRun(store, stored, before);
+        JobRun run = new JobRun(store, catalogs, stored, before);
         CompletableFuture<Optional<JobRecord.Ending>> ended = new CompletableFuture<>();
         awaited.put(run, ended);
         running.put(run.id(), Optional.of(run));
@@ -297,6 +301,7 @@ public final class JobService implements AutoCloseable {
             try {
                 if (resumeOrphans()) due.set(true);
                 else sweepParts();
+                clearCatalog();
                 if (looked.millis() - sweptAt < SWEEP.toMillis()) continue;
                 sweptAt = looked.millis();
                 sweepParts();
@@ -384,6 +389,19 @@ public final class JobService implements AutoCloseable {
             running.remove(id);
             throw e;
         }
+    }
+
+    /** Takes out of the catalog what it has of jobs that have ended, however they did. */
+    void clearCatalog() {
+        List<Long> ids = new ArrayList<>(CreatedIndices.jobsIn(catalogs.current()));
+        ids.removeAll(running.keySet());
+        if (!ids.isEmpty()) ids.removeAll(within(READ_PATIENCE).withOrders());
+        each(ids, (patient, id) -> {
+            boolean isOver = patient.record(id)
+                    .map(job -> job.value().ending() != null)
+                    .orElseGet(() -> patient.order(id).isEmpty());
+            if (isOver) Failures.await(catalogs.update(catalog -> CreatedIndices.forget(catalog, id)));
+        });
     }
 
     /** Deletes parts that a replaced runner stored late or that a listing had missed. */

@@ -231,7 +231,7 @@ final class Node {
         Snapshots snapshots = new Snapshots(fibers, bucket, catalog, transport, cluster);
         staleness = new StalenessSetting(fibers, transport, cluster, disk.loadStaleness(), disk::saveStaleness);
         fibers.start(staleness::run);
-        jobs = new JobService(fibers, bucket, transport, cluster);
+        jobs = new JobService(fibers, bucket, transport, cluster, catalog);
         primaries.feedWith(new Feeds(new Feeds.Means(catalog, writes, Scheduler.system(), ledger.requests())));
         admin = new AdminEndpoints(
                 catalog,
@@ -346,7 +346,14 @@ final class Node {
                         admin.routes(),
                         documents.routes(),
                         new ByQueryEndpoints(
-                                        new JobMeans(writes, resolver, admin.indexCreator(), schemas, memory), jobs)
+                                        new JobMeans(
+                                                writes,
+                                                resolver,
+                                                admin.indexCreator(),
+                                                admin.indexCreator()::behind,
+                                                schemas,
+                                                memory),
+                                        jobs)
                                 .routes(),
                         new SearchEndpoints(searches, resolver, documents::source, staleness::limit).routes())
                 .flatMap(List::stream)

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.Rebuild;
 import io.sluice.cluster.FakeView;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
@@ -17,6 +20,7 @@ import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
 import io.sluice.sim.InstantStore;
 import io.sluice.transport.Transport;
+import io.sluice.write.FakeCatalog;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +28,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +37,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Two nodes that share a bucket, and cannot reach each other. */
 class JobServiceTest {
     private final InstantStore store = new InstantStore();
+    private final FakeCatalog catalog = new FakeCatalog(1, "{}");
     private final JobService first = node("first", store);
     private final JobService second = node("second", store);
 
@@ -45,10 +51,10 @@ class JobServiceTest {
         public void register(Transport.Action action, Transport.Handler handler) {}
     }
 
-    private static JobService node(String name, BlobStore store) {
+    private JobService node(String name, BlobStore store) {
         Fibers fibers = new ThreadFibers();
         return new JobService(
-                fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), new CutOff(), new FakeView(name));
+                fibers, new Bucket(fibers, _ -> store, Bucket.PART_BYTES), new CutOff(), new FakeView(name), catalog);
     }
 
     private static JobService.Started start(JobService node, JobKind kind) {
@@ -189,6 +195,69 @@ class JobServiceTest {
             if (ending != null) return ending.result();
         }
         throw new AssertionError("the job does not end");
+    }
+
+    private UnaryOperator<Catalog> adding(String uuid) {
+        return old -> old.with(catalog.index().copy("made", uuid, 0));
+    }
+
+    @Test
+    void aSuccessorDoesNotCreateAgainWhatAClientHasDeleted() {
+        CompletableFuture<Long> created = new CompletableFuture<>();
+        start(first, (_, run) -> {
+            catalog.update(run.fence().around(adding("u2"))).join();
+            created.complete(run.id());
+            throw new CancellationException();
+        });
+        long id = created.join();
+        catalog.update(old -> old.without(old.byUuid("u2"))).join();
+        second.clearCatalog();
+        second.register(
+                "count",
+                (_, run) -> catalog.update(run.fence().around(adding("u3")))
+                        .handle((_, failure) -> Json.object().put("failure", String.valueOf(failure)))
+                        .join());
+
+        assertThat(resultOf(id).path("failure").asText()).contains("no such index [made]");
+        second.resumeOrphans();
+        for (int round = 0; round < 3_000 && !catalog.current().rebuilds().isEmpty(); round++, JobRun.sleep(10))
+            second.clearCatalog();
+        assertThat(catalog.current().rebuilds()).isEmpty();
+        assertThat(catalog.current().indices()).containsOnlyKeys("items");
+    }
+
+    @Test
+    void aReplacedRunnerChangesNoCatalogAndItsSuccessorShutsOutWhatItHasSent() {
+        CompletableFuture<UnaryOperator<Catalog>> change = new CompletableFuture<>();
+        CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
+        JobService.Started job = start(first, (_, run) -> {
+            change.complete(run.fence().around(adding("u2")));
+            return paused.join();
+        });
+        change.join();
+        AtomicInteger updates = new AtomicInteger();
+        catalog.telling = () -> new CatalogService.Change(updates.incrementAndGet() > 0);
+        second.register(
+                "count",
+                (_, run) -> Json.object().put("version", run.fence().settle().version()));
+        resultOf(job.label().id());
+
+        assertThat(updates).hasValue(1);
+        assertThatThrownBy(() -> catalog.update(change.join()).join()).hasMessageContaining("still this node's");
+        paused.complete(Json.object());
+    }
+
+    @Test
+    void aRebuildWhoseJobIsGivenUpIsCancelled() {
+        long id = orphan();
+        catalog.update(old -> adding("u2").apply(old).with(Rebuild.begun(id, "u1", "u2", "{}")))
+                .join();
+        damage("jobs/records/" + id);
+        resultOf(id);
+        second.resumeOrphans();
+        second.clearCatalog();
+        assertThat(catalog.current().rebuilds()).isEmpty();
+        assertThat(catalog.current().indices()).containsOnlyKeys("items");
     }
 
     @Test

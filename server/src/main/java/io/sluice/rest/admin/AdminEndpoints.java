@@ -8,7 +8,6 @@ import io.sluice.job.JobService;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.TrafficTotals;
-import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.cat.CatEndpoints;
@@ -119,7 +118,7 @@ public final class AdminEndpoints {
         health.stop();
     }
 
-    public IndexCreator indexCreator() {
+    public IndexLifecycle indexCreator() {
         return lifecycle;
     }
 }

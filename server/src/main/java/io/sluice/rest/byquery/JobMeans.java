@@ -5,6 +5,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
+import io.sluice.job.JobFence;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.rest.IndexCreator;
@@ -18,14 +19,29 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a job has from its node. */
 public record JobMeans(
-        WriteRouter router, IndexResolver resolver, IndexCreator creator, Schemas schemas, MemoryBudget memory) {
+        WriteRouter router,
+        IndexResolver resolver,
+        IndexCreator creator,
+        Function<JobFence, IndexCreator> fencedCreators,
+        Schemas schemas,
+        MemoryBudget memory) {
     /** For a job that must end with its request. */
     JobMeans until(Deadline deadline) {
-        return new JobMeans(router, resolver, (name, _) -> creator.createForWrite(name, deadline), schemas, memory);
+        return with((name, _) -> creator.createForWrite(name, deadline));
+    }
+
+    /** For a job that another node may take over. */
+    JobMeans behind(JobFence fence) {
+        return with(fencedCreators.apply(fence));
+    }
+
+    private JobMeans with(IndexCreator other) {
+        return new JobMeans(router, resolver, other, fencedCreators, schemas, memory);
     }
 
     /** Null if it has been deleted. */

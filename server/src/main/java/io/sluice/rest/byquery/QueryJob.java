@@ -75,7 +75,7 @@ final class QueryJob {
         progress = JobProgress.decode(run.state());
         if (run.isResumed() && JobProgress.hasRoomForLosses())
             progress.losses.watchFrom(progress.done, () -> run.save(snapshot()));
-        treatment = Treatment.of(means, order, sources, progress);
+        treatment = Treatment.of(means.behind(run.fence()), order, sources, progress);
         writes = new TalliedWrites(means, run, order.proceeds());
         // What a copy takes is known only once some have been read.
         long bytesEach = Operation.OVERHEAD_BYTES
@@ -110,6 +110,7 @@ final class QueryJob {
             run.save(snapshot());
         }
         progress.shards.putAll(writes.close(progress.shards.keySet()));
+        if (order.copy() != null) run.fence().settle();
         try {
             while (attempt(() -> means.conclude(order, progress)).isEmpty()) run.requireLease();
         } catch (SluiceException e) {

@@ -146,7 +146,7 @@ public record AliasChanges(List<Action> actions, boolean ofNewIndex) {
         for (Action action : actions) {
             if (action instanceof RemoveIndex) {
                 for (IndexMetadata index : action.indices().concreteIndices(catalog))
-                    catalog = catalog.without(CatalogEditor.changeable(index));
+                    catalog = RebuildOrder.beforeDeleting(index, catalog).without(CatalogEditor.changeable(index));
             }
         }
         AliasDraft draft = new AliasDraft(catalog);

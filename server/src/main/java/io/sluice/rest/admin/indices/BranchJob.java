@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
@@ -74,14 +75,12 @@ record BranchJob(
         long pauseMillis = LOOK.toMillis();
         for (int damaged = 0; ; ) {
             try {
-                IndexMetadata target = created(run);
+                IndexMetadata target = created(order, run);
                 boolean over = target != null || run.wishes().cancelled();
                 if (target != null) awaitCopies(target, run, response);
                 if (over) break;
                 create(order, run, response);
             } catch (SluiceException e) {
-                // An earlier runner that was only paused may have got there first.
-                if (e.type().equals(Names.ALREADY_EXISTS) && created(run) != null) continue;
                 boolean passing = e.status() == 503
                         || e.status() == 429
                         || (e.status() == 500 && ++damaged < TRIES_BEFORE_DAMAGE);
@@ -101,11 +100,15 @@ record BranchJob(
         run.pauseWhile(() -> start.ageMillis() < millis);
     }
 
-    private @Nullable IndexMetadata created(JobRun run) {
+    /** Null if no try has made it, and none can any more. It throws if it was made and has been deleted. */
+    private static @Nullable IndexMetadata created(BranchOrder order, JobRun run) {
         run.requireLease();
         List<String> tries = tries(run);
         if (tries.isEmpty()) return null;
-        Catalog latest = await(resolver.latest());
+        Catalog latest = run.fence().settle();
+        String made = CreatedIndices.uuidOf(latest, run.id(), order.target());
+        if (made != null && latest.byUuid(made) == null) throw SluiceException.indexNotFound(order.target());
+        // A runner of release 0.4.0 leaves no note.
         return tries.stream()
                 .map(latest::byUuid)
                 .filter(Objects::nonNull)
@@ -129,7 +132,7 @@ record BranchJob(
         run.save(new JobRecord.Progress(state, status("preparing", 0, order.shards()), 0));
         var offshoot = new Branches.Offshoot(order.target(), uuid, copy -> {
             IndexMetadata index = order.shape(copy);
-            return catalog -> lifecycle.add(catalog, index, order.aliases());
+            return run.fence().around(catalog -> lifecycle.add(catalog, index, order.aliases()));
         });
         if (order.instantMillis() == null) {
             var _ = await(branches.cloneOf(source, offshoot));

@@ -9,6 +9,7 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Uuids;
+import io.sluice.job.JobFence;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.rest.Errors;
@@ -32,6 +33,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Creates indices, on request or on a first write, and waits until they can be used. */
 public final class IndexLifecycle implements IndexCreator {
@@ -67,7 +69,7 @@ public final class IndexLifecycle implements IndexCreator {
      */
     CompletableFuture<Outcome> create(
             String name, ObjectNode body, String activeCopies, ChangeTerms terms, Duration timeout) {
-        return create(name, body, activeCopies, terms, timeout, _ -> {});
+        return create(name, body, activeCopies, terms, timeout, _ -> {}, UnaryOperator.identity());
     }
 
     /** @param check throws if the index, as the templates make it, is not to be created */
@@ -77,12 +79,13 @@ public final class IndexLifecycle implements IndexCreator {
             String activeCopies,
             ChangeTerms terms,
             Duration timeout,
-            Consumer<IndexMetadata> check) {
+            Consumer<IndexMetadata> check,
+            UnaryOperator<UnaryOperator<Catalog>> fence) {
         Bodies.object(body, "create index", "settings", "mappings", "aliases");
         Blueprint request = Blueprint.read(body);
         AtomicReference<Draft> draft = new AtomicReference<>(
                 draft(name, request, activeCopies, resolver.cached().templates()));
-        Narrowing adding = new Narrowing(catalog -> {
+        Narrowing adding = new Narrowing(fence.apply(catalog -> {
             Draft used = Objects.requireNonNull(draft.get());
             // The templates that count are those of the catalog that the index enters.
             if (!catalog.templates().equals(used.templates()))
@@ -90,7 +93,7 @@ public final class IndexLifecycle implements IndexCreator {
             draft.set(used);
             check.accept(used.index());
             return add(catalog, used.index(), used.aliases());
-        });
+        }));
         return editor.store(adding, terms).thenCompose(stored -> {
             int needed = Objects.requireNonNull(draft.get()).neededCopies();
             Predicate<ClusterHealth> enough =
@@ -130,8 +133,17 @@ public final class IndexLifecycle implements IndexCreator {
 
     @Override
     public CompletableFuture<IndexTarget> createForWrite(String name, Deadline deadline) {
-        return createOnce(name, deadline)
-                .handle((_, refusal) -> refusal)
+        return targetAfter(createOnce(name, deadline), name, deadline);
+    }
+
+    /** For a job's runner, which shares no creation with other writes. */
+    public IndexCreator behind(JobFence fence) {
+        return (name, deadline) -> targetAfter(createWritable(name, deadline, fence::around), name, deadline);
+    }
+
+    private CompletableFuture<IndexTarget> targetAfter(
+            CompletableFuture<Outcome> creation, String name, Deadline deadline) {
+        return creation.handle((_, refusal) -> refusal)
                 .thenCompose(refusal ->
                         // Another node may have won the race with an index or an alias, and either will do.
                         resolver.forWrite(name)
@@ -165,8 +177,8 @@ public final class IndexLifecycle implements IndexCreator {
             return CompletableFuture.failedFuture(
                     SluiceException.rejected("this node is already creating " + MAX_AUTO_CREATIONS + " indices"));
         }
-        Creation creation =
-                autoCreations.computeIfAbsent(name, _ -> new Creation(createWritable(name, deadline), deadline));
+        Creation creation = autoCreations.computeIfAbsent(
+                name, _ -> new Creation(createWritable(name, deadline, UnaryOperator.identity()), deadline));
         return creation.outcome()
                 .whenComplete((_, _) -> autoCreations.remove(name, creation))
                 .exceptionallyCompose(failure -> creation.deadline().hasPassed() && !deadline.hasPassed()
@@ -174,14 +186,16 @@ public final class IndexLifecycle implements IndexCreator {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Outcome> createWritable(String name, Deadline deadline) {
+    private CompletableFuture<Outcome> createWritable(
+            String name, Deadline deadline, UnaryOperator<UnaryOperator<Catalog>> fence) {
         return create(
                 name,
                 Json.object(),
                 "1",
                 ChangeTerms.onTheWay(deadline),
                 CatalogEditor.DEFAULT_TIMEOUT,
-                index -> new IndexTarget(index, List.of()).requireWritable());
+                index -> new IndexTarget(index, List.of()).requireWritable(),
+                fence);
     }
 
     static ObjectNode untyped(ObjectNode mappings) {

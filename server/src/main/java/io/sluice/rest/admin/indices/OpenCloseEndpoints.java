@@ -50,6 +50,7 @@ public final class OpenCloseEndpoints {
             needed.clear();
             return CatalogEditor.changeEach(catalog, expression.indices(catalog), index -> {
                 needed.put(index.name(), IndexLifecycle.neededCopies(activeCopies, index));
+                if (!close && index.closed()) RebuildOrder.requireMayOpen(index, catalog);
                 return index.closed() == close
                         ? index
                         : CatalogEditor.changeable(index).withClosed(close);

@@ -5,6 +5,7 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
@@ -144,26 +145,17 @@ public record RebuildOrder(
         return AliasChanges.forNewIndex(target.name(), aliases).apply(next);
     }
 
-    /**
-     * Closes the target of a source that is about to go, or searches would take a part for the whole. It may be all that is left, so it
-     * is not deleted, and one that somebody has pointed an alias at is in use.
-     */
+    /** Closes the target of a source that is about to go. It may be all that is left, so it is not deleted. */
     static Catalog beforeDeleting(IndexMetadata source, Catalog catalog) {
         Rebuild rebuild = catalog.rebuildFrom(source.uuid());
-        IndexMetadata target = rebuild == null ? null : catalog.byUuid(rebuild.target());
-        return target != null
-                        && target.closedRefusal() == null
-                        && target.aliases().isEmpty()
-                ? catalog.with(target.withClosed(true))
-                : catalog;
+        return rebuild == null ? catalog : rebuild.closeTarget(catalog);
     }
 
-    /** Ends the rebuild, unless it has switched. The target goes too, unless somebody has pointed an alias at it. */
-    public static Catalog cancel(Catalog catalog, long job) {
-        Parties parties = Parties.of(catalog, job);
-        if (parties == null) return catalog;
-        return parties.target().aliases().isEmpty()
-                ? catalog.without(parties.target())
-                : catalog.without(parties.rebuild());
+    /** Throws a 400 for the target of a split or shrink that is under way. */
+    static void requireMayOpen(IndexMetadata index, Catalog catalog) {
+        Rebuild rebuild = catalog.rebuildInto(index.uuid());
+        if (rebuild != null && !CreatedIndices.wasCreatedOpen(catalog, rebuild.job(), index.name()))
+            throw SluiceException.illegalArgument(
+                    "index [" + index.name() + "] is still being filled, and opens by itself once it is whole");
     }
 }

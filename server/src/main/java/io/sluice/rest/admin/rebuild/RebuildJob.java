@@ -2,6 +2,7 @@ package io.sluice.rest.admin.rebuild;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.cluster.NodeStatus;
@@ -115,7 +116,7 @@ final class RebuildJob {
     }
 
     private void edit(UnaryOperator<Catalog> change) {
-        Failures.await(means.catalog().update(change));
+        Failures.await(means.catalog().update(run.fence().around(change)));
     }
 
     private void begin() {
@@ -123,7 +124,8 @@ final class RebuildJob {
             Failures.await(means.catalog().refresh());
             return;
         }
-        edit(catalog -> order.begin(catalog, run.id(), lifecycle));
+        if (CreatedIndices.uuidOf(run.fence().settle(), run.id(), order.target()) == null)
+            edit(catalog -> order.begin(catalog, run.id(), lifecycle));
         IndexMetadata source = means.catalog().current().byUuid(order.sourceUuid());
         progress =
                 new RebuildProgress(Collections.nCopies(source == null ? 1 : source.shards(), FeedState.START), false);
@@ -134,7 +136,7 @@ final class RebuildJob {
         Parties parties = parties();
         if (parties == null) return;
         if (run.wishes().cancelled() || givenUp != null) {
-            edit(catalog -> RebuildOrder.cancel(catalog, run.id()));
+            edit(catalog -> Rebuild.cancelled(catalog, run.id()));
             if (means.catalog().current().byUuid(order.targetUuid()) == null)
                 Failures.await(means.catalog().retire(parties.target().shardIds()));
             return;

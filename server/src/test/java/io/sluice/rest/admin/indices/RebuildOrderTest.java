@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.json.Json;
@@ -85,6 +86,23 @@ final class RebuildOrderTest {
                     .isEqualTo(IndexSettings.of(catalog.byUuid("u1")).filter(name -> !asked.contains(name)));
             assertThat(catalog.byUuid("u2").refreshMillis()).isEqualTo(30_000);
         }
+    }
+
+    @Test
+    void aTargetThatStaysUnfinishedIsClosedEvenIfItHasAnAlias() {
+        Catalog catalog = rebuilding("{}").with(target("{}").withAliases(json("{'trial':{}}")));
+        assertThat(Rebuild.cancelled(catalog, 7).byUuid("u2").closed()).isTrue();
+        assertThat(RebuildOrder.beforeDeleting(OLD, catalog).byUuid("u2").closed())
+                .isTrue();
+    }
+
+    @Test
+    void onlyATargetThatBeganOpenCanBeOpenedWhileItIsFilled() {
+        IndexMetadata closed = target("{}").withClosed(true);
+        Catalog catalog = rebuilding("{}").with(closed);
+        RebuildOrder.requireMayOpen(closed, CreatedIndices.note(catalog, 7, target("{}")));
+        assertThatThrownBy(() -> RebuildOrder.requireMayOpen(closed, CreatedIndices.note(catalog, 7, closed)))
+                .hasMessageContaining("still being filled");
     }
 
     @Test

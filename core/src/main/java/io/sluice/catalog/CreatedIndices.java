@@ -1,0 +1,57 @@
+package io.sluice.catalog;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.json.Json;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The indices that a job has created, by name. Each is noted in the same change that adds it, and the note outlives it, so that a later
+ * runner can tell an index that was deleted from one that was never made.
+ *
+ * <p>A job's notes are stored as a switched {@link Rebuild} of no index, which every release keeps as it is and acts on in no way.
+ */
+public final class CreatedIndices {
+    /** Sets the entry apart from that of the job's own rebuild. No job's number comes near it. */
+    private static final long NOTES = 1L << 62;
+
+    private CreatedIndices() {}
+
+    /** Null if the job has created none of that name. */
+    public static @Nullable String uuidOf(Catalog catalog, long job, String name) {
+        return notes(catalog, job).path(name).path("uuid").textValue();
+    }
+
+    public static boolean wasCreatedOpen(Catalog catalog, long job, String name) {
+        return notes(catalog, job).path(name).path("open").asBoolean();
+    }
+
+    public static Catalog note(Catalog catalog, long job, IndexMetadata index) {
+        ObjectNode notes = notes(catalog, job);
+        notes.putObject(index.name()).put("uuid", index.uuid()).put("open", !index.closed());
+        return catalog.with(Rebuild.begun(job | NOTES, "", "", notes.toString()).at(Rebuild.Stage.SWITCHED));
+    }
+
+    /** The jobs of which the catalog has notes or a rebuild. */
+    public static List<Long> jobsIn(Catalog catalog) {
+        return catalog.rebuilds().stream().map(CreatedIndices::jobOf).distinct().toList();
+    }
+
+    /** The catalog with nothing of a job that has ended. A rebuild that it left under way is cancelled. */
+    public static Catalog forget(Catalog catalog, long job) {
+        Catalog next = Rebuild.cancelled(catalog, job);
+        return next.withRebuilds(next.rebuilds().stream().filter(entry -> jobOf(entry) != job));
+    }
+
+    private static long jobOf(Rebuild entry) {
+        return entry.job() & ~NOTES;
+    }
+
+    private static ObjectNode notes(Catalog catalog, long job) {
+        Rebuild entry = catalog.rebuild(job | NOTES);
+        return entry == null
+                ? Json.object()
+                : (ObjectNode) Json.parse(entry.aliases().getBytes(StandardCharsets.UTF_8));
+    }
+}
