@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.blob.BlobStore;
+import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Keys;
@@ -234,6 +235,37 @@ final class HistoryFaultsTest {
         assertThat(rig.catalog().holds().jobs()).hasSize(1);
     }
 
+    /** A known issue: the spare may have the latest list, so a new term cannot do without it. */
+    @Test
+    void aSparePlaceThatCannotBeReadStillHoldsUpAFailover() {
+        retain("1h");
+        rig.node.storeFaults().refused = Keys.spareHistory(SHARD)::equals;
+        rig.restartAfter(() -> {});
+        assertThatThrownBy(this::awaitPrimary).isInstanceOf(AssertionError.class);
+        retain("-1");
+        awaitPrimary();
+    }
+
+    /** A known issue: nothing then says what the snapshot needs. */
+    @Test
+    void aSnapshotWithBothItsRecordsDamagedKeepsAllGarbageUntilItIsDeleted() {
+        String uuid = rig.finish(rig.node
+                        .run()
+                        .snapshots
+                        .take("empty", _ -> List.of(), "{}", false)
+                        .ended())
+                .uuid();
+        restartAfter(() -> List.of(Keys.snapshot(uuid), Keys.pinList(uuid)).forEach(key -> harm(key, "damaged")));
+        retain("1h");
+        writeFor(8);
+        retain("-1");
+        assertThatThrownBy(() -> rig.await("cleanup", () -> chapters().isEmpty()))
+                .isInstanceOf(AssertionError.class);
+        assertThat(rig.problems()).anyMatch(problem -> problem.contains(uuid));
+        rig.change(catalog -> catalog.with(Holds.NONE));
+        rig.await("cleanup", () -> chapters().isEmpty());
+    }
+
     private void retain(String retention) {
         rig.change(catalog -> catalog.with(
                 BackupRig.withSettings(catalog.byUuid("source"), "{'history': {'retention': '" + retention + "'}}")));
@@ -296,7 +328,7 @@ final class HistoryFaultsTest {
 
     private void harm(String key, String how) {
         byte[] bytes = rig.bucket.get(key).bytes().clone();
-        bytes[20] ^= 1;
+        bytes[bytes.length / 2] ^= 1;
         if (how.equals("damaged")) put(key, bytes);
         else rig.bucket.delete(List.of(key));
     }

@@ -12,6 +12,7 @@ import io.sluice.runtime.Fibers;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class HistoryObject {
     private static final long PATIENCE_MILLIS = 1_000;
 
     private static final int LEAST_FAILURES = 3;
+    private static final long OTHER_PLACE_MILLIS = 5_000;
 
     private final Fibers fibers;
     private final ShardId shard;
@@ -85,7 +87,7 @@ final class HistoryObject {
 
     /** Reads the other place again. */
     HistoryPlace readOther(Requests requests) {
-        setOther(readUnlessRefused(other(), requests));
+        briefly(requests, brief -> setOther(readUnlessRefused(other(), brief)));
         requireNoLaterTerm();
         return other();
     }
@@ -93,8 +95,20 @@ final class HistoryObject {
     /** It does nothing if the store refuses, or before this term has stored a list. */
     void blankOther(Requests requests) {
         if (known.term() < term || other().isBlank() || !readOther(requests).isKnown()) return;
-        unlessRefused(requests, patient -> other().write(fibers, patient, Chronicle.NONE))
-                .ifPresent(this::setOther);
+        briefly(
+                requests,
+                brief -> unlessRefused(brief, patient -> other().write(fibers, patient, Chronicle.NONE))
+                        .ifPresent(this::setOther));
+    }
+
+    /** The history must not wait for the other place, should the store never answer for that. */
+    private void briefly(Requests requests, Consumer<Requests> step) {
+        long deadline = fibers.millis() + OTHER_PLACE_MILLIS;
+        try {
+            step.accept(requests.onlyWhile(() -> fibers.millis() < deadline));
+        } catch (CancellationException e) {
+            if (fibers.millis() < deadline) throw e;
+        }
     }
 
     private void setOther(HistoryPlace place) {
