@@ -64,6 +64,9 @@ public sealed interface WayBack {
                     .forEach(named::add);
             until = instantMillis;
         }
+        // The first chapter may begin with records that the waypoint has, and cleanup keeps no definition for those.
+        long oldestMapping = start.oldestMapping();
+        named.removeIf(use -> use.mapping().version() < oldestMapping);
         return new Found(
                 start,
                 chapters.stream().map(Chapter::key).toList(),

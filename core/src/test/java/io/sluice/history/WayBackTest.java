@@ -78,6 +78,19 @@ final class WayBackTest {
         assertThat(wasBehind.beginsAt(90_000_000)).isEqualTo(86_400_000);
     }
 
+    /** Cleanup deletes those, since the waypoint has their records. */
+    @Test
+    void itNeedsNoDefinitionFromBeforeItsWaypoint() {
+        var later = new Annalist.MappingId(2, 2);
+        List<HistoryEntry.MappingUse> uses = List.of(
+                new HistoryEntry.MappingUse(new Annalist.MappingId(0, 9), 0),
+                new HistoryEntry.MappingUse(later, 2_000));
+        Chronicle history = of(waypoint(1, true), new HistoryEntry.Chapter("0", 1, 0, 9_000, uses, WriteSeries.by(1)));
+        for (long instant : List.of(5_000L, 10_000L))
+            assertThat(((WayBack.Found) WayBack.to(instant, history)).mappings())
+                    .containsExactly(MAPPING, later);
+    }
+
     private static String way(long second, Chronicle history) {
         return switch (WayBack.to(second * 1000, history)) {
             case WayBack.Lacking lacking -> lacking.reason();

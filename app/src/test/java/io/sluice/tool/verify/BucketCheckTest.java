@@ -17,6 +17,7 @@ import io.sluice.format.Head;
 import io.sluice.format.KeptBucket;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
+import io.sluice.format.Owner;
 import io.sluice.format.StoredFile;
 import io.sluice.history.Chronicle;
 import io.sluice.history.HistoryEntry;
@@ -195,6 +196,24 @@ class BucketCheckTest {
         var change = new DefinitionChange(1, 0, new Definition.Id(0, 8));
         bucket.objects().compute(present, (_, bytes) -> change.encodeAfter(Definition.decode(bytes)));
         assertDamage(Keys.definition(entry.shard().indexUuid(), 0, 8) + " is missing");
+    }
+
+    @Test
+    void findsALostSlotThatOnlyAHistoryNeeds() throws Exception {
+        var log = new Owner.LogRange(head.writer(), head.logStart() - 1, head.logStart());
+        Head.Entry entry = head.entries().getFirst();
+        Head keeping = new Head(
+                head.writer(),
+                head.counter(),
+                false,
+                head.logStart(),
+                Head.LOG_OPEN,
+                head.entries(),
+                List.of(),
+                List.of(new Head.Unarchived(entry.shard(), entry.term(), log)));
+        bucket.objects().put(Keys.head(head.writer()), keeping.encode());
+        bucket.objects().remove(Keys.log(head.writer(), log.from()));
+        assertDamage(Keys.log(head.writer(), log.from()) + " is missing");
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.id.ShardId;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Reads a writer's head, and its log from where the head says that it starts.
@@ -18,6 +19,7 @@ record WriterCheck(BucketReader bucket, Findings findings, String writer, long l
         head.entries().forEach(entry -> published.add(entry.shard()));
         if (head.logEnd() == Head.LOG_OPEN) {
             readLog(head, problems);
+            readUnarchived(head);
             return;
         }
         String seal = Keys.log(writer, head.logEnd());
@@ -39,6 +41,19 @@ record WriterCheck(BucketReader bucket, Findings findings, String writer, long l
             findings.noteDefinitionsOf(content);
             if (content.seal()) return;
         }
+    }
+
+    /** The slots that checkpoints cover, but a history has not copied yet. */
+    private void readUnarchived(Head head) {
+        head.unarchived().stream()
+                .flatMapToLong(kept ->
+                        LongStream.range(kept.log().from(), Math.min(kept.log().to(), head.logStart())))
+                .distinct()
+                .mapToObj(slot -> Keys.log(writer, slot))
+                .forEach(key -> {
+                    findings.referenced.add(key);
+                    bucket.require(key, LogSlot::decode);
+                });
     }
 
     private void judgeGap(long slot, Set<String> problems) {
