@@ -13,9 +13,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Reads chapters. For fibers only. */
-public record Chapters(Fibers fibers, Requests requests) {
-    /** Each takes a few megabytes of the heap. */
+public record Chapters(Fibers fibers, Requests requests, ChapterRoom room) {
+    /** For one shard, while the room has places to spare. */
     private static final int AT_ONCE = 3;
+
+    private record Reading(ChapterRoom.Place place, CompletableFuture<LogSlot> chapter) {}
 
     /** Hands over the records of a rewound shard's base, a chapter at a time.  */
     public void replay(Owner.Rewind rewind, Consumer<List<LogSlot.Item>> step) {
@@ -30,14 +32,27 @@ public record Chapters(Fibers fibers, Requests requests) {
 
     /** In order. The step may wait. */
     public void forEach(List<String> keys, Consumer<List<LogSlot.Item>> step) {
-        Deque<CompletableFuture<LogSlot>> reading = new ArrayDeque<>();
-        for (Iterator<String> left = keys.iterator(); left.hasNext() || !reading.isEmpty(); ) {
-            while (left.hasNext() && reading.size() < AT_ONCE) {
-                String key = left.next();
-                reading.add(fibers.supply(() -> read(key)));
+        Deque<Reading> reading = new ArrayDeque<>();
+        try {
+            for (Iterator<String> left = keys.iterator(); left.hasNext() || !reading.isEmpty(); ) {
+                while (left.hasNext() && (reading.isEmpty() || (reading.size() < AT_ONCE && room.hasPlace()))) {
+                    String key = left.next();
+                    ChapterRoom.Place place = room.take();
+                    reading.add(new Reading(place, fibers.supply(() -> place.fill(read(key)))));
+                }
+                step.accept(fibers.await(reading.element().chapter()).items());
+                reading.remove().place().leave();
             }
-            step.accept(fibers.await(reading.remove()).items());
+        } finally {
+            reading.forEach(this::abandon);
         }
+    }
+
+    private void abandon(Reading unwanted) {
+        fibers.start(() -> {
+            fibers.waitFor(unwanted.chapter(), Fibers.FOREVER);
+            unwanted.place().leave();
+        });
     }
 
     private LogSlot read(String key) {

@@ -43,7 +43,10 @@ public record HistoryAnswers(NodeContext node, Tenure tenure) {
                         .subMap(span.fromMillis(), span.toMillis())
                         .forEach(writes::add);
         } else {
-            new Chapters(node.fibers(), node.bucket().requests(Priority.RECOVERY, tenure::running))
+            new Chapters(
+                            node.fibers(),
+                            node.bucket().requests(Priority.RECOVERY, tenure::running),
+                            tenure.chapterRoom())
                     .forEach(chapters.stream().map(Chapter::key).toList(), count);
         }
         return new Retrospect(

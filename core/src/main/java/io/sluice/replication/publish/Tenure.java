@@ -6,6 +6,7 @@ import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
 import io.sluice.format.Owner;
+import io.sluice.history.ChapterRoom;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
@@ -364,6 +365,10 @@ public final class Tenure {
 
     Checkpoints checkpoints() {
         return checkpoints;
+    }
+
+    ChapterRoom chapterRoom() {
+        return writer.chapterRoom();
     }
 
     HistoryKeeper history() {

@@ -12,6 +12,7 @@ import io.sluice.format.LogSlot;
 import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.format.Stored;
+import io.sluice.history.ChapterRoom;
 import io.sluice.history.Chapters;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
@@ -38,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class Writer {
     private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
     private static final long STUCK_MILLIS = 2_000;
+    private static final int MOST_CHAPTERS = 18;
 
     /** Hears of each stored head before the other nodes do. */
     @FunctionalInterface
@@ -53,6 +55,7 @@ public final class Writer {
     private final Packer packer;
     private final Publisher publisher;
     private final WriterCleanup cleanup;
+    private final ChapterRoom chapterRoom;
     private final SortedMap<ShardId, Tenure> tenures = new TreeMap<>();
     private final AtomicLong unarchivedBytes = new AtomicLong();
     private volatile boolean running = true;
@@ -68,6 +71,11 @@ public final class Writer {
         this.packer = new Packer(node, this, requests, phases);
         this.publisher = new Publisher(node, this, hints, requests, head);
         this.cleanup = new WriterCleanup(node, this);
+        // A chapter is about as large as a pack, so together they take what the replay of a log may.
+        this.chapterRoom = new ChapterRoom(
+                node.fibers(),
+                node.memory(),
+                Math.clamp(node.logBytes() / Math.max(1, node.packBytes()), 2, MOST_CHAPTERS));
     }
 
     /** Creates the head first: whoever finds this writer in an owner record must have something to seal. */
@@ -187,7 +195,8 @@ public final class Writer {
                             node.bucket()
                                     .requests(
                                             Priority.RECOVERY,
-                                            () -> running && !node.host().isDeleted(claim.shard())))
+                                            () -> running && !node.host().isDeleted(claim.shard())),
+                            chapterRoom)
                     .replay(rewind, step);
         LOG.info("replayed the log of {} in {} ms", claim.shard(), node.now() - start);
     }
@@ -286,6 +295,10 @@ public final class Writer {
     /** What its shards' {@link RecentRecords} hold together. */
     AtomicLong unarchivedBytes() {
         return unarchivedBytes;
+    }
+
+    ChapterRoom chapterRoom() {
+        return chapterRoom;
     }
 
     Packer packer() {

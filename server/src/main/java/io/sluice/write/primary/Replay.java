@@ -11,7 +11,9 @@ import io.sluice.memory.MemoryBudget;
 import io.sluice.write.Document;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -128,18 +130,26 @@ final class Replay {
             for (Step step : groups.get(group)) {
                 lane.index(step.write.document().sourceBytes(), () -> {
                     if (step.lenient) indexLeniently(step, documents);
-                    else index(step, documents);
+                    else index(step, step.write.document(), documents);
                 });
             }
             lane.relieve();
         });
         ReplayRoom.Lane inOrder = memory.replayRoom().new Lane(documents, budget);
+        Map<String, Long> lastWhole = new HashMap<>();
+        if (whole.size() < steps.size())
+            whole.forEach(step -> lastWhole.put(
+                    step.write.document().id(), step.write.document().revision().seqNo()));
         for (Step step : steps) {
             Document document = step.write.document();
             if (step.write.edits() == null) {
                 documents.remember(document, step.indexedBy);
             } else {
                 List<Amendment.Edit> edits = step.write.edits().decode();
+                // A later version is in the index already, and this one must not replace it.
+                boolean overtaken = lastWhole.getOrDefault(document.id(), -1L)
+                        > document.revision().seqNo();
+                if (!overtaken && !inOrder.hasRoomToAmend() && indexedWhole(step, edits, documents, inOrder)) continue;
                 documents.amend(document.id(), null, document.revision(), edits);
                 inOrder.took(Amendment.heapBytesOf(edits));
             }
@@ -148,8 +158,31 @@ final class Replay {
         memory.relieve(documents, true);
     }
 
-    private static void index(Step step, ShardDocuments documents) throws IOException {
-        Document document = step.write.document();
+    /**
+     * A rewind replays days of changes, which never were in one heap together, and faster than merges fold them in. False if the
+     * document cannot be indexed again, in which case nothing has changed.
+     */
+    private static boolean indexedWhole(
+            Step change, List<Amendment.Edit> edits, ShardDocuments documents, ReplayRoom.Lane lane)
+            throws IOException {
+        Document logged = change.write.document();
+        Document old = change.lenient ? null : documents.find(logged.id(), true);
+        byte[] source = old == null ? null : old.source();
+        if (old == null || source == null) return false;
+        Document edited = new Document(logged.id(), logged.revision(), old.routing(), Amendment.edited(source, edits));
+        try {
+            lane.index(edited.sourceBytes(), () -> {
+                index(change, edited, documents);
+                documents.remember(edited, change.indexedBy);
+            });
+            return true;
+        } catch (SluiceException | CorruptDataException | IllegalArgumentException e) {
+            LOG.debug("[{}] is changed in place, since it cannot be indexed again", logged.id(), e);
+            return false;
+        }
+    }
+
+    private static void index(Step step, Document document, ShardDocuments documents) throws IOException {
         byte[] source = document.source();
         Schema schema = step.mapping.schema();
         ParsedDocument parsed = source == null

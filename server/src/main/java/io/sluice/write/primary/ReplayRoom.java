@@ -29,6 +29,7 @@ final class ReplayRoom {
         private final ShardDocuments documents;
         private final MemoryBudget budget;
         private long unrelievedBytes;
+        private boolean roomToAmend = memory.hasRoomToAmend();
 
         Lane(ShardDocuments documents, MemoryBudget budget) {
             this.documents = documents;
@@ -70,6 +71,12 @@ final class ReplayRoom {
             unrelievedBytes = 0;
             documents.measureBuffers();
             memory.relieve(documents, true);
+            roomToAmend = memory.hasRoomToAmend();
+        }
+
+        /** As of the last {@link #relieve}. */
+        boolean hasRoomToAmend() {
+            return roomToAmend;
         }
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.memory.MemoryLedger;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.WriteCondition;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IORunnable;
@@ -47,6 +49,38 @@ class ManyEditsTest {
                     .filteredOn(file -> file.name().endsWith(SegmentFiles.DATA))
                     .hasSize(1 + 3);
             assertThat(rig.get("wide")).endsWith(listing("a", 20, 3));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplayWithNoRoomForAmendmentsIndexesDocumentsWhole(boolean recordByRecord) throws IOException {
+        try (ShardRig rig = new ShardRig(folder, MAPPINGS, 1 << 30)) {
+            List<String> ids = List.of("changed", "replaced", "offers");
+            rig.write(
+                    index("changed", "{'f0':0,'f1':0}"),
+                    index("replaced", "{'f0':0}"),
+                    index("offers", listing("a", 1, 0)));
+            rig.publish();
+            for (int round = 1; round <= 3; round++) {
+                rig.write(
+                        index("changed", "{'f0':" + round + ",'f1':7}"),
+                        index("replaced", "{'f0':" + round + "}"),
+                        index("offers", listing("a", 1, round)));
+                assertThat(wasInPlace(rig)).isTrue();
+            }
+            rig.write(index("replaced", "{'tag':'new'}"));
+            List<String> acknowledged = ids.stream().map(rig::get).toList();
+
+            MemoryLedger full = new MemoryLedger(8);
+            rig.memory = new PrimaryMemory(full);
+            if (recordByRecord) rig.failOverRecordByRecord();
+            else rig.failOver();
+            assertThat(ids.stream().map(rig::get)).isEqualTo(acknowledged);
+            assertThat(full.balances())
+                    .filteredOn(account -> account.name().equals("writes.amendments"))
+                    .extracting(MemoryLedger.Balance::usedBytes)
+                    .containsExactly(0L);
         }
     }
 

@@ -34,7 +34,9 @@ final class ShardRig implements AutoCloseable {
     final LuceneStorage storage;
     private final IndexResources resources;
     final Mappings mappings;
-    private final PrimaryMemory memory;
+
+    /** That of the next primary's node. */
+    PrimaryMemory memory;
 
     FakeLink link = new FakeLink();
     PrimaryShard primary;
