@@ -68,6 +68,14 @@ public interface CatalogService {
         });
     }
 
+    /**
+     * Completes once the other nodes have been told of the indices and aliases that this one knows, or those that are silent have
+     * lost their lease. This default suits a catalog that only one node has.
+     */
+    default CompletableFuture<Void> spreadNames() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Completes once the deleted shards can never take another write. */
     CompletableFuture<Void> retire(List<ShardId> deleted);
 

@@ -74,6 +74,7 @@ public final class SharedCatalog implements CatalogService {
     private final Transport transport;
     private final Supplier<Audience> audience;
     private final Consumer<List<ShardId>> retirement;
+    private final NewNames newNames;
     private final AtomicLong joins = new AtomicLong();
 
     /** When it was first seen to be {@linkplain Footing#isKnown known}, since it last joined or was not. */
@@ -98,9 +99,10 @@ public final class SharedCatalog implements CatalogService {
         this.transport = transport;
         this.audience = audience;
         this.retirement = retirement;
+        this.newNames = new NewNames(fibers, stored.current(), () -> offFiber(this::tellAndOutlastAbsent));
+        stored.onChange(newNames::onChange);
         // Its node may have died, and until the others hear of it they acknowledge writes that are lost.
-        stored.onUntoldDeletion(
-                () -> fibers.start(() -> tell(CatalogDelta.between(stored.current(), stored.current()))));
+        stored.onUntoldDeletion(() -> fibers.start(this::tellOfCurrent));
         transport.register(
                 CHANGED,
                 (_, request) -> fibers.supply(() -> new Encoder()
@@ -222,6 +224,21 @@ public final class SharedCatalog implements CatalogService {
     @Override
     public CompletableFuture<Change> update(UnaryOperator<Catalog> change, ChangeTerms terms) {
         return offFiber(() -> apply(change, terms));
+    }
+
+    @Override
+    public CompletableFuture<Void> spreadNames() {
+        return newNames.spread();
+    }
+
+    private Change tellAndOutlastAbsent() {
+        Change told = tellOfCurrent();
+        if (told.missesAbsent()) fibers.sleep(LEASE_MILLIS);
+        return told;
+    }
+
+    private Change tellOfCurrent() {
+        return tell(CatalogDelta.between(stored.current(), stored.current()));
     }
 
     @Override

@@ -355,7 +355,8 @@ final class Node {
                                                 memory),
                                         jobs)
                                 .routes(),
-                        new SearchEndpoints(searches, resolver, documents::source, staleness::limit).routes())
+                        new SearchEndpoints(searches, resolver, documents::source, writes::hasten, staleness::limit)
+                                .routes())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -196,6 +196,28 @@ final class BucketCatalogTest {
     }
 
     @Test
+    void aRefreshPassesOnAnUntoldIndexAndWaitsOnceForAnAbsentNode() {
+        World world = new World(1);
+        SharedCatalog.Audience all = new SharedCatalog.Audience(List.of("reader", "writer"), List.of("silent"));
+        SharedCatalog reader = share(world, "reader", all);
+        SharedCatalog writer = share(world, "writer", all);
+        var _ = writer.spreadNames();
+        var _ = share(world, "mute", SharedCatalog.Audience.NONE).update(create("new"));
+        world.runFor(1_000);
+        var _ = writer.refresh();
+        world.runFor(1_000);
+        assertThat(reader.current().indices()).isEmpty();
+
+        CompletableFuture<Void> spread = writer.spreadNames();
+        world.runFor(CatalogService.LEASE_MILLIS);
+        assertThat(spread).isNotDone();
+        world.runFor(1_000);
+        assertThat(spread).isCompleted();
+        assertThat(reader.current().indices()).containsOnlyKeys("new");
+        assertThat(writer.spreadNames()).isCompleted();
+    }
+
+    @Test
     void aChangeIsAcknowledgedOnlyByANodeThatKnowsEveryLiveOne() {
         World world = new World(1);
         SharedCatalog starting = share(world, "starting", SharedCatalog.Audience.NONE);

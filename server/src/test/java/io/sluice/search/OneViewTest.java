@@ -1,5 +1,6 @@
 package io.sluice.search;
 
+import static io.sluice.Waiting.eventually;
 import static io.sluice.search.SearchRig.assertFails;
 import static io.sluice.search.SearchRig.ids;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -160,6 +161,22 @@ class OneViewTest {
     void aLikedDocumentThatIsMissingNeedsNoPrimary() {
         assertThat(ids(client.search("max_staleness=5m", "{" + LIKE.formatted("gone") + "}")))
                 .isEmpty();
+    }
+
+    @Test
+    void aKeptPlanThatComesToReadTheClockIsMadeAgain() throws IOException {
+        String body = """
+                {'suggest':{'text':'tabel','s':{'phrase':{'field':'title',
+                 'collate':{'prune':true,'query':{'source':{'range':{'listed':{'lte':'now'}}}}}}}}}""";
+        String sameCopies = "preference=_primary";
+        for (int i = 0; i < 3; i++)
+            assertThat(client.search(sameCopies, body).findValues("collate_match"))
+                    .isEmpty();
+        long listed = System.currentTimeMillis() + 1;
+        rig.load("{'title':'table table table table table table table table','listed':" + listed + "}");
+        eventually(() -> assertThat(System.currentTimeMillis()).isGreaterThan(listed));
+        assertThat(client.search(sameCopies, body).findValuesAsText("collate_match"))
+                .containsExactly("true");
     }
 
     /** Completes when a node is asked for a group, which is the second query that shard 0 gets. */

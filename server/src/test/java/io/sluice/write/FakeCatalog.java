@@ -31,6 +31,9 @@ public final class FakeCatalog implements CatalogService {
     /** What another node stores just ahead of each change. */
     public volatile UnaryOperator<Catalog> rival = UnaryOperator.identity();
 
+    /** Completes when the other nodes know its indices and aliases. */
+    public volatile CompletableFuture<Void> namesSpread = CompletableFuture.completedFuture(null);
+
     public FakeCatalog(int shards, String mappings) {
         IndexMetadata index =
                 new IndexMetadata("items", "u1", 0, shards, 0, 1000, Json.object(), parse(mappings), 1, Json.object());
@@ -95,6 +98,11 @@ public final class FakeCatalog implements CatalogService {
             return CompletableFuture.failedFuture(refusal);
         }
         return CompletableFuture.completedFuture(telling.get());
+    }
+
+    @Override
+    public CompletableFuture<Void> spreadNames() {
+        return namesSpread;
     }
 
     private void keepDefinitions() {

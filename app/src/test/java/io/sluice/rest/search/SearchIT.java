@@ -223,6 +223,21 @@ class SearchIT {
     }
 
     @Test
+    void aTokenBringsADistantRefreshForward() {
+        load("seldom");
+        CLUSTER.call("PUT", "/seldom/_settings", "{\"refresh_interval\":\"30s\"}")
+                .ok();
+        String token = post("node-1", "/seldom/_doc/mine?token=true", "{'editor':'me'}")
+                .ok()
+                .path("token")
+                .asText();
+        assertThat(post("node-2", "/seldom/_search?q=_id:mine&token=" + token, "")
+                        .ok()
+                        .findValuesAsText("editor"))
+                .containsExactly("me");
+    }
+
+    @Test
     void aScrollKeepsItsViewThroughUpdatesAndAMerge() {
         load("export");
         JsonNode page = post("node-2", "/export/_search?scroll=1m", "{'size':25,'sort':'_doc'}")

@@ -97,15 +97,15 @@ public final class LuceneSearch {
     /** The shards are in the order of their ranks. */
     public Result search(Task task, List<OpenShard> shards, Share share, int countLimit, Pulse pulse)
             throws IOException {
-        return PhraseMemory.searching(readersOf(shards), () -> search(new Run(task, shards, pulse), share, countLimit));
+        return PhraseMemory.searching(readersOf(shards), () -> run(task, shards, share, countLimit, pulse));
     }
 
     private static List<DirectoryReader> readersOf(List<OpenShard> shards) {
         return shards.stream().map(OpenShard::reader).toList();
     }
 
-    private Result search(Run run, Share share, int countLimit) throws IOException {
-        Task task = run.task;
+    private Result run(Task task, List<OpenShard> shards, Share share, int countLimit, Pulse pulse) throws IOException {
+        Run run = new Run(task, shards, pulse);
         SearchRequest request = task.body().request();
         // A scroll counts and aggregates on its first page only.
         boolean firstPage = task.after() == null;
@@ -127,6 +127,10 @@ public final class LuceneSearch {
         Encoder buckets = new Encoder();
         if (firstPage && !request.refinements().suggesters().isEmpty()) run.suggest(buckets);
         if (root != null) root.writeTo(buckets, share == Share.WHOLE);
+        boolean outdated = false;
+        for (var used : run.compiled.entrySet())
+            outdated |= plans.forgetIfOutdated(task, used.getKey(), used.getValue());
+        if (outdated) return run(task, shards, share, countLimit, pulse);
         // A scroll's later pages do not aggregate, so their plans have not shown whether they read the clock.
         if (firstPage) run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
         boolean timeless = true;

@@ -39,6 +39,16 @@ final class Plans {
         return plan != null ? plan : new Plan(task.body().request(), index, schema, task.nowMillis());
     }
 
+    /**
+     * Forgets a plan that has turned out to read the clock only now, in a part that earlier runs did not reach. Says whether it went by
+     * another search's time, so that what it found must not be used.
+     */
+    boolean forgetIfOutdated(Task task, IndexRef index, Plan plan) {
+        if (!plan.usesClock() || plan.now() == task.nowMillis()) return false;
+        cache.asMap().remove(new Key(task.body(), index), plan);
+        return true;
+    }
+
     /** Call it once the plan has run, since only then is it known whether its aggregations read the clock. */
     void remember(Task task, IndexRef index, Plan plan) {
         if (!task.body().repeats() || plan.usesClock() || plan.remembered) return;

@@ -39,10 +39,17 @@ final class PublishEndpoints {
 
     private CompletableFuture<RestResponse> refresh(RestRequest request) {
         IndexExpression expression = IndexExpression.of(request);
-        return resolver.resolve(expression)
+        List<String> names = request.list("index");
+        boolean onlyIndices =
+                !names.isEmpty() && resolver.cached().indices().keySet().containsAll(names);
+        // A write may have been acknowledged by an index that this node does not yet know to have the alias or fit the
+        // pattern.
+        return (onlyIndices
+                        ? resolver.resolve(expression)
+                        : resolver.latest().thenCompose(_ -> resolver.resolve(expression)))
                 .thenCompose(targets -> new Survivors(resolver, expression)
                         .apply(targets.stream().map(IndexTarget::index).toList(), router::refresh))
-                .thenApply(PublishEndpoints::done);
+                .thenCompose(indices -> router.spreadNames().thenApply(_ -> done(indices)));
     }
 
     private CompletableFuture<RestResponse> flush(RestRequest request) {

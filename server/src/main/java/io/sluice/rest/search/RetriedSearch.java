@@ -108,9 +108,14 @@ final class RetriedSearch {
                 inTime(resolved, started, () -> withoutTerms(started)),
                 search -> Cancellable.recover(
                         Cancellable.map(
-                                runner.apply(search),
-                                answer -> answer.restingOn(Objects.requireNonNull(premises.get()))),
+                                run(search), answer -> answer.restingOn(Objects.requireNonNull(premises.get()))),
                         failure -> lostAnIndex(failure) ? lookAgain(search) : CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<Answer> run(Search search) {
+        CompletableFuture<Answer> answer = runner.apply(search);
+        searches.refreshes().hastenFor(search, answer);
+        return answer;
     }
 
     /** Only the names can tell whether a 404 is due, since an alias may lead to another index by now. */

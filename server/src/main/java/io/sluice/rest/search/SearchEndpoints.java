@@ -1,5 +1,6 @@
 package io.sluice.rest.search;
 
+import io.sluice.id.ShardId;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
@@ -20,8 +21,15 @@ public final class SearchEndpoints {
     private final Searches searches;
     private final FixedViewEndpoints fixedViews;
 
+    /** Asks a shard's primary to publish an operation ahead of its next refresh. It must not block. */
+    @FunctionalInterface
+    public interface Publisher {
+        void hasten(String index, ShardId shard, long seqNo);
+    }
+
+    /** For copies that are no part of a cluster, and so have no operator and no refresh to bring forward. */
     public SearchEndpoints(SearchService service, IndexResolver resolver, Sources sources) {
-        this(service, resolver, sources, () -> null);
+        this(service, resolver, sources, (_, _, _) -> {}, () -> null);
     }
 
     /** @param defaultStaleness gives the operator's default for {@code max_staleness}, or null */
@@ -29,8 +37,14 @@ public final class SearchEndpoints {
             SearchService service,
             IndexResolver resolver,
             Sources sources,
+            Publisher publisher,
             Supplier<@Nullable Duration> defaultStaleness) {
-        this.searches = new Searches(service, resolver, sources, new StaleFallback(resolver, defaultStaleness));
+        this.searches = new Searches(
+                service,
+                resolver,
+                sources,
+                new StaleFallback(resolver, defaultStaleness),
+                new SlowRefreshes(resolver, publisher));
         this.fixedViews = new FixedViewEndpoints(searches);
     }
 

@@ -46,7 +46,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request's index names, routing and preference into the shards to search. */
-record Searches(SearchService service, IndexResolver resolver, Sources sources, StaleFallback fallback) {
+record Searches(
+        SearchService service,
+        IndexResolver resolver,
+        Sources sources,
+        StaleFallback fallback,
+        SlowRefreshes refreshes) {
     private static final int DEFAULT_MAX_WINDOW = 10_000;
 
     /** A collector reserves room for its whole window at once, so no index setting may go past this. */

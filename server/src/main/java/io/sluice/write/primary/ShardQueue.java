@@ -122,12 +122,13 @@ final class ShardQueue {
     /** Under a hold the switch may have happened already, and the target have newer writes. */
     private CompletableFuture<ShardReply> read(WriteEnvelope envelope, ShardRequest.Reads reads, MemoryClaim memory) {
         return inTurn(envelope, () -> {
-            Catalog catalog = reads.addressing().aliases().isEmpty() ? null : mappings.forWrites();
-            CompletableFuture<Void> switched =
-                    catalog == null ? null : primary.hold().endUnder(catalog);
+            if (reads.addressing().aliases().isEmpty())
+                return primary.requests().read(reads.operations(), memory);
+            Catalog catalog = mappings.forWrites();
+            if (catalog == null) return mappings.refresh().thenCompose(_ -> read(envelope, reads, memory));
+            CompletableFuture<Void> switched = primary.hold().endUnder(catalog);
             if (switched != null) return switched.thenCompose(_ -> read(envelope, reads, memory));
-            SluiceException moved =
-                    catalog == null ? null : reads.addressing().readRefusalBy(catalog, mappings.indexUuid());
+            SluiceException moved = reads.addressing().readRefusalBy(catalog, mappings.indexUuid());
             if (moved == null) return primary.requests().read(reads.operations(), memory);
             return CompletableFuture.completedFuture(ShardReply.Done.refusing(reads.operations(), moved));
         });

@@ -41,6 +41,7 @@ public final class WriteRouter implements AutoCloseable {
     /** From a request's arrival to its deadline. A primary's receipts must outlast it. */
     public static final Duration MAX_WAIT = Duration.ofSeconds(30);
 
+    private static final Duration MAX_HASTENING_WAIT = Duration.ofSeconds(2);
     private static final Duration MAX_MERGE_WAIT = Duration.ofDays(1);
     private static final Duration MAX_STATS_WAIT = Duration.ofSeconds(3);
 
@@ -139,7 +140,9 @@ public final class WriteRouter implements AutoCloseable {
         CompletableFuture<Void> all = CompletableFuture.allOf(done);
         memory.holdUntil(all);
         courier.deliver(first);
-        return all.thenApply(_ -> {
+        // A copy that shows a write is of no use to a node whose names do not lead there.
+        CompletableFuture<Void> visible = refresh == Refresh.NO ? all : all.thenCompose(_ -> spreadNames());
+        return visible.thenApply(_ -> {
             SortedMap<ShardId, Long> seqNos = new TreeMap<>();
             shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo()));
             shares.values().forEach(Share::spareRoomForAnswer);
@@ -183,6 +186,16 @@ public final class WriteRouter implements AutoCloseable {
                         .allMatch(reply -> !reply.isCompletedExceptionally()
                                 || (reply.exceptionNow() instanceof SluiceException deleted
                                         && deleted.status() == 404)));
+    }
+
+    /** See {@link CatalogService#spreadNames}. */
+    public CompletableFuture<Void> spreadNames() {
+        return services.catalog().spreadNames();
+    }
+
+    /** Has the primary publish that operation now, unless it has already. Nobody is told the outcome. */
+    public void hasten(String index, ShardId shard, long seqNo) {
+        ask(Map.of(shard, index), new ShardRequest.AwaitVisible(seqNo, true), MAX_HASTENING_WAIT);
     }
 
     /** As {@link #refresh}, for just the items' shards. */

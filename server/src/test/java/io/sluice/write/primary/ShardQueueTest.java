@@ -2,15 +2,18 @@ package io.sluice.write.primary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Scheduler;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.PublishedMatches;
 import io.sluice.write.WriteCondition;
+import io.sluice.write.message.Addressing;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.WriteEnvelope;
+import io.sluice.write.route.WriteRouter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -63,6 +66,20 @@ class ShardQueueTest {
             runAll(stalled);
             assertThat(replies).extracting(CompletableFuture::join).containsOnly(new ShardReply.NotHere());
             assertThat(rig.link.records).isEmpty();
+        }
+    }
+
+    @Test
+    void aNewPrimaryReadsTheCatalogBeforeItAnswersAGetByAlias(@TempDir Path folder) throws IOException {
+        try (ShardRig rig = new ShardRig(folder, "{}", 1 << 30)) {
+            Mappings unread = new Mappings(rig.catalog, new Schemas(rig.catalog), "u1");
+            Addressing moved = new Addressing(0, List.of(new Addressing.Alias("shop", null)), List.of());
+            var reads = new ShardRequest.Reads(moved, List.of(Operations.get("a")));
+            var reply = queueOf(rig, unread, Runnable::run, Runnable::run)
+                    .handle(new WriteEnvelope(rig.catalog.index().shard(0), false, 0, reads), MemoryClaim.uncounted());
+            assertThat(((ShardReply.Done) reply.join()).outcomes())
+                    .singleElement()
+                    .matches(WriteRouter::isMisdirected);
         }
     }
 
@@ -144,9 +161,13 @@ class ShardQueueTest {
     }
 
     private static ShardQueue queueOf(ShardRig rig, Executor usual, Executor busy) {
+        return queueOf(rig, rig.mappings, usual, busy);
+    }
+
+    private static ShardQueue queueOf(ShardRig rig, Mappings mappings, Executor usual, Executor busy) {
         return new ShardQueue(
                 rig.primary,
-                rig.mappings,
+                mappings,
                 Scheduler.system(),
                 new PostmarkClock(Scheduler.system()),
                 new ShardQueue.Pools(usual, usual, busy, usual));

@@ -20,9 +20,14 @@ import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.rest.IndexResolver;
+import io.sluice.rest.RestRequest;
+import io.sluice.rest.Route;
+import io.sluice.rest.document.DocumentEndpoints;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Scheduler;
+import io.sluice.search.LaggingCatalog;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
 import io.sluice.transport.Transport;
@@ -265,6 +270,41 @@ class WriteRouterTest {
         SluiceException cause = ((Outcome.Failed) write.join().getFirst()).cause();
         assertThat(cause.type()).isEqualTo("unavailable_shards_exception");
         return cause.reason();
+    }
+
+    @Test
+    void aWriteIsVisibleOnlyOnceTheOtherNodesKnowItsNames() throws Exception {
+        catalog.namesSpread = new CompletableFuture<>();
+        var unseen = router.execute(
+                List.of(WriteRouter.Item.of(catalog.index(), index("x", "{}"))), Refresh.NO, WriteRouter.MAX_WAIT);
+        assertThat(unseen.join().token().catalogVersion())
+                .isEqualTo(catalog.current().version());
+
+        CompletableFuture<List<Outcome>> write = send(Refresh.WAIT_FOR, WriteRouter.MAX_WAIT, index("y", "{}"));
+        await(() -> write.isDone() || catalog.namesSpread.getNumberOfDependents() > 0);
+        assertThat(write).isNotDone();
+        catalog.namesSpread.complete(null);
+        assertThat(Operations.describe(write.join())).containsExactly("CREATED v1 s1 t1");
+    }
+
+    @Test
+    void aRefreshOfAPatternGoesByTheLatestCatalog() {
+        LaggingCatalog lagging = new LaggingCatalog(catalog);
+        IndexResolver resolver = new IndexResolver(lagging);
+        Route refresh = new DocumentEndpoints(
+                        router, resolver, (name, _) -> resolver.forWrite(name), new Schemas(catalog))
+                .routes().stream()
+                        .filter(route -> route.name().equals("refresh"))
+                        .findFirst()
+                        .orElseThrow();
+        refresh.handler()
+                .handle(new RestRequest("POST", Map.of("index", "items"), new byte[0]))
+                .join();
+        assertThat(lagging.refreshes).hasValue(0);
+        refresh.handler()
+                .handle(new RestRequest("POST", Map.of("index", "it*"), new byte[0]))
+                .join();
+        assertThat(lagging.refreshes).hasValue(1);
     }
 
     @Test

@@ -71,14 +71,13 @@ public final class StalenessSetting {
         return millis == 0 ? null : Duration.ofMillis(millis);
     }
 
-    /** Completes with whether every live node has it. The others get it from the controller. */
+    /** Completes with whether every node has it. An absent one counts too, since it may be cut off and giving old answers. */
     public CompletableFuture<Boolean> set(@Nullable Duration limit, Deadline deadline) {
         return fibers.supply(() -> {
             Layout layout = cluster.layout();
-            List<String> nodes =
-                    layout.nodes().keySet().stream().filter(layout::isAlive).toList();
+            List<String> nodes = List.copyOf(layout.nodes().keySet());
             // The clock only decides between nodes that cannot reach each other.
-            exchange(nodes);
+            exchange(nodes.stream().filter(layout::isAlive).toList());
             deadline.requireTimeLeft();
             Choice made = new Choice(
                     Math.max(fibers.wallMillis(), choice.version() + 1), limit == null ? 0 : limit.toMillis());
