@@ -16,4 +16,4 @@ writer throws an `IOException`, which ends the replay. Only a refusal that would
 
 Refusing such a replay would turn a difference in indexing into an index that cannot open. Guessing the old mapping from the fields of published segments cannot tell a new field from one that no document had yet.
 
-**Test.** It is an upgrade step in the changelog. Commit b2c1feba has a case that shows it, `known-issues/old-write-newest-mapping.py`. `KeptBucketIT.keepsAnUnpublishedWriteThatTheNewestMappingRefuses` shows that the write is kept.
+**Test.** It is an upgrade step in the changelog. `known-issues/old-write-newest-mapping.py` shows it. That case was deleted for a time, with no fix. `KeptBucketIT.keepsAnUnpublishedWriteThatTheNewestMappingRefuses` shows that the write is kept.

@@ -14,4 +14,4 @@ We also tried letting the first id repeat like any other. A program that keeps s
 
 **Cost.** One more call between nodes for each scroll.
 
-**Test.** `FixedViewTest.aSecondPageThatIsLostBetweenNodesIsMadeAgain`. What is left is a listed difference from OpenSearch, which skips a lost page in silence. Commit b2c1feba has a case that shows it, `known-issues/scroll-second-page.py`.
+**Test.** `FixedViewTest.aSecondPageThatIsLostBetweenNodesIsMadeAgain`. What is left is a listed difference from OpenSearch, which skips a lost page in silence. `known-issues/scroll-second-page.py` shows it. That case was deleted for a time, with no fix.
