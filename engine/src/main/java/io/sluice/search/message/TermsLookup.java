@@ -30,6 +30,8 @@ public record TermsLookup(String index, String id, @Nullable String routing, Str
     static List<TermsLookup> in(JsonNode body) {
         List<TermsLookup> lookups = new ArrayList<>(0);
         visit(body, (lookup, _) -> lookups.add(lookup));
+        for (JsonNode suggester : body.path("suggest"))
+            visit(suggester.at("/phrase/collate"), (lookup, _) -> lookup.requireNoPlaceholder());
         if (lookups.size() > MAX_PER_SEARCH)
             throw SluiceException.illegalArgument(
                     "a search may have at most " + MAX_PER_SEARCH + " terms lookups and liked documents");
@@ -94,6 +96,12 @@ public record TermsLookup(String index, String id, @Nullable String routing, Str
         JsonNode before = query.deepCopy();
         visit(query, action);
         if (!query.equals(before)) wrapper.put("query", WrappedQuery.wrap(query));
+    }
+
+    /** Lookups are read before any template is filled in. */
+    private void requireNoPlaceholder() {
+        if (String.join(" ", index, id, String.valueOf(routing), path).contains("{{"))
+            throw SluiceException.illegalArgument("a lookup in [collate] cannot have a placeholder");
     }
 
     private static TermsLookup parse(JsonNode definition) {
