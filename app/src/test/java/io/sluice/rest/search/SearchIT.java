@@ -224,9 +224,7 @@ class SearchIT {
 
     @Test
     void aTokenBringsADistantRefreshForward() {
-        load("seldom");
-        CLUSTER.call("PUT", "/seldom/_settings", "{\"refresh_interval\":\"30s\"}")
-                .ok();
+        CLUSTER.createIndex("seldom", "{\"settings\": {\"refresh_interval\": \"30s\"}}");
         String token = post("node-1", "/seldom/_doc/mine?token=true", "{'editor':'me'}")
                 .ok()
                 .path("token")
