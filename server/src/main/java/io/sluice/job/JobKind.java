@@ -12,4 +12,9 @@ public interface JobKind {
      * @return the result, whose {@code response} and {@code error} are shown with its task
      */
     ObjectNode run(byte[] order, JobRun run);
+
+    /** Whether a job that has saved that state needs the index, by its uuid, to go over to the one that a rebuild has put in its place. */
+    default boolean needs(byte[] order, byte[] state, String indexUuid) {
+        return false;
+    }
 }

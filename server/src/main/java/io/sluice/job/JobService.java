@@ -262,6 +262,20 @@ public final class JobService implements AutoCloseable {
                 .toList();
     }
 
+    /** The task of some job that {@linkplain JobKind#needs needs} the index. */
+    public Optional<String> taskThatNeeds(String indexUuid) {
+        for (JobRecord job : unfinished()) {
+            JobKind kind = kinds.get(job.label().action());
+            try {
+                if (kind != null && order(job.label().id()).filter(order -> kind.needs(order, job.progress().state(), indexUuid)).isPresent())
+                    return Optional.of(job.label().taskId());
+            } catch (CorruptDataException e) {
+                LOG.warn("job {} cannot be read: {}", job.label().id(), e.getMessage());
+            }
+        }
+        return Optional.empty();
+    }
+
     private Optional<JobRecord> findIfWhole(long id) {
         try {
             return find(id);

@@ -134,6 +134,48 @@ class JobsIT {
         assertThat(count("cancelled", "stock:0")).isEqualTo(200);
     }
 
+    private static void loadBehindAlias(String alias) {
+        load(alias + "-1", 1_200);
+        post("/" + alias + "-1/_alias/" + alias, "").ok();
+    }
+
+    private static void rebuildAndDelete(String source, String target, int shards) {
+        String path = "/" + source + "/_rebuild/" + target;
+        post(path, "{'settings':{'number_of_shards':" + shards + "}}").ok();
+        post(path + "/_switch?timeout=50s&max_wait=10s", "").ok();
+        CLUSTER.call("DELETE", "/" + source, "").ok();
+    }
+
+    @Test
+    void jobsThroughAnAliasGoOverToEachRebuildsTarget() {
+        loadBehindAlias("shop");
+        String copy = hold("/_reindex" + HELD, "{'source':{'index':'shop'},'dest':{'index':'shop-copy'}}");
+        String update = hold("/shop/_update_by_query" + HELD + "&conflicts=proceed", ADD_ONE);
+        post("/shop/_refresh", "").ok();
+        JsonNode waiting = CLUSTER.get("/shop/_search?q=stock:0").ok().at("/hits/hits/0");
+        post("/shop/_doc/%s?routing=%s&version=1&version_type=external_gte".formatted(waiting.path("_id").asText(), waiting.path("_routing").asText()), "{'stock':50}").ok();
+        rebuildAndDelete("shop-1", "shop-2", 3);
+        rebuildAndDelete("shop-2", "shop-3", 1);
+
+        assertThat(counts(release(update).path("response"))).isEqualTo("total 1200, updated 1199, version_conflicts 1");
+        assertThat(count("shop", "stock:1")).isEqualTo(1_199);
+        assertThat(count("shop", "stock:50")).isEqualTo(1);
+        assertThat(counts(release(copy).path("response"))).isEqualTo("total 1200, created 1200");
+        assertThat(count("shop-copy", "stock:0")).as("copied before the update").isEqualTo(1_000);
+    }
+
+    @Test
+    void jobsFailIfTheirAliasIsMovedToAnotherIndex() {
+        loadBehindAlias("swapped");
+        load("swapped-2", 10);
+        String copy = hold("/_reindex" + HELD, "{'source':{'index':'swapped'},'dest':{'index':'swapped-copy'}}");
+        String deletion = hold("/swapped/_delete_by_query" + HELD, "{'query':{'match_all':{}}}");
+        post("/_aliases", "{'actions':[{'remove':{'index':'swapped-1','alias':'swapped'}},{'add':{'index':'swapped-2','alias':'swapped'}}]}").ok();
+        assertThat(release(copy).at("/error/type").asText()).isEqualTo("alias_changed_exception");
+        CLUSTER.call("DELETE", "/swapped-1", "").ok();
+        assertThat(release(deletion).at("/error/type").asText()).isEqualTo("alias_changed_exception");
+    }
+
     @Test
     void aCopyStopsOnceItsIndexIsDeleted() {
         load("kept", 1_200);

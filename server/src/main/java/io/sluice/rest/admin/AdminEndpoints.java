@@ -1,5 +1,6 @@
 package io.sluice.rest.admin;
 
+import io.sluice.rest.admin.indices.SwitchedSources;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.ClusterView;
@@ -78,7 +79,7 @@ public final class AdminEndpoints {
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
         TaskDirectory tasks = new TaskDirectory(cluster, taskSources);
         routes = Stream.of(
-                        new IndexEndpoints(resolver, editor, lifecycle, schemas, wildcards).routes(),
+                        new IndexEndpoints(resolver, editor, lifecycle, schemas, wildcards, new SwitchedSources(jobs)).routes(),
                         new AnalyzeEndpoint(resolver, schemas).routes(),
                         new ScriptEndpoints(resolver, editor).routes(),
                         new TemplateEndpoints(resolver, editor).routes(),

@@ -1,5 +1,7 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.job.JobRun;
+import io.sluice.job.JobKind;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -41,11 +43,21 @@ public final class ByQueryEndpoints {
     public ByQueryEndpoints(JobMeans means, JobService jobs) {
         this.means = means;
         this.jobs = jobs;
-        for (Verb verb : Verb.values()) {
-            jobs.register(verb.action, (order, run) -> {
-                Decoder in = new Decoder(order);
-                return new QueryJob(means, QueryOrder.readFrom(in), in.list(MatchSource::readFrom), run).run(null);
-            });
+        for (Verb verb : Verb.values()) jobs.register(verb.action, new StoredJobs(means));
+    }
+
+    private record StoredJobs(JobMeans means) implements JobKind {
+        @Override
+        public ObjectNode run(byte[] order, JobRun run) {
+            Decoder in = new Decoder(order);
+            return new QueryJob(means, QueryOrder.readFrom(in), in.list(MatchSource::readFrom), run).run(null);
+        }
+
+        @Override
+        public boolean needs(byte[] order, byte[] state, String indexUuid) {
+            Decoder in = new Decoder(order);
+            var places = new Whereabouts(QueryOrder.readFrom(in), in.list(MatchSource::readFrom), JobProgress.decode(state).heirs);
+            return SwitchFollower.indicesToLeave(places, places.newHeirsIn(means.resolver().cached())).contains(indexUuid);
         }
     }
 

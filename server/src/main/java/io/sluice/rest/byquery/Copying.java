@@ -32,12 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads each match as it is by then, and makes a write to another index of it. */
 final class Copying implements Treatment {
-    private static final int GETS_PER_REQUEST = 1_500;
-
     private final JobMeans means;
     private final QueryOrder order;
     private final QueryOrder.Copy copy;
     private final List<MatchSource> sources;
+    private final Whereabouts places;
 
     private final JobProgress progress;
 
@@ -54,11 +53,12 @@ final class Copying implements Treatment {
         }
     }
 
-    Copying(JobMeans means, QueryOrder order, List<MatchSource> sources, JobProgress progress) {
+    Copying(JobMeans means, Whereabouts places, JobProgress progress) {
         this.means = means;
-        this.order = order;
+        this.order = places.order();
         this.copy = Objects.requireNonNull(order.copy());
-        this.sources = sources;
+        this.sources = places.sources();
+        this.places = places;
         this.progress = progress;
     }
 
@@ -124,29 +124,17 @@ final class Copying implements Treatment {
     private List<Outcome> read(List<ListedMatch> matches, MemoryClaim memory) {
         List<IndexMetadata> indices = new ArrayList<>();
         for (MatchSource source : sources) {
-            IndexMetadata index = means.indexOf(source.shard());
+            IndexMetadata index = means.resolver().cached().byUuid(places.uuidOf(source));
             if (index == null) throw SluiceException.indexNotFound(source.index());
             SluiceException closed = index.closedRefusal();
             if (closed != null) throw closed;
             indices.add(index);
         }
-        List<Item> gets = matches.stream()
-                .map(match -> new Item(
-                        indices.get(match.source()),
-                        sources.get(match.source()).shard(),
-                        new Operation(match.document().id(), null, WriteCondition.NONE, new Operation.Get(true))))
-                .toList();
-        // A router sends one request's batches for a shard in turn, and each waits for the log.
-        List<CompletableFuture<WriteRouter.Results>> sent = gets.stream()
-                .gather(Gatherers.windowFixed(GETS_PER_REQUEST))
-                .map(some -> means.router().execute(some, WriteRouter.Refresh.NO, Hold.FOR_READS, memory))
-                .toList();
-        List<Outcome> found = sent.stream()
-                .flatMap(results -> JobMeans.await(results).outcomes().stream())
-                .toList();
-        for (Outcome outcome : found) {
-            if (outcome instanceof Outcome.Failed failed) throw failed.cause();
-        }
+        List<Outcome> found = means.read(
+                matches.stream().map(match -> places.get(match, indices.get(match.source()))).toList(), memory);
+        // An index that an alias has left no longer gets its writes.
+        List<IndexTarget> targets = JobMeans.await(means.resolver().lookUp(order.indices()::targets));
+        matches.stream().map(ListedMatch::source).distinct().forEach(source -> places.among(targets, sources.get(source)));
         return found;
     }
 

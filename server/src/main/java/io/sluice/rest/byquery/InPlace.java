@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Updates or deletes each match on its own primary, if it has not changed since it was chosen. No source travels. */
-record InPlace(JobMeans means, QueryOrder order, List<MatchSource> sources) implements Treatment {
+record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements Treatment {
     private static final byte[] NO_CHANGES = "{}".getBytes(StandardCharsets.UTF_8);
 
     private record Way(IndexMetadata index, List<Addressing.View> views) {}
@@ -31,7 +31,8 @@ record InPlace(JobMeans means, QueryOrder order, List<MatchSource> sources) impl
         Map<Integer, Optional<Way>> ways = new HashMap<>();
         List<PlacedWrite> writes = new ArrayList<>(matches.size());
         for (int i = 0; i < matches.size(); i++) {
-            MatchSource source = sources.get(matches.get(i).source());
+            if (matches.get(i).isDone()) continue;
+            MatchSource source = places.sourceOf(matches.get(i));
             Way way = ways.computeIfAbsent(matches.get(i).source(), _ -> wayTo(source, catalog, targets))
                     .orElse(null);
             if (way == null) continue;
@@ -40,17 +41,19 @@ record InPlace(JobMeans means, QueryOrder order, List<MatchSource> sources) impl
                     WriteCondition.Kind.SEQ_NO,
                     match.revision().seqNo(),
                     match.revision().term());
-            var operation = new Operation(match.id(), match.routing(), unchanged, action(source, firstPosition + i));
-            writes.add(
-                    new PlacedWrite(firstPosition + i, new Item(way.index(), source.shard(), operation), way.views()));
+            Item item = places.item(matches.get(i), way.index(), unchanged, action(way.index(), firstPosition + i));
+            writes.add(new PlacedWrite(firstPosition + i, item, way.views()));
         }
         return new WriteRound(writes, JobCounts.NONE, 0);
     }
 
     /** None if the index is gone, and its documents with it. The primary checks that the aliases stay as they are now. */
     private Optional<Way> wayTo(MatchSource source, Catalog catalog, List<IndexTarget> targets) {
-        if (catalog.byUuid(source.shard().indexUuid()) == null) return Optional.empty();
-        IndexTarget now = source.among(targets, order);
+        if (catalog.byUuid(places.uuidOf(source)) == null) {
+            places.requireGone(source, catalog);
+            return Optional.empty();
+        }
+        IndexTarget now = places.among(targets, source);
         return Optional.of(new Way(
                 now.index(),
                 Stream.concat(now.aliases().stream(), order.indices().excludingPatterns())
@@ -58,12 +61,12 @@ record InPlace(JobMeans means, QueryOrder order, List<MatchSource> sources) impl
                         .toList()));
     }
 
-    private Operation.Action action(MatchSource source, long position) {
+    private Operation.Action action(IndexMetadata index, long position) {
         if (order.verb() == QueryOrder.Verb.DELETE) return new Operation.Delete();
         Script script = order.script();
         return script == null
                 ? new Operation.Update(NO_CHANGES, null, false, false)
                 : new Operation.Scripted(
-                        script, null, false, false, source.index(), order.startMillis(), order.seedAt(position), true);
+                        script, null, false, false, index.name(), order.startMillis(), order.seedAt(position), true);
     }
 }

@@ -1,5 +1,9 @@
 package io.sluice.rest.byquery;
 
+import java.util.stream.Gatherers;
+import io.sluice.write.route.Hold;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.job.JobRun;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
@@ -30,6 +34,9 @@ public record JobMeans(
         Function<JobFence, IndexCreator> fencedCreators,
         Schemas schemas,
         MemoryBudget memory) {
+    static final long RETRY_MILLIS = 250;
+    private static final int GETS_PER_REQUEST = 1_500;
+
     /** For a job that must end with its request. */
     JobMeans until(Deadline deadline) {
         return with((name, _) -> creator.createForWrite(name, deadline));
@@ -48,6 +55,27 @@ public record JobMeans(
     @Nullable
     IndexMetadata indexOf(ShardId shard) {
         return resolver.cached().byUuid(shard.indexUuid());
+    }
+
+    /** Throws the failure of any of the gets. */
+    List<Outcome> read(List<WriteRouter.Item> gets, MemoryClaim claim) {
+        // A router sends one request's batches for a shard in turn, and each waits for the log.
+        List<CompletableFuture<WriteRouter.Results>> sent = gets.stream()
+                .gather(Gatherers.windowFixed(GETS_PER_REQUEST))
+                .map(some -> router.execute(some, WriteRouter.Refresh.NO, Hold.FOR_READS, claim))
+                .toList();
+        List<Outcome> found = sent.stream().flatMap(results -> await(results).outcomes().stream()).toList();
+        for (Outcome outcome : found) {
+            if (outcome instanceof Outcome.Failed failed) throw failed.cause();
+        }
+        return found;
+    }
+
+    /** Throws the failure, or pauses and gives the number of matches with which to try again. */
+    static int fewerAfter(SluiceException failure, int matches) {
+        if (!passes(failure) && (failure.status() != 413 || matches == 1)) throw failure;
+        JobRun.sleep(RETRY_MILLIS);
+        return Math.max(1, matches / 4);
     }
 
     /** Refreshes what a job has written to, if it was asked to, and gives those indices. It throws if one that the job named is gone. */

@@ -50,6 +50,12 @@ final class JobProgress {
 
     final RunnerLosses losses = new RunnerLosses();
 
+    /** As {@link Whereabouts} has them. */
+    final SortedMap<String, String> heirs = new TreeMap<>();
+
+    /** Those that it has begun to go over to. */
+    final SortedMap<String, String> newHeirs = new TreeMap<>();
+
     /**
      * A match that one runner copied may be gone when the next comes to it, and would then count as a no-op too. So no-ops are at most
      * what the other counts leave.
@@ -68,6 +74,10 @@ final class JobProgress {
     }
 
     String partName(int number) {
+        return partName(listing, number);
+    }
+
+    static String partName(long listing, int number) {
         return HexFormat.of().toHexDigits(listing) + "-" + number;
     }
 
@@ -93,6 +103,9 @@ final class JobProgress {
         for (int left = in.count(); left > 0; left--) progress.destinations.put(in.string(), in.string());
         progress.placements.readFrom(in);
         if (in.remaining() > 0) progress.losses.readFrom(in);
+        for (var uuids : List.of(progress.heirs, progress.newHeirs)) {
+            for (int left = in.remaining() > 0 ? in.count() : 0; left > 0; left--) uuids.put(in.string(), in.string());
+        }
         return progress;
     }
 
@@ -107,7 +120,10 @@ final class JobProgress {
         });
         out.list(destinations.entrySet(), (to, _) -> out.string(to.getKey()).string(to.getValue()));
         placements.writeTo(out);
-        if (hasRoomForLosses()) losses.writeTo(out);
+        if (!hasRoomForLosses()) return out.toBytes();
+        losses.writeTo(out);
+        for (var uuids : List.of(heirs, newHeirs))
+            out.list(uuids.entrySet(), (heir, _) -> out.string(heir.getKey()).string(heir.getValue()));
         return out.toBytes();
     }
 }

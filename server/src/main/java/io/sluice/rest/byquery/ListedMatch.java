@@ -12,6 +12,15 @@ import java.util.List;
  * @param source the place of its {@link MatchSource} among the job's
  */
 record ListedMatch(int source, Document document) {
+    /** Keeps the position of a match that was handled in an index which the job has left. No document has an empty id. */
+    ListedMatch asDone() {
+        return new ListedMatch(source, new Document("", document.revision(), null, null));
+    }
+
+    boolean isDone() {
+        return document.id().isEmpty();
+    }
+
     static List<ListedMatch> decode(byte[] part) {
         return new Decoder(part).list(in -> new ListedMatch(in.count(), Document.readFrom(in)));
     }

@@ -55,18 +55,9 @@ record MatchSource(
         return new MatchSource(index, shard, filter, routing, matches);
     }
 
-    /** Throws unless one of the targets still shows the same documents. */
-    IndexTarget among(List<IndexTarget> targets, QueryOrder order) {
-        return targets.stream()
-                .filter(now -> now.index().uuid().equals(shard.indexUuid())
-                        && Objects.equals(filterOf(now), filter)
-                        && now.searchRouting(order.routing()).equals(routing))
-                .findFirst()
-                .orElseThrow(() -> new SluiceException(
-                        503,
-                        Addressing.ALIAS_CHANGED,
-                        order.indices().parts() + " no longer stands for the documents that were chosen in [" + index
-                                + "]"));
+    /** Whether the target is reached with the same filter and routing. */
+    boolean isSeenAlikeIn(IndexTarget now, QueryOrder order) {
+        return Objects.equals(filterOf(now), filter) && now.searchRouting(order.routing()).equals(routing);
     }
 
     static MatchSource readFrom(Decoder in) {

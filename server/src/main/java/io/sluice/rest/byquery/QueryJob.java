@@ -46,7 +46,6 @@ final class QueryJob {
     /** Of the node's memory for requests. */
     private static final int ROUNDS_PER_BUDGET = 8;
 
-    private static final long RETRY_MILLIS = 250;
 
     private final JobMeans means;
     private final QueryOrder order;
@@ -55,6 +54,8 @@ final class QueryJob {
     private final JobProgress progress;
     private final Treatment treatment;
     private final TalliedWrites writes;
+    private final Whereabouts places;
+    private final SwitchFollower switches;
 
     /** The part of the list that is in memory, and its first position. */
     private List<ListedMatch> part = List.of();
@@ -75,8 +76,10 @@ final class QueryJob {
         progress = JobProgress.decode(run.state());
         if (run.isResumed() && JobProgress.hasRoomForLosses())
             progress.losses.watchFrom(progress.done, () -> run.save(snapshot()));
-        treatment = Treatment.of(means.behind(run.fence()), order, sources, progress);
+        places = new Whereabouts(order, sources, progress.heirs);
+        treatment = Treatment.of(means.behind(run.fence()), places, progress);
         writes = new TalliedWrites(means, run, order.proceeds());
+        switches = new SwitchFollower(means, places, run, progress, writes);
         // What a copy takes is known only once some have been read.
         long bytesEach = Operation.OVERHEAD_BYTES
                 + (order.script() == null ? 0L : order.script().length());
@@ -126,7 +129,7 @@ final class QueryJob {
             return Optional.of(work.get());
         } catch (SluiceException e) {
             if (!JobMeans.passes(e)) throw e;
-            JobRun.sleep(RETRY_MILLIS);
+            JobRun.sleep(JobMeans.RETRY_MILLIS);
             return Optional.empty();
         }
     }
@@ -138,7 +141,7 @@ final class QueryJob {
                 store(listing != null ? listing : new MatchListing(means, order, sources, Age.NONE));
             } catch (SluiceException e) {
                 if (!JobMeans.passes(e) && !e.type().equals(MatchPage.LOST) && !Survivors.lostAnIndex(e)) throw e;
-                JobRun.sleep(RETRY_MILLIS);
+                JobRun.sleep(JobMeans.RETRY_MILLIS);
             }
         }
     }
@@ -165,11 +168,7 @@ final class QueryJob {
             listed += next.size();
         }
         JobMeans.await(stored);
-        // A deleted index lists nothing, which must not pass for a whole copy.
-        for (MatchSource source : sources) {
-            if (order.copy() != null && means.indexOf(source.shard()) == null)
-                progress.fail(order, SluiceException.indexNotFound(source.index()));
-        }
+        places.requireListedWhole(means.resolver().cached());
         progress.total = listed;
         progress.partSizes = sizes;
         // It is saved along with the first round's shards.
@@ -196,9 +195,16 @@ final class QueryJob {
                 long wanted = limit() - from;
                 if (wanted <= 0 && flight == null) return;
                 if (wanted <= 0) land();
+                else if (switches.isDue()) followSwitch();
                 else writeRound(from, wanted, listMemory);
             }
         }
+    }
+
+    private void followSwitch() {
+        land();
+        switches.follow(() -> run.save(snapshot()));
+        part = List.of();
     }
 
     /**
@@ -245,9 +251,7 @@ final class QueryJob {
             memory.add(round.costBytes());
             return round;
         } catch (SluiceException e) {
-            if (!JobMeans.passes(e) && (e.status() != 413 || matches.size() == 1)) throw e;
-            roundSize = Math.max(1, matches.size() / 4);
-            JobRun.sleep(RETRY_MILLIS);
+            if (!switches.isDue()) roundSize = JobMeans.fewerAfter(e, matches.size());
             return null;
         }
     }
@@ -337,7 +341,8 @@ final class QueryJob {
         while (early.getAsBoolean() && goesOn()) {
             double rate = run.wishes().rate();
             run.report(snapshot((long) (matches * 1_000.0 / rate + System.currentTimeMillis() - began.ageMillis())));
-            run.pauseWhile(() -> early.getAsBoolean() && run.wishes().rate() == rate);
+            run.pauseWhile(() -> early.getAsBoolean() && run.wishes().rate() == rate && !switches.isDue());
+            if (switches.isDue()) followSwitch();
         }
         progress.throttledMillis += began.ageMillis() - before;
     }

@@ -1,5 +1,9 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.catalog.Catalog;
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.BitSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobRecord;
@@ -42,6 +46,7 @@ final class ShortJob {
     /** Null, with nothing written, if the documents are too large to take at once. */
     @Nullable
     ObjectNode run(List<MatchSource> sources, MatchListing listing) {
+        Whereabouts places = new Whereabouts(order, sources, progress.heirs);
         List<ListedMatch> matches = new ArrayList<>();
         progress.total = Math.min(listing.total(), order.mostMatches());
         try (MemoryClaim memory = means.memory().open()) {
@@ -51,7 +56,8 @@ final class ShortJob {
                     matches.addAll(part.subList(0, (int) Math.min(part.size(), progress.total - matches.size())));
                     if (matches.size() == progress.total) break;
                 }
-                round = Treatment.of(means, order, sources, progress).prepare(matches, 0);
+                if (matches.size() < progress.total) places.requireListedWhole(means.resolver().cached());
+ round = Treatment.of(means, places, progress).prepare(matches, 0);
                 memory.add(round.costBytes());
                 // The router counts them from here on.
                 memory.release(round.costBytes());
@@ -63,9 +69,7 @@ final class ShortJob {
             progress.done = matches.size();
             progress.unwritten = round.unwritten();
             try {
-                round.writes().stream()
-                        .collect(Collectors.groupingBy(PlacedWrite::views, LinkedHashMap::new, Collectors.toList()))
-                        .forEach(this::write);
+                finish(places, matches, write(round));
                 var _ = means.conclude(order, progress);
             } catch (SluiceException e) {
                 progress.fail(order, e);
@@ -74,35 +78,66 @@ final class ShortJob {
         return new JobAnswers(order, progress, JobRecord.Wishes.UNLIMITED).result();
     }
 
-    private void write(List<Addressing.View> views, List<PlacedWrite> writes) {
-        List<Item> left = writes.stream().map(PlacedWrite::item).toList();
+    /** Gives the positions of the writes whose alias had changed, or whose index was gone. */
+    private BitSet write(WriteRound round) {
+        BitSet astray = new BitSet();
+        round.writes().stream()
+                .collect(Collectors.groupingBy(PlacedWrite::views, LinkedHashMap::new, Collectors.toList()))
+                .forEach((views, writes) -> write(views, writes, astray));
+        return astray;
+    }
+
+    /** Takes the matches at those positions over to a rebuild's target, or throws unless they are gone. */
+    private void finish(Whereabouts places, List<ListedMatch> matches, BitSet astray) {
+        if (astray.isEmpty()) return;
+        Catalog catalog = JobMeans.await(means.resolver().latest());
+        if (order.copy() != null) {
+            var _ = means.conclude(order, progress);
+            throw new SluiceException(503, Addressing.ALIAS_CHANGED, "an alias that the copies were sent to has changed");
+        }
+        Map<String, String> newHeirs = places.newHeirsIn(catalog);
+        if (newHeirs.isEmpty()) {
+            astray.stream().mapToObj(matches::get).map(places::sourceOf).distinct().forEach(source -> {
+                if (catalog.byUuid(places.uuidOf(source)) != null) throw places.changed(source);
+                places.requireGone(source, catalog);
+            });
+            return;
+        }
+        List<ListedMatch> moved = new Relisting(means, places, newHeirs).of(matches, i -> !astray.get(i));
+        List<ListedMatch> left = IntStream.range(0, moved.size())
+                .mapToObj(i -> astray.get(i) ? moved.get(i) : moved.get(i).asDone())
+                .toList();
+        progress.heirs.putAll(newHeirs);
+        finish(places, left, write(Treatment.of(means, places, progress).prepare(left, 0)));
+    }
+
+    private void write(List<Addressing.View> views, List<PlacedWrite> writes, BitSet astray) {
+        List<PlacedWrite> left = writes;
         for (int waited = 0; !left.isEmpty(); waited++) {
             if (waited > 0) {
                 progress.retries++;
                 JobRun.sleep(PAUSE_MILLIS);
             }
-            List<Outcome> outcomes = JobMeans.await(means.router().execute(left, views, WriteRouter.Refresh.NO, hold))
+            List<Outcome> outcomes = JobMeans.await(means.router().execute(left.stream().map(PlacedWrite::item).toList(), views, WriteRouter.Refresh.NO, hold))
                     .outcomes();
-            List<Item> refused = new ArrayList<>();
+            List<PlacedWrite> refused = new ArrayList<>();
             boolean mayTryAgain = hold.deadline().leftMillis() > 2 * PAUSE_MILLIS;
             for (int i = 0; i < left.size(); i++) {
                 Outcome outcome = outcomes.get(i);
                 if (outcome.isRefusal() && !WriteRouter.isMisdirected(outcome) && mayTryAgain) refused.add(left.get(i));
-                else count(left.get(i), outcome);
+                else if (wentAstray(left.get(i).item(), outcome)) astray.set((int) left.get(i).position());
+ else count(left.get(i).item(), outcome);
             }
             left = refused;
         }
     }
 
-    /** What a deleted index fails with is no failure, since its documents are gone too. Its name is judged at the end. */
+    private boolean wentAstray(Item item, Outcome outcome) {
+        return outcome instanceof Outcome.Failed(SluiceException cause)
+                && (means.indexOf(item.shard()) == null || cause.type().equals(Addressing.ALIAS_CHANGED));
+    }
+
     private void count(Item item, Outcome outcome) {
-        if (outcome instanceof Outcome.Failed(SluiceException cause)) {
-            if (means.indexOf(item.shard()) == null) return;
-            if (cause.type().equals(Addressing.ALIAS_CHANGED)) {
-                progress.fail(order, new SluiceException(503, cause.type(), cause.reason()));
-                return;
-            }
-        }
         progress.shards.merge(
                 item.shard(),
                 JobCounts.of(item.index().name(), item.operation(), outcome, order.proceeds()),

@@ -29,8 +29,8 @@ interface Treatment {
         }
     }
 
-    static Treatment of(JobMeans means, QueryOrder order, List<MatchSource> sources, JobProgress progress) {
-        return order.copy() == null ? new InPlace(means, order, sources) : new Copying(means, order, sources, progress);
+    static Treatment of(JobMeans means, Whereabouts places, JobProgress progress) {
+        return places.order().copy() == null ? new InPlace(means, places.order(), places) : new Copying(means, places, progress);
     }
 
     /** It writes no document, so it can be called again after a failure that {@link JobMeans#passes}. */

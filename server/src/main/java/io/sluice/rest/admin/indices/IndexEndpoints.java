@@ -32,13 +32,15 @@ public final class IndexEndpoints {
     private final IndexLifecycle lifecycle;
     private final Schemas schemas;
     private final WildcardDeletes wildcards;
+    private final SwitchedSources switched;
 
     public IndexEndpoints(
             IndexResolver resolver,
             CatalogEditor editor,
             IndexLifecycle lifecycle,
             Schemas schemas,
-            WildcardDeletes wildcards) {
+            WildcardDeletes wildcards, SwitchedSources switched) {
+ this.switched = switched;
         this.resolver = resolver;
         this.editor = editor;
         this.lifecycle = lifecycle;
@@ -109,6 +111,10 @@ public final class IndexEndpoints {
         IndexExpression expression =
                 IndexExpression.explicit(request).andClosed().withOptions(request);
         wildcards.check(expression.parts(), "indices");
+        return switched.awaitUnneeded(expression.parts(), resolver.cached()).thenCompose(_ -> delete(request, expression));
+    }
+
+    private CompletableFuture<RestResponse> delete(RestRequest request, IndexExpression expression) {
         return editor.edit(request, catalog -> {
             Catalog next = catalog;
             for (IndexMetadata index : expression.concreteIndices(catalog))

@@ -1,0 +1,91 @@
+package io.sluice.rest.byquery;
+
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.json.Json;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.write.Document;
+import io.sluice.write.Outcome;
+import io.sluice.write.route.WriteRouter.Item;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the matches of an update or deletion again in the target of a rebuild that has switched.
+ *
+ * <p>Sequence numbers do not carry over, and a version may come twice. So the old index, which the alias has left, must say that a match
+ * did not change up to the switch, and the two must agree on it now.
+ *
+ * @param newHeirs as {@link Whereabouts#newHeirsIn} gives them
+ */
+record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeirs) {
+    boolean moves(ListedMatch match) {
+        return !match.isDone() && newHeirs.containsKey(before.sourceOf(match).shard().indexUuid());
+    }
+
+    /** A get of the match in the index that it leaves. */
+    Item oldPlace(ListedMatch match) {
+        return get(match, before.uuidOf(before.sourceOf(match)));
+    }
+
+    private Item newPlace(ListedMatch match) {
+        return get(match, Objects.requireNonNull(newHeirs.get(before.sourceOf(match).shard().indexUuid())));
+    }
+
+    private Item get(ListedMatch match, String uuid) {
+        IndexMetadata index = means.resolver().cached().byUuid(uuid);
+        if (index == null) throw before.changed(before.sourceOf(match));
+        return before.get(match, index);
+    }
+
+    /**
+     * Gives each match in its place. One that has changed keeps its old sequence number, which makes a conflict of it.
+     *
+     * @param handled the places of those that the old index has counted. It must take no more of the job's writes
+     */
+    List<ListedMatch> of(List<ListedMatch> matches, IntPredicate handled) {
+        List<Item> gets = new ArrayList<>();
+        for (ListedMatch match : matches) {
+            if (moves(match)) gets.addAll(List.of(oldPlace(match), newPlace(match)));
+        }
+        try (MemoryClaim memory = means.memory().open()) {
+            Iterator<Outcome> found = means.read(gets, memory).iterator();
+            List<ListedMatch> next = new ArrayList<>(matches.size());
+            for (ListedMatch match : matches)
+                next.add(moves(match) ? moved(match, handled.test(next.size()), take(found), take(found)) : match);
+            return next;
+        }
+    }
+
+    private static @Nullable Document take(Iterator<Outcome> outcomes) {
+        return outcomes.next() instanceof Outcome.Found(Document document) ? document : null;
+    }
+
+    private ListedMatch moved(ListedMatch match, boolean handled, @Nullable Document old, @Nullable Document now) {
+        Document chosen = match.document();
+        if (handled) {
+            // The alias was moved by hand to a target that had stopped following, and that lacks this write.
+            if (hasVersionOf(chosen, now) && !hasVersionOf(chosen, old)) throw before.changed(before.sourceOf(match));
+            return match.asDone();
+        }
+        if (old == null || now == null || !old.revision().equals(chosen.revision()) || !areAlike(old, now)) return match;
+        return new ListedMatch(match.source(), new Document(chosen.id(), now.revision(), chosen.routing(), chosen.source()));
+    }
+
+    private static boolean hasVersionOf(Document one, @Nullable Document other) {
+        return other != null && other.revision().version() == one.revision().version();
+    }
+
+    private static boolean areAlike(Document old, Document now) {
+        byte[] was = Objects.requireNonNull(old.source());
+        byte[] is = Objects.requireNonNull(now.source());
+        return hasVersionOf(old, now)
+                && Objects.equals(old.routing(), now.routing())
+                && (Arrays.equals(was, is) || Json.parse(was).equals(Json.parse(is)));
+    }
+}

@@ -1,0 +1,110 @@
+package io.sluice.rest.byquery;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.error.SluiceException;
+import io.sluice.id.ShardId;
+import io.sluice.job.JobRun;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+
+/**
+ * Takes a job over to a rebuild's target once its alias has been switched. It closes the tallies of the old index, whose counts then say
+ * how far each shard came, and stores the list of matches anew with the same positions. Only the job's own thread uses it.
+ */
+final class SwitchFollower {
+    private final JobMeans means;
+    private final Whereabouts places;
+    private final JobRun run;
+    private final JobProgress progress;
+    private final TalliedWrites writes;
+
+    /** The last catalog that showed nothing to follow. */
+    private long quietVersion = -1;
+
+    SwitchFollower(JobMeans means, Whereabouts places, JobRun run, JobProgress progress, TalliedWrites writes) {
+        this.means = means;
+        this.places = places;
+        this.run = run;
+        this.progress = progress;
+        this.writes = writes;
+    }
+
+    /** The uuids of the indices that a job has yet to leave. */
+    static Set<String> indicesToLeave(Whereabouts places, Map<String, String> newHeirs) {
+        return newHeirs.keySet().stream().map(places::uuidOf).collect(Collectors.toSet());
+    }
+
+    boolean isDue() {
+        Catalog catalog = means.resolver().cached();
+        if (catalog.version() != quietVersion && places.newHeirsIn(catalog).isEmpty()) quietVersion = catalog.version();
+        return catalog.version() != quietVersion || !progress.newHeirs.isEmpty();
+    }
+
+    /** No round may be on its way. It stops short only if the job is to end. */
+    void follow(Runnable save) {
+        if (progress.newHeirs.isEmpty()) progress.newHeirs.putAll(places.newHeirsIn(means.resolver().cached()));
+        if (places.order().copy() == null) {
+            // A closed tally looks as if it had everything, so no runner may go back to it, even if the alias does.
+            save.run();
+            if (!relist(closeOldTallies())) return;
+        }
+        progress.heirs.putAll(progress.newHeirs);
+        progress.newHeirs.clear();
+        save.run();
+    }
+
+    /** Gives how many matches each shard has handled. They are its first, since it takes them in order. */
+    private Map<ShardId, Long> closeOldTallies() {
+        Set<String> left = indicesToLeave(places, progress.newHeirs);
+        progress.shards.putAll(writes.close(progress.shards.keySet().stream()
+                .filter(shard -> left.contains(shard.indexUuid()))
+                .collect(Collectors.toSet())));
+        Map<ShardId, Long> handled = new HashMap<>();
+        progress.shards.forEach((shard, counts) -> handled.put(shard, counts.written() + counts.conflicts() + counts.noops()));
+        return handled;
+    }
+
+    private boolean relist(Map<ShardId, Long> handledByShard) {
+        Relisting relisting = new Relisting(means, places, progress.newHeirs);
+        long listing = ThreadLocalRandom.current().nextLong();
+        for (int number = 0; number < progress.partSizes.size(); number++) {
+            try (var memory = means.memory().open()) {
+                List<ListedMatch> part = ListedMatch.decode(run.part(progress.partName(number)));
+                memory.force(2 * ListedMatch.memoryBytes(part));
+                BitSet handled = new BitSet();
+                for (int i = 0; i < part.size(); i++) {
+                    if (relisting.moves(part.get(i)))
+                        handled.set(i, handledByShard.merge(relisting.oldPlace(part.get(i)).shard(), -1L, Long::sum) >= 0);
+                }
+                List<ListedMatch> next = relisted(relisting, part, handled);
+                if (next.size() < part.size()) return false;
+                run.putPart(JobProgress.partName(listing, number), ListedMatch.encode(next));
+            }
+        }
+        progress.listing = listing;
+        return true;
+    }
+
+    /** Fewer if the job is to end. */
+    private List<ListedMatch> relisted(Relisting relisting, List<ListedMatch> part, BitSet handled) {
+        List<ListedMatch> next = new ArrayList<>(part.size());
+        int size = QueryJob.FEW_MATCHES;
+        while (next.size() < part.size() && !run.wishes().cancelled() && !progress.counts().hasFailed()) {
+            run.requireLease();
+            int from = next.size();
+            try {
+                next.addAll(relisting.of(part.subList(from, Math.min(part.size(), from + size)), i -> handled.get(from + i)));
+                size = Math.min(2 * size, QueryJob.FEW_MATCHES);
+            } catch (SluiceException e) {
+                size = JobMeans.fewerAfter(e, size);
+            }
+        }
+        return next;
+    }
+}

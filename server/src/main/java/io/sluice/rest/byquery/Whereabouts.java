@@ -1,0 +1,107 @@
+package io.sluice.rest.byquery;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.rest.IndexTarget;
+import io.sluice.write.FirstSeqNo;
+import io.sluice.write.Lineage;
+import io.sluice.write.Operation;
+import io.sluice.write.WriteCondition;
+import io.sluice.write.message.Addressing;
+import io.sluice.write.route.WriteRouter.Item;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The indices that hold a job's matches: those in which they were chosen, or the targets that rebuilds have since switched to.
+ *
+ * @param heirs the uuid of each such target, by that of the index in which its matches were chosen
+ */
+record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, String> heirs) {
+    MatchSource sourceOf(ListedMatch match) {
+        return sources.get(match.source());
+    }
+
+    String uuidOf(MatchSource source) {
+        return uuidOf(source.shard().indexUuid());
+    }
+
+    String uuidOf(String chosenIn) {
+        return heirs.getOrDefault(chosenIn, chosenIn);
+    }
+
+    Item item(ListedMatch match, IndexMetadata index, WriteCondition condition, Operation.Action action) {
+        var operation = new Operation(match.document().id(), match.document().routing(), condition, action);
+        MatchSource source = sourceOf(match);
+        return index.uuid().equals(source.shard().indexUuid())
+                ? new Item(index, source.shard(), operation)
+                : Item.of(index, operation);
+    }
+
+    Item get(ListedMatch match, IndexMetadata index) {
+        return item(match, index, WriteCondition.NONE, new Operation.Get(true));
+    }
+
+    /** Throws unless one of the targets still shows the source's documents. */
+    IndexTarget among(List<IndexTarget> targets, MatchSource source) {
+        return targets.stream()
+                .filter(now -> now.index().uuid().equals(uuidOf(source)) && source.isSeenAlikeIn(now, order))
+                .findFirst()
+                .orElseThrow(() -> changed(source));
+    }
+
+    /** The matches of a deleted index count as gone with it, unless the job's names have come to lead to another that may have them. */
+    void requireGone(MatchSource source, Catalog catalog) {
+        Set<String> known = sources.stream().map(this::uuidOf).collect(Collectors.toSet());
+        for (IndexTarget now : order.indices().targets(catalog)) {
+            String name = now.index().name();
+            boolean mayHaveThem = !now.aliases().isEmpty()
+                    || FirstSeqNo.of(now.index()) > 0
+                    || (order.indices().parts().contains(name) && !name.equals(source.index()));
+            if (mayHaveThem && !known.contains(now.index().uuid())) throw changed(source);
+        }
+    }
+
+    /** A deleted index lists nothing, which must not pass for all of its matches. */
+    void requireListedWhole(Catalog catalog) {
+        for (MatchSource source : sources) {
+            if (catalog.byUuid(uuidOf(source)) != null) continue;
+            if (order.copy() != null) throw SluiceException.indexNotFound(source.index());
+            requireGone(source, catalog);
+        }
+    }
+
+    /** What would enter {@link #heirs} if the job followed the switches that the catalog shows. */
+    Map<String, String> newHeirsIn(Catalog catalog) {
+        Map<String, String> found = new TreeMap<>();
+        try {
+            List<IndexTarget> targets = order.indices().targets(catalog);
+            Set<String> reached = targets.stream().map(now -> now.index().uuid()).collect(Collectors.toSet());
+            for (IndexTarget now : targets) {
+                String parent = Lineage.of(now.index()).sourceUuid();
+                String uuid = now.index().uuid();
+                if (parent.isEmpty() || reached.contains(parent) || catalog.rebuildInto(uuid) != null) continue;
+                if (sources.stream().map(this::uuidOf).anyMatch(uuid::equals)) continue;
+                for (MatchSource source : sources) {
+                    if (uuidOf(source).equals(parent) && source.isSeenAlikeIn(now, order))
+                        found.put(source.shard().indexUuid(), uuid);
+                }
+            }
+            return found;
+        } catch (SluiceException _) {
+            // Its names lead nowhere, which its next round reports.
+            return Map.of();
+        }
+    }
+
+    SluiceException changed(MatchSource source) {
+        return new SluiceException(
+                503,
+                Addressing.ALIAS_CHANGED,
+                order.indices().parts() + " no longer stands for the documents that were chosen in [" + source.index() + "]");
+    }
+}
