@@ -67,6 +67,13 @@ final class HistoryIT {
         assertThat(shell(recipe.next().replace("2027-01-08T14:02:00Z", instant)))
                 .contains("items-2 is items as it was");
         assertThat(contents("items-2")).isEqualTo(good);
+        String repeated = call("POST", "/items/_rewind/items-2", "{'to': '" + instant + "'}")
+                .ok()
+                .path("task")
+                .asText();
+        assertThat(CLUSTER.get("/_tasks/" + repeated).body())
+                .contains("\"completed\":true")
+                .doesNotContain("made");
         assertThat(CLUSTER.get("/items-2").body()).contains("colour", "24h").doesNotContain("junk");
 
         call("POST", "/items/_refresh", "").ok();

@@ -68,19 +68,22 @@ public final class RebuildCommand implements Callable<Integer> {
         ObjectNode body = body();
         String path = "/" + Connection.segment(source) + "/_rebuild/" + Connection.segment(target);
         try (Connection connection = Connection.open(servers)) {
+            boolean isNew = connection
+                            .client()
+                            .callPatiently(Request.get("/" + Connection.segment(target) + "/_alias"))
+                            .status()
+                    == 404;
             String task = startOrFind(connection, path, body);
+            if (isNew)
+                System.out.println("No rebuild into " + target + " was under way. This begins one, with "
+                        + (body.has("mappings") ? "the mapping that you gave." : "the mapping of " + source + "."));
             JsonNode status = new TaskWatch(connection, task)
                     .until(now -> now.path("phase").asText().equals("following"))
                     .at("/task/status");
             System.out.println(target + " has caught up, after "
                     + Text.count(status.path("done").asLong()) + " documents and changes.");
             if (switches) {
-                JsonNode leftOut = connection
-                        .call(
-                                "POST",
-                                path + "/_switch?accept_data_loss=" + acceptsLoss + "&max_wait=" + maxWait.toMillis()
-                                        + "ms")
-                        .path("left_out");
+                JsonNode leftOut = switchOver(connection, path, task);
                 System.out.println("The aliases now lead to " + target + ".");
                 showRefused(leftOut.size(), leftOut);
                 return 0;
@@ -90,6 +93,18 @@ public final class RebuildCommand implements Callable<Integer> {
             showRefused(status.path("refused").asInt(), status.path("failures"));
             return status.path("refused").asInt() == 0 ? 0 : SOME_REFUSED;
         }
+    }
+
+    /** Gives the documents that were left out. A try whose answer was lost may have switched, and the next is then refused. */
+    private JsonNode switchOver(Connection connection, String path, String task)
+            throws IOException, InterruptedException {
+        String options = "?accept_data_loss=" + acceptsLoss + "&max_wait=" + maxWait.toMillis() + "ms";
+        Reply reply = connection.client().callPatiently(Request.of("POST", path + "/_switch" + options, ""));
+        if (reply.ok()) return reply.json().path("left_out");
+        JsonNode status =
+                connection.call("GET", "/_tasks/" + Connection.segment(task)).at("/task/status");
+        if (!status.path("phase").asText().equals("switched")) throw new IOException(Connection.explain(reply));
+        return status.path("failures");
     }
 
     private ObjectNode body() throws IOException {

@@ -40,7 +40,10 @@ public final class RewindCommand implements Callable<Integer> {
         try (Connection connection = Connection.open(servers)) {
             String path = "/" + Connection.segment(source) + "/_rewind/" + Connection.segment(target);
             String task = connection
-                    .call("POST", path, Json.object().put("to", to).toString())
+                    .call(
+                            "POST",
+                            path,
+                            Json.object().put("to", fixedInstant(connection)).toString())
                     .path("task")
                     .asText();
             JsonNode unsure = new TaskWatch(connection, task).until(_ -> false).at("/response/clock_went_back");
@@ -50,5 +53,15 @@ public final class RewindCommand implements Callable<Integer> {
                         + " passed that instant more than once. Check what they hold.");
             return 0;
         }
+    }
+
+    /** The request may be sent twice, and is known for a repeat only by its instant. So the cluster's clock settles {@code now} first. */
+    private String fixedInstant(Connection connection) throws IOException, InterruptedException {
+        if (!to.startsWith("now")) return to;
+        String span = "?interval=1ms&from=" + Connection.segment(to) + "&to=" + Connection.segment(to);
+        return connection
+                .call("GET", "/" + Connection.segment(source) + "/_history" + span)
+                .at("/writes/0/from")
+                .asText();
     }
 }

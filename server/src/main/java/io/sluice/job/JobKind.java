@@ -13,6 +13,9 @@ public interface JobKind {
      */
     ObjectNode run(byte[] order, JobRun run);
 
+    /** Shuts out the earlier runners of a job that is being given up. */
+    default void abandon(JobRun run) {}
+
     /** Whether a job that has saved that state needs the index, by its uuid, to go over to the one that a rebuild has put in its place. */
     default boolean needs(byte[] order, byte[] state, String indexUuid) {
         return false;

@@ -204,8 +204,9 @@ public final class JobService implements AutoCloseable {
             try {
                 if (!stored.value().runner().equals(runner)) return false;
                 Thread.startVirtualThread(run::keepRecord);
-                ended.complete(Optional.ofNullable(
-                        run.write(endingOf(kind, order, run)).ending()));
+                ended.complete(
+                        Optional.ofNullable(run.write(endingOf(stored.value().label(), kind, order, run))
+                                .ending()));
                 store.deleteWork(run.id(), run.storedParts());
             } catch (RuntimeException | Error e) {
                 if (Failures.unwrap(e) instanceof CancellationException)
@@ -222,7 +223,7 @@ public final class JobService implements AutoCloseable {
         return ended;
     }
 
-    private JobRecord.Ending endingOf(JobKind kind, byte[] order, JobRun run) {
+    private JobRecord.Ending endingOf(JobRecord.Label label, JobKind kind, byte[] order, JobRun run) {
         try {
             ObjectNode result = kind.run(order, run);
             return new JobRecord.Ending(System.currentTimeMillis(), result);
@@ -231,6 +232,11 @@ public final class JobService implements AutoCloseable {
             boolean mayPass = closed || cause instanceof CancellationException || cause instanceof SluiceException;
             if (mayPass || !failedRuns.isLast(run.id(), run.state())) throw e;
             LOG.error("job {} keeps failing, and is given up", run.id(), e);
+            try {
+                kinds.getOrDefault(label.action(), kind).abandon(run);
+            } catch (RuntimeException again) {
+                LOG.warn("job {} ends without shutting out its earlier runners: {}", run.id(), again.toString());
+            }
             return JobRecord.Ending.givenUp("it failed " + Setbacks.MOST + " times in a row with " + cause);
         }
     }
@@ -254,12 +260,22 @@ public final class JobService implements AutoCloseable {
 
     /** Those that have not ended, and whose records can be read. */
     public List<JobRecord> unfinished() {
-        return Stream.concat(within(READ_PATIENCE).withOrders().stream(), running.keySet().stream())
-                .distinct()
-                .gather(Gatherers.mapConcurrent(16, this::findIfWhole))
-                .flatMap(Optional::stream)
+        return wholeRecords(Stream.concat(within(READ_PATIENCE).withOrders().stream(), running.keySet().stream()))
                 .filter(job -> job.ending() == null)
                 .toList();
+    }
+
+    /** Ended or not, by this node's clock. */
+    public List<JobRecord> startedWithin(Duration age) {
+        long firstId = (System.currentTimeMillis() - age.toMillis()) * JobRecord.Label.IDS_PER_MILLI;
+        return wholeRecords(within(READ_PATIENCE).withRecords().stream().filter(id -> id >= firstId))
+                .toList();
+    }
+
+    private Stream<JobRecord> wholeRecords(Stream<Long> ids) {
+        return ids.distinct()
+                .gather(Gatherers.mapConcurrent(16, this::findIfWhole))
+                .flatMap(Optional::stream);
     }
 
     /** The task of some job that {@linkplain JobKind#needs needs} the index. */
@@ -267,8 +283,11 @@ public final class JobService implements AutoCloseable {
         for (JobRecord job : unfinished()) {
             JobKind kind = kinds.get(job.label().action());
             try {
-                if (kind != null && order(job.label().id()).filter(order -> kind.needs(order, job.progress().state(), indexUuid)).isPresent())
-                    return Optional.of(job.label().taskId());
+                if (kind != null
+                        && order(job.label().id())
+                                .filter(order ->
+                                        kind.needs(order, job.progress().state(), indexUuid))
+                                .isPresent()) return Optional.of(job.label().taskId());
             } catch (CorruptDataException e) {
                 LOG.warn("job {} cannot be read: {}", job.label().id(), e.getMessage());
             }

@@ -291,6 +291,25 @@ class JobServiceTest {
     }
 
     @Test
+    void aJobThatIsGivenUpIsAbandonedBeforeItsEnd() {
+        long id = orphan();
+        AtomicLong abandoned = new AtomicLong();
+        second.register("count", new JobKind() {
+            @Override
+            public ObjectNode run(byte[] order, JobRun run) {
+                throw new IllegalStateException();
+            }
+
+            @Override
+            public void abandon(JobRun run) {
+                abandoned.set(run.id());
+            }
+        });
+        resultOf(id);
+        assertThat(abandoned).hasValue(id);
+    }
+
+    @Test
     void aJobThatOnlyLosesRunnersOrGetsFurtherIsNeverGivenUp() {
         long id = orphan();
         AtomicInteger runs = new AtomicInteger();

@@ -153,7 +153,13 @@ class JobsIT {
         String update = hold("/shop/_update_by_query" + HELD + "&conflicts=proceed", ADD_ONE);
         post("/shop/_refresh", "").ok();
         JsonNode waiting = CLUSTER.get("/shop/_search?q=stock:0").ok().at("/hits/hits/0");
-        post("/shop/_doc/%s?routing=%s&version=1&version_type=external_gte".formatted(waiting.path("_id").asText(), waiting.path("_routing").asText()), "{'stock':50}").ok();
+        post(
+                        "/shop/_doc/%s?routing=%s&version=1&version_type=external_gte"
+                                .formatted(
+                                        waiting.path("_id").asText(),
+                                        waiting.path("_routing").asText()),
+                        "{'stock':50}")
+                .ok();
         rebuildAndDelete("shop-1", "shop-2", 3);
         rebuildAndDelete("shop-2", "shop-3", 1);
 
@@ -170,7 +176,10 @@ class JobsIT {
         load("swapped-2", 10);
         String copy = hold("/_reindex" + HELD, "{'source':{'index':'swapped'},'dest':{'index':'swapped-copy'}}");
         String deletion = hold("/swapped/_delete_by_query" + HELD, "{'query':{'match_all':{}}}");
-        post("/_aliases", "{'actions':[{'remove':{'index':'swapped-1','alias':'swapped'}},{'add':{'index':'swapped-2','alias':'swapped'}}]}").ok();
+        post(
+                        "/_aliases",
+                        "{'actions':[{'remove':{'index':'swapped-1','alias':'swapped'}},{'add':{'index':'swapped-2','alias':'swapped'}}]}")
+                .ok();
         assertThat(release(copy).at("/error/type").asText()).isEqualTo("alias_changed_exception");
         CLUSTER.call("DELETE", "/swapped-1", "").ok();
         assertThat(release(deletion).at("/error/type").asText()).isEqualTo("alias_changed_exception");

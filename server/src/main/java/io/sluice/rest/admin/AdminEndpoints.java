@@ -1,6 +1,5 @@
 package io.sluice.rest.admin;
 
-import io.sluice.rest.admin.indices.SwitchedSources;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.ClusterView;
@@ -33,6 +32,7 @@ import io.sluice.rest.admin.indices.OpenCloseEndpoints;
 import io.sluice.rest.admin.indices.PipelineEndpoints;
 import io.sluice.rest.admin.indices.ScriptEndpoints;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
+import io.sluice.rest.admin.indices.SwitchedSources;
 import io.sluice.rest.admin.indices.TemplateEndpoints;
 import io.sluice.rest.admin.indices.WildcardDeletes;
 import io.sluice.rest.admin.rebuild.RebuildEndpoints;
@@ -79,7 +79,8 @@ public final class AdminEndpoints {
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
         TaskDirectory tasks = new TaskDirectory(cluster, taskSources);
         routes = Stream.of(
-                        new IndexEndpoints(resolver, editor, lifecycle, schemas, wildcards, new SwitchedSources(jobs)).routes(),
+                        new IndexEndpoints(resolver, editor, lifecycle, schemas, wildcards, new SwitchedSources(jobs))
+                                .routes(),
                         new AnalyzeEndpoint(resolver, schemas).routes(),
                         new ScriptEndpoints(resolver, editor).routes(),
                         new TemplateEndpoints(resolver, editor).routes(),

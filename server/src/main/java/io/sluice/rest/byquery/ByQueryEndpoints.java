@@ -1,12 +1,12 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.job.JobRun;
-import io.sluice.job.JobKind;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
+import io.sluice.job.JobKind;
 import io.sluice.job.JobRecord;
+import io.sluice.job.JobRun;
 import io.sluice.job.JobService;
 import io.sluice.json.Json;
 import io.sluice.rest.IndexTarget;
@@ -54,10 +54,19 @@ public final class ByQueryEndpoints {
         }
 
         @Override
+        public void abandon(JobRun run) {
+            var _ = new TalliedWrites(means, run, true)
+                    .close(JobProgress.decode(run.state()).shards.keySet());
+        }
+
+        @Override
         public boolean needs(byte[] order, byte[] state, String indexUuid) {
             Decoder in = new Decoder(order);
-            var places = new Whereabouts(QueryOrder.readFrom(in), in.list(MatchSource::readFrom), JobProgress.decode(state).heirs);
-            return SwitchFollower.indicesToLeave(places, places.newHeirsIn(means.resolver().cached())).contains(indexUuid);
+            var places = new Whereabouts(
+                    QueryOrder.readFrom(in), in.list(MatchSource::readFrom), JobProgress.decode(state).heirs);
+            return SwitchFollower.indicesToLeave(
+                            places, places.newHeirsIn(means.resolver().cached()))
+                    .contains(indexUuid);
         }
     }
 

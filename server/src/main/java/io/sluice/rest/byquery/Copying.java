@@ -16,8 +16,6 @@ import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.WriteCondition;
 import io.sluice.write.message.Addressing;
-import io.sluice.write.route.Hold;
-import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -26,8 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Reads each match as it is by then, and makes a write to another index of it. */
@@ -131,10 +127,16 @@ final class Copying implements Treatment {
             indices.add(index);
         }
         List<Outcome> found = means.read(
-                matches.stream().map(match -> places.get(match, indices.get(match.source()))).toList(), memory);
+                matches.stream()
+                        .map(match -> places.get(match, indices.get(match.source())))
+                        .toList(),
+                memory);
         // An index that an alias has left no longer gets its writes.
         List<IndexTarget> targets = JobMeans.await(means.resolver().lookUp(order.indices()::targets));
-        matches.stream().map(ListedMatch::source).distinct().forEach(source -> places.among(targets, sources.get(source)));
+        matches.stream()
+                .map(ListedMatch::source)
+                .distinct()
+                .forEach(source -> places.among(targets, sources.get(source)));
         return found;
     }
 

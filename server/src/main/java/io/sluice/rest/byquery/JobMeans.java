@@ -1,29 +1,29 @@
 package io.sluice.rest.byquery;
 
-import java.util.stream.Gatherers;
-import io.sluice.write.route.Hold;
-import io.sluice.memory.MemoryClaim;
-import io.sluice.job.JobRun;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.job.JobFence;
+import io.sluice.job.JobRun;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.Survivors;
 import io.sluice.runtime.Deadline;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.ShardReply;
+import io.sluice.write.route.Hold;
 import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** What a job has from its node. */
@@ -64,7 +64,9 @@ public record JobMeans(
                 .gather(Gatherers.windowFixed(GETS_PER_REQUEST))
                 .map(some -> router.execute(some, WriteRouter.Refresh.NO, Hold.FOR_READS, claim))
                 .toList();
-        List<Outcome> found = sent.stream().flatMap(results -> await(results).outcomes().stream()).toList();
+        List<Outcome> found = sent.stream()
+                .flatMap(results -> await(results).outcomes().stream())
+                .toList();
         for (Outcome outcome : found) {
             if (outcome instanceof Outcome.Failed failed) throw failed.cause();
         }

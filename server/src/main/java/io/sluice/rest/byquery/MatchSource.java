@@ -4,13 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.IndexMetadata;
-import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.rest.IndexTarget;
 import io.sluice.write.Routing;
 import io.sluice.write.SeqNos;
-import io.sluice.write.message.Addressing;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -57,7 +55,8 @@ record MatchSource(
 
     /** Whether the target is reached with the same filter and routing. */
     boolean isSeenAlikeIn(IndexTarget now, QueryOrder order) {
-        return Objects.equals(filterOf(now), filter) && now.searchRouting(order.routing()).equals(routing);
+        return Objects.equals(filterOf(now), filter)
+                && now.searchRouting(order.routing()).equals(routing);
     }
 
     static MatchSource readFrom(Decoder in) {

@@ -46,7 +46,6 @@ final class QueryJob {
     /** Of the node's memory for requests. */
     private static final int ROUNDS_PER_BUDGET = 8;
 
-
     private final JobMeans means;
     private final QueryOrder order;
     private final List<MatchSource> sources;

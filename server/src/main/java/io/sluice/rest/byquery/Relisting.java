@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeirs) {
     boolean moves(ListedMatch match) {
-        return !match.isDone() && newHeirs.containsKey(before.sourceOf(match).shard().indexUuid());
+        return !match.isDone()
+                && newHeirs.containsKey(before.sourceOf(match).shard().indexUuid());
     }
 
     /** A get of the match in the index that it leaves. */
@@ -34,7 +35,10 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
     }
 
     private Item newPlace(ListedMatch match) {
-        return get(match, Objects.requireNonNull(newHeirs.get(before.sourceOf(match).shard().indexUuid())));
+        return get(
+                match,
+                Objects.requireNonNull(
+                        newHeirs.get(before.sourceOf(match).shard().indexUuid())));
     }
 
     private Item get(ListedMatch match, String uuid) {
@@ -73,8 +77,10 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
             if (hasVersionOf(chosen, now) && !hasVersionOf(chosen, old)) throw before.changed(before.sourceOf(match));
             return match.asDone();
         }
-        if (old == null || now == null || !old.revision().equals(chosen.revision()) || !areAlike(old, now)) return match;
-        return new ListedMatch(match.source(), new Document(chosen.id(), now.revision(), chosen.routing(), chosen.source()));
+        if (old == null || now == null || !old.revision().equals(chosen.revision()) || !areAlike(old, now))
+            return match;
+        return new ListedMatch(
+                match.source(), new Document(chosen.id(), now.revision(), chosen.routing(), chosen.source()));
     }
 
     private static boolean hasVersionOf(Document one, @Nullable Document other) {

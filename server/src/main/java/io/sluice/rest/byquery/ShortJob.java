@@ -1,10 +1,7 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.catalog.Catalog;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.BitSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
@@ -19,9 +16,12 @@ import io.sluice.write.route.Hold;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +56,9 @@ final class ShortJob {
                     matches.addAll(part.subList(0, (int) Math.min(part.size(), progress.total - matches.size())));
                     if (matches.size() == progress.total) break;
                 }
-                if (matches.size() < progress.total) places.requireListedWhole(means.resolver().cached());
- round = Treatment.of(means, places, progress).prepare(matches, 0);
+                if (matches.size() < progress.total)
+                    places.requireListedWhole(means.resolver().cached());
+                round = Treatment.of(means, places, progress).prepare(matches, 0);
                 memory.add(round.costBytes());
                 // The router counts them from here on.
                 memory.release(round.costBytes());
@@ -93,14 +94,19 @@ final class ShortJob {
         Catalog catalog = JobMeans.await(means.resolver().latest());
         if (order.copy() != null) {
             var _ = means.conclude(order, progress);
-            throw new SluiceException(503, Addressing.ALIAS_CHANGED, "an alias that the copies were sent to has changed");
+            throw new SluiceException(
+                    503, Addressing.ALIAS_CHANGED, "an alias that the copies were sent to has changed");
         }
         Map<String, String> newHeirs = places.newHeirsIn(catalog);
         if (newHeirs.isEmpty()) {
-            astray.stream().mapToObj(matches::get).map(places::sourceOf).distinct().forEach(source -> {
-                if (catalog.byUuid(places.uuidOf(source)) != null) throw places.changed(source);
-                places.requireGone(source, catalog);
-            });
+            astray.stream()
+                    .mapToObj(matches::get)
+                    .map(places::sourceOf)
+                    .distinct()
+                    .forEach(source -> {
+                        if (catalog.byUuid(places.uuidOf(source)) != null) throw places.changed(source);
+                        places.requireGone(source, catalog);
+                    });
             return;
         }
         List<ListedMatch> moved = new Relisting(means, places, newHeirs).of(matches, i -> !astray.get(i));
@@ -118,15 +124,18 @@ final class ShortJob {
                 progress.retries++;
                 JobRun.sleep(PAUSE_MILLIS);
             }
-            List<Outcome> outcomes = JobMeans.await(means.router().execute(left.stream().map(PlacedWrite::item).toList(), views, WriteRouter.Refresh.NO, hold))
+            List<Outcome> outcomes = JobMeans.await(means.router()
+                            .execute(
+                                    left.stream().map(PlacedWrite::item).toList(), views, WriteRouter.Refresh.NO, hold))
                     .outcomes();
             List<PlacedWrite> refused = new ArrayList<>();
             boolean mayTryAgain = hold.deadline().leftMillis() > 2 * PAUSE_MILLIS;
             for (int i = 0; i < left.size(); i++) {
                 Outcome outcome = outcomes.get(i);
                 if (outcome.isRefusal() && !WriteRouter.isMisdirected(outcome) && mayTryAgain) refused.add(left.get(i));
-                else if (wentAstray(left.get(i).item(), outcome)) astray.set((int) left.get(i).position());
- else count(left.get(i).item(), outcome);
+                else if (wentAstray(left.get(i).item(), outcome))
+                    astray.set((int) left.get(i).position());
+                else count(left.get(i).item(), outcome);
             }
             left = refused;
         }

@@ -48,7 +48,8 @@ final class SwitchFollower {
 
     /** No round may be on its way. It stops short only if the job is to end. */
     void follow(Runnable save) {
-        if (progress.newHeirs.isEmpty()) progress.newHeirs.putAll(places.newHeirsIn(means.resolver().cached()));
+        if (progress.newHeirs.isEmpty())
+            progress.newHeirs.putAll(places.newHeirsIn(means.resolver().cached()));
         if (places.order().copy() == null) {
             // A closed tally looks as if it had everything, so no runner may go back to it, even if the alias does.
             save.run();
@@ -66,7 +67,8 @@ final class SwitchFollower {
                 .filter(shard -> left.contains(shard.indexUuid()))
                 .collect(Collectors.toSet())));
         Map<ShardId, Long> handled = new HashMap<>();
-        progress.shards.forEach((shard, counts) -> handled.put(shard, counts.written() + counts.conflicts() + counts.noops()));
+        progress.shards.forEach(
+                (shard, counts) -> handled.put(shard, counts.written() + counts.conflicts() + counts.noops()));
         return handled;
     }
 
@@ -80,7 +82,11 @@ final class SwitchFollower {
                 BitSet handled = new BitSet();
                 for (int i = 0; i < part.size(); i++) {
                     if (relisting.moves(part.get(i)))
-                        handled.set(i, handledByShard.merge(relisting.oldPlace(part.get(i)).shard(), -1L, Long::sum) >= 0);
+                        handled.set(
+                                i,
+                                handledByShard.merge(
+                                                relisting.oldPlace(part.get(i)).shard(), -1L, Long::sum)
+                                        >= 0);
                 }
                 List<ListedMatch> next = relisted(relisting, part, handled);
                 if (next.size() < part.size()) return false;
@@ -95,11 +101,14 @@ final class SwitchFollower {
     private List<ListedMatch> relisted(Relisting relisting, List<ListedMatch> part, BitSet handled) {
         List<ListedMatch> next = new ArrayList<>(part.size());
         int size = QueryJob.FEW_MATCHES;
-        while (next.size() < part.size() && !run.wishes().cancelled() && !progress.counts().hasFailed()) {
+        while (next.size() < part.size()
+                && !run.wishes().cancelled()
+                && !progress.counts().hasFailed()) {
             run.requireLease();
             int from = next.size();
             try {
-                next.addAll(relisting.of(part.subList(from, Math.min(part.size(), from + size)), i -> handled.get(from + i)));
+                next.addAll(relisting.of(
+                        part.subList(from, Math.min(part.size(), from + size)), i -> handled.get(from + i)));
                 size = Math.min(2 * size, QueryJob.FEW_MATCHES);
             } catch (SluiceException e) {
                 size = JobMeans.fewerAfter(e, size);

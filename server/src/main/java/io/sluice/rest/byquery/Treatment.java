@@ -30,7 +30,9 @@ interface Treatment {
     }
 
     static Treatment of(JobMeans means, Whereabouts places, JobProgress progress) {
-        return places.order().copy() == null ? new InPlace(means, places.order(), places) : new Copying(means, places, progress);
+        return places.order().copy() == null
+                ? new InPlace(means, places.order(), places)
+                : new Copying(means, places, progress);
     }
 
     /** It writes no document, so it can be called again after a failure that {@link JobMeans#passes}. */

@@ -80,7 +80,8 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
         Map<String, String> found = new TreeMap<>();
         try {
             List<IndexTarget> targets = order.indices().targets(catalog);
-            Set<String> reached = targets.stream().map(now -> now.index().uuid()).collect(Collectors.toSet());
+            Set<String> reached =
+                    targets.stream().map(now -> now.index().uuid()).collect(Collectors.toSet());
             for (IndexTarget now : targets) {
                 String parent = Lineage.of(now.index()).sourceUuid();
                 String uuid = now.index().uuid();
@@ -102,6 +103,7 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
         return new SluiceException(
                 503,
                 Addressing.ALIAS_CHANGED,
-                order.indices().parts() + " no longer stands for the documents that were chosen in [" + source.index() + "]");
+                order.indices().parts() + " no longer stands for the documents that were chosen in [" + source.index()
+                        + "]");
     }
 }

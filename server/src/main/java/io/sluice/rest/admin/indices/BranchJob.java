@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 record BranchJob(
         Branches branches, IndexResolver resolver, CatalogEditor editor, IndexLifecycle lifecycle, HealthWatch health)
         implements JobKind {
+    /** The field of a result that has the new index's uuid. Users are not shown it. */
+    static final String MADE = "made";
+
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final Duration LOOK = Duration.ofSeconds(1);
 
@@ -72,12 +75,16 @@ record BranchJob(
                 .put("acknowledged", false)
                 .put("shards_acknowledged", false)
                 .put("index", order.target());
+        ObjectNode result = Json.object();
         long pauseMillis = LOOK.toMillis();
         for (int damaged = 0; ; ) {
             try {
                 IndexMetadata target = created(order, run);
                 boolean over = target != null || run.wishes().cancelled();
-                if (target != null) awaitCopies(target, run, response);
+                if (target != null) {
+                    awaitCopies(target, run, response);
+                    result.put(MADE, target.uuid());
+                }
                 if (over) break;
                 create(order, run, response);
             } catch (SluiceException e) {
@@ -92,7 +99,7 @@ record BranchJob(
             }
         }
         if (run.wishes().cancelled()) response.put("canceled", "by user request");
-        return Json.object().set("response", response);
+        return result.set("response", response);
     }
 
     private static void pause(JobRun run, long millis) {

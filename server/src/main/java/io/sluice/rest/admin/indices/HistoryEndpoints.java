@@ -20,6 +20,7 @@ import io.sluice.shard.WriteCounts;
 import io.sluice.snapshot.Branches;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +36,9 @@ public final class HistoryEndpoints {
     private static final Duration LONGEST_EXACT_SPAN = Duration.ofHours(1);
 
     private static final int DEFAULT_BUCKETS = 60;
+
+    /** Longer than a client goes on sending a request again. */
+    private static final Duration REPEATS_WITHIN = Duration.ofMinutes(5);
 
     private final Branches branches;
     private final IndexResolver resolver;
@@ -155,7 +159,10 @@ public final class HistoryEndpoints {
                     + ", which is in the future: this node's clock says " + Instants.print(now));
         Catalog catalog = BranchJob.await(resolver.latest());
         IndexMetadata source = requireHistory(source(request, catalog));
-        BranchOrder order = order(request, source, catalog, instant, body);
+        BranchOrder order = order(request, source, instant, body);
+        JobRecord.Label repeated = waits || body.size() > 1 ? null : repeatedBy(order);
+        if (repeated != null) return task(repeated);
+        kind.check(order, source, catalog);
         long earliest = earliest(
                 source,
                 BranchJob.await(branches.retrospects(source, new Retrospect.Span(0, 0, WriteSeries.MINUTE_MILLIS))));
@@ -163,7 +170,7 @@ public final class HistoryEndpoints {
             throw SluiceException.illegalArgument("cannot rewind [" + source.name() + "] to " + Instants.print(instant)
                     + ": its history begins at " + Instants.print(earliest));
         JobService.Started job = start(REWIND, order, request);
-        return waits ? answer(job.ending().get().result()) : task(job);
+        return waits ? answer(job.ending().get().result()) : task(job.label());
     }
 
     private RestResponse cloneIndex(RestRequest request) {
@@ -172,10 +179,11 @@ public final class HistoryEndpoints {
         ObjectNode body = Bodies.object(request.json(), "clone", "settings", "aliases");
         Catalog catalog = BranchJob.await(resolver.latest());
         IndexMetadata source = source(request, catalog);
-        BranchOrder order = order(request, source, catalog, null, body);
+        BranchOrder order = order(request, source, null, body);
+        kind.check(order, source, catalog);
         var _ = IndexLifecycle.neededCopies(request.param("wait_for_active_shards", "1"), order.shape(source));
         JobService.Started job = start(CLONE, order, request);
-        if (!waits) return task(job);
+        if (!waits) return task(job.label());
         ObjectNode late = Json.object();
         late.putObject("response")
                 .put("acknowledged", false)
@@ -185,12 +193,35 @@ public final class HistoryEndpoints {
                 .completeOnTimeout(late, timeout.toMillis(), TimeUnit.MILLISECONDS)));
     }
 
-    private BranchOrder order(
-            RestRequest request, IndexMetadata source, Catalog catalog, @Nullable Long instant, ObjectNode body) {
-        var order = new BranchOrder(
+    private static BranchOrder order(
+            RestRequest request, IndexMetadata source, @Nullable Long instant, ObjectNode body) {
+        return new BranchOrder(
                 source.name(), source.uuid(), source.shards(), request.required("target"), instant, body);
-        kind.check(order, source, catalog);
-        return order;
+    }
+
+    /** A recent rewind to the same instant that is making the target, or has made it. */
+    private JobRecord.@Nullable Label repeatedBy(BranchOrder order) {
+        try {
+            return jobs.startedWithin(REPEATS_WITHIN).stream()
+                    .filter(job -> job.label().description().equals(order.description())
+                            && !job.wishes().cancelled()
+                            && (job.ending() == null
+                                    || hasMade(
+                                            job.ending(),
+                                            resolver.cached().indices().get(order.target()))))
+                    .map(JobRecord::label)
+                    .findFirst()
+                    .orElse(null);
+        } catch (CancellationException _) {
+            throw new SluiceException(
+                    503,
+                    "blob_store_exception",
+                    "the blob store did not list the jobs in time, so no rewind was begun");
+        }
+    }
+
+    private static boolean hasMade(JobRecord.Ending ending, @Nullable IndexMetadata index) {
+        return index != null && ending.result().path(BranchJob.MADE).asText().equals(index.uuid());
     }
 
     private JobService.Started start(String action, BranchOrder order, RestRequest request) {
@@ -205,8 +236,8 @@ public final class HistoryEndpoints {
                 kind);
     }
 
-    private static RestResponse task(JobService.Started job) {
-        return RestResponse.ok(Json.object().put("task", job.label().taskId()));
+    private static RestResponse task(JobRecord.Label job) {
+        return RestResponse.ok(Json.object().put("task", job.taskId()));
     }
 
     private static RestResponse answer(ObjectNode result) {

@@ -39,8 +39,9 @@ public final class IndexEndpoints {
             CatalogEditor editor,
             IndexLifecycle lifecycle,
             Schemas schemas,
-            WildcardDeletes wildcards, SwitchedSources switched) {
- this.switched = switched;
+            WildcardDeletes wildcards,
+            SwitchedSources switched) {
+        this.switched = switched;
         this.resolver = resolver;
         this.editor = editor;
         this.lifecycle = lifecycle;
@@ -111,7 +112,8 @@ public final class IndexEndpoints {
         IndexExpression expression =
                 IndexExpression.explicit(request).andClosed().withOptions(request);
         wildcards.check(expression.parts(), "indices");
-        return switched.awaitUnneeded(expression.parts(), resolver.cached()).thenCompose(_ -> delete(request, expression));
+        return switched.awaitUnneeded(expression.parts(), resolver.cached())
+                .thenCompose(_ -> delete(request, expression));
     }
 
     private CompletableFuture<RestResponse> delete(RestRequest request, IndexExpression expression) {

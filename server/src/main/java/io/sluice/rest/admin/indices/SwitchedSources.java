@@ -23,7 +23,8 @@ public record SwitchedSources(JobService jobs) {
 
     CompletableFuture<Boolean> awaitUnneeded(List<String> names, Catalog catalog) {
         Set<String> sources = catalog.indices().values().stream()
-                .filter(index -> index.definition().damage() == null && !index.aliases().isEmpty())
+                .filter(index ->
+                        index.definition().damage() == null && !index.aliases().isEmpty())
                 .map(index -> Lineage.of(index).sourceUuid())
                 .filter(uuid -> catalog.byUuid(uuid) != null)
                 .collect(Collectors.toSet());
@@ -40,7 +41,9 @@ public record SwitchedSources(JobService jobs) {
 
     private void await(IndexMetadata index, Moment began) {
         try {
-            for (Optional<String> task; (task = jobs.taskThatNeeds(index.uuid())).isPresent(); JobRun.sleep(POLL_MILLIS)) {
+            for (Optional<String> task;
+                    (task = jobs.taskThatNeeds(index.uuid())).isPresent();
+                    JobRun.sleep(POLL_MILLIS)) {
                 if (began.ageMillis() > PATIENCE_MILLIS)
                     throw new SluiceException(
                             409,
@@ -49,7 +52,8 @@ public record SwitchedSources(JobService jobs) {
                                     + "] to go over to the index that replaced it. Try again later, or cancel that task");
             }
         } catch (CancellationException _) {
-            throw new SluiceException(503, "blob_store_exception", "the blob store did not answer in time, and nothing was deleted");
+            throw new SluiceException(
+                    503, "blob_store_exception", "the blob store did not answer in time, and nothing was deleted");
         }
     }
 }
