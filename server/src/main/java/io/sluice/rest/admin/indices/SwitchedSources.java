@@ -41,9 +41,9 @@ public record SwitchedSources(JobService jobs) {
 
     private void await(IndexMetadata index, Moment began) {
         try {
-            for (Optional<String> task;
-                    (task = jobs.taskThatNeeds(index.uuid())).isPresent();
-                    JobRun.sleep(POLL_MILLIS)) {
+            for (; ; JobRun.sleep(POLL_MILLIS)) {
+                Optional<String> task = jobs.taskThatNeeds(index.uuid());
+                if (task.isEmpty()) return;
                 if (began.ageMillis() > PATIENCE_MILLIS)
                     throw new SluiceException(
                             409,
