@@ -121,6 +121,21 @@ final class StuckWorkTest {
     }
 
     @Test
+    void aCopyThatIsReopenedForDamageGoesOnReportingItsDiskUntilThatWorks() {
+        replica.fillDisk(30_000);
+        write();
+        world.runFor(20_000);
+        for (int i = 0; i < 20; i++) {
+            replica.damageFile();
+            world.runFor(250);
+            assertThat(replica.run().replication.copies()).anyMatch(copy -> copy.shard().equals(ITEMS) && copy.failure() != null);
+        }
+        world.runFor(20_000);
+        assertThat(serves(replica, ITEMS)).isTrue();
+        assertThat(replica.run().replication.copies()).allMatch(copy -> copy.failure() == null);
+    }
+
+    @Test
     void aCopyThatCannotOpenItsFolderHoldsUpNoCleanup() {
         spare.foldersFail = true;
         assign(ITEMS, primary, 0, replica, spare);

@@ -11,6 +11,8 @@ record CopyHealth(long progress, CheckpointId applied, boolean failed, long sinc
     private static final long HELD_BACK_FOR_MILLIS = 600_000;
 
     static CopyHealth observe(@Nullable CopyHealth before, @Nullable CopyStatus copy, long nowMillis) {
+        // A copy that is being reopened is in no status.
+        if (copy == null && before != null && before.failed) return before;
         CopyHealth now = copy == null
                 ? new CopyHealth(0, CheckpointId.NONE, false, nowMillis)
                 : new CopyHealth(copy.progress(), copy.applied(), copy.failure() != null, nowMillis);

@@ -66,6 +66,12 @@ public final class Copy {
         this.changes = new Changes(node.fibers());
     }
 
+    /** A disk that fails its reads has its copy reopened for each file, so only a checkpoint that is applied clears its record. */
+    void inheritFailures(Copy closed) {
+        failures = closed.failures;
+        failure = closed.failure;
+    }
+
     public ShardId shard() {
         return shard;
     }
@@ -295,7 +301,11 @@ public final class Copy {
         failure = String.valueOf(e.getMessage());
         damage = gone ? new CorruptDataException("an object is missing (" + failure + ")") : damageIn(e);
         if (!gone || promoting) failures++;
-        if (damage == null && isHeldByItsOwnView(e)) close();
+        if (damage == null && isHeldByItsOwnView(e)) {
+            // Closing may cure it.
+            failures = 0;
+            close();
+        }
         if (gone) LOG.info("{} plans again: {}", shard, failure);
         else LOG.warn("{} could not apply {}", shard, latestId(), e);
         changes.announce();

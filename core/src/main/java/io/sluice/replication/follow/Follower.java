@@ -119,7 +119,7 @@ public final class Follower {
     public void keep(SortedSet<ShardId> shards) {
         wanted = new HashSet<>(shards);
         copies.values().stream().filter(copy -> !shards.contains(copy.shard())).forEach(Copy::close);
-        shards.stream().filter(shard -> !copies.containsKey(shard)).forEach(this::open);
+        shards.stream().filter(shard -> !copies.containsKey(shard)).forEach(shard -> open(shard, null));
     }
 
     public void drop(ShardId shard) {
@@ -161,14 +161,15 @@ public final class Follower {
         }
     }
 
-    private void open(ShardId shard) {
+    private void open(ShardId shard, @Nullable Copy closed) {
         Copy copy = new Copy(node, shard, sliceFetcher);
+        if (closed != null) copy.inheritFailures(closed);
         copies.put(shard, copy);
         wake.raise();
         node.fibers().start(() -> {
             copy.run();
             copies.remove(shard);
-            if (wanted.contains(shard)) open(shard);
+            if (wanted.contains(shard)) open(shard, copy);
             node.statusChanged().run();
         });
     }
