@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.transport.FailureTimers;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -23,10 +24,8 @@ final class Verdicts {
 
     static final long LATE = FIRST_SILENCE / LATENESS_MARGIN;
 
-    /** How long one of a pair waits for the other, if they have been slow within {@link #PAIR_MEMORY}. */
-    static final long PAIR_PATIENCE = 10_000;
-
-    static final long PAIR_MEMORY = 3 * PAIR_PATIENCE;
+    static final long PAIR_PATIENCE = FailureTimers.PAIR_PATIENCE;
+    static final long PAIR_MEMORY = FailureTimers.PAIR_MEMORY;
 
     private Verdicts() {}
 

@@ -14,5 +14,10 @@ public final class FailureTimers {
     /** By how much complaints about a node can outlive its return. */
     public static final long COMPLAINT_LAG = COMPLAINT_LASTS + 2 * LONGEST_PROBE_GAP;
 
+    /** How long one of a pair waits for the other, if they have been slow within {@link #PAIR_MEMORY}. */
+    public static final long PAIR_PATIENCE = 10_000;
+
+    public static final long PAIR_MEMORY = 3 * PAIR_PATIENCE;
+
     private FailureTimers() {}
 }

@@ -35,6 +35,7 @@ final class Troubles {
     private static final long COMPLAINT_LAG_MILLIS = FailureTimers.COMPLAINT_LAG;
 
     private final Set<NodeState> cutFromStore = new LinkedHashSet<>();
+    private final Map<NodeState, Long> storeSlowAtMillis = new HashMap<>();
     private final Map<NodeState, Long> storeDoubtedAtMillis = new HashMap<>();
     private final Map<NodeState, List<NodeState>> complaints = new LinkedHashMap<>();
     private final Map<NodeState, Long> returnedAtMillis = new HashMap<>();
@@ -42,6 +43,7 @@ final class Troubles {
 
     void onStatus(NodeState node, long nowMillis) {
         long failingMillis = node.status.storeFailingMillis();
+        if (failingMillis >= STORE_SLOW_MILLIS) storeSlowAtMillis.put(node, nowMillis);
         if (failingMillis >= STORE_DOUBT_MILLIS) storeDoubtedAtMillis.put(node, nowMillis);
         if (failingMillis >= STORE_CUT_MILLIS) cutFromStore.add(node);
         else cutFromStore.remove(node);
@@ -60,6 +62,7 @@ final class Troubles {
 
     void forget(NodeState node) {
         cutFromStore.remove(node);
+        storeSlowAtMillis.remove(node);
         storeDoubtedAtMillis.remove(node);
         complaints.remove(node);
         returnedAtMillis.remove(node);
@@ -69,7 +72,7 @@ final class Troubles {
 
     /** Sets {@link NodeState#troubled}, and returns the nodes for which it changed. */
     List<NodeState> judge(Collection<NodeState> everyNode, long nowMillis) {
-        if (!cutFromStore.isEmpty() && othersReachStore(everyNode, nowMillis)) {
+        if (!cutFromStore.isEmpty() && othersReachStore(everyNode, nowMillis) && !isSlowPair(everyNode, nowMillis)) {
             cutFromStore.forEach(
                     node -> troubledUntilMillis.merge(node, nowMillis + storePenaltyMillis(node), Math::max));
         }
@@ -94,6 +97,17 @@ final class Troubles {
         boolean takingOver =
                 node.status.primaries().stream().anyMatch(primary -> primary.state() == PrimaryState.TAKING_OVER);
         return takingOver ? TAKEOVER_PENALTY_MILLIS : STORE_PENALTY_MILLIS;
+    }
+
+    /**
+     * Two starved nodes each wait seconds for the store's answers, in turn. A good moment of the only witness then proves nothing, and a
+     * failover adds to the work of both.
+     */
+    private boolean isSlowPair(Collection<NodeState> everyNode, long nowMillis) {
+        return everyNode.size() == 2 && everyNode.stream().allMatch(node -> {
+            Long slowAt = storeSlowAtMillis.get(node);
+            return slowAt != null && nowMillis - slowAt < FailureTimers.PAIR_MEMORY && node.status.storeFailingMillis() < FailureTimers.PAIR_PATIENCE;
+        });
     }
 
     /** Only a node with copies is sure to be trying. */

@@ -146,6 +146,21 @@ class FailoverTest {
         assertThat(cluster.writers()).hasSize(3);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 3100, false", "5, 10000, true", "31, 3100, true"})
+    void aPairThatHasLatelyBeenSlowGivesItsWriterLongerToReachTheStore(int secondsAgo, long failingMillis, boolean replaced) {
+        var pair = new PlannedCluster(2, 0).index("a", 1, 1);
+        String first = pair.writers().iterator().next();
+        String witness = name(first.equals(name(0)) ? 1 : 0);
+        pair.change(witness, node -> node.storeFailingMillis = 900);
+        pair.run(Duration.ofSeconds(1));
+        pair.change(witness, node -> node.storeFailingMillis = 0);
+        pair.run(Duration.ofSeconds(secondsAgo));
+        pair.change(first, node -> node.storeFailingMillis = failingMillis);
+        pair.run(Duration.ofSeconds(2));
+        assertThat(pair.primariesOn(first).isEmpty()).isEqualTo(replaced);
+    }
+
     @Test
     void whenEverySuccessorIsSlowEachGetsLongerThanTheLast() {
         cluster.change(writer, node -> node.storeFailingMillis = 3_100);
