@@ -30,17 +30,26 @@ final class PausedRouterIT {
     @EnabledOnOs(OS.LINUX)
     void aDeletionThatWaitedOutAShortPauseSparesWhatWasWrittenMeanwhile() throws Exception {
         cluster.createIndex("items", "{\"settings\": {\"number_of_replicas\": 0}}");
-        String primary = cluster.primaryOf("items", 0);
-        String router = otherThan(primary);
+        // The socket cannot hold all of this one, so the kernel's date for it is too late.
+        deleteDuringPause(EVERYTHING + " ".repeat(200_000));
         // On a slow machine a pause may be long enough for a refusal, which shows nothing of what a deletion spares.
         for (int pauses = 0; pauses < MAX_PAUSES; pauses++) {
+            if (deleteDuringPause(EVERYTHING) == 200) return;
+        }
+        throw new AssertionError("the deletion was refused after each of " + MAX_PAUSES + " short pauses");
+    }
+
+    /** Checks what it has spared, and returns its status. */
+    private int deleteDuringPause(String query) throws Exception {
+        String primary = cluster.primaryOf("items", 0);
+        String router = otherThan(primary);
             eventually(() -> cluster.callOn(router, "POST", DELETION + "?refresh=true", EVERYTHING)
                     .ok());
             cluster.callOn(primary, "PUT", "/items/_doc/old?refresh=true", "{}").ok();
             int status = postDuringPause(
                     router,
                     DELETION,
-                    EVERYTHING,
+                    query,
                     () -> cluster.callOn(primary, "PUT", "/items/_doc/new?refresh=true", "{}")
                             .ok());
 
@@ -49,9 +58,7 @@ final class PausedRouterIT {
                     .isEqualTo(200);
             assertThat(cluster.callOn(primary, "GET", "/items/_doc/old", "").status())
                     .isEqualTo(status == 200 ? 404 : 200);
-            if (status == 200) return;
-        }
-        throw new AssertionError("the deletion was refused after each of " + MAX_PAUSES + " short pauses");
+return status;
     }
 
     @Test
@@ -84,6 +91,7 @@ final class PausedRouterIT {
         try (Socket socket = new Socket(
                 InetAddress.getLoopbackAddress(), URI.create(cluster.url(node)).getPort())) {
             cluster.pause(node);
+            socket.setSendBufferSize(1 << 20);
             socket.getOutputStream()
                     .write(("POST " + path + " HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\n"
                                     + "Content-Length: " + body.length() + "\r\n\r\n" + body)

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Clock;
@@ -21,39 +22,40 @@ public final class Arrival {
     /** A script may send a change and not wait for the answer. */
     private static final long UNAWAITED_MILLIS = 1_000;
 
-    private final long readNanos = System.nanoTime();
-    private final LongSupplier stoodMillis;
-    private final LongSupplier silentMillis;
-    private final BooleanSupplier clientLeft;
+    private final Trail trail;
 
     /** Since its last byte reached this machine, at most. */
     private volatile LongSupplier spentMillis = this::sinceReadMillis;
 
+    /** How long before the reading of its headers the connection last received anything. Null if the kernel has not told. */
+    private volatile @Nullable Long socketMillis;
+
     private volatile boolean repeatable = true;
 
-    /**
-     * For a request whose headers have just been read.
-     *
-     * @param stoodMillis from {@link Standstills}
-     * @param silentMillis how long ago its connection last received anything, or -1 if that is not known
-     */
-    Arrival(LongSupplier stoodMillis, LongSupplier silentMillis, BooleanSupplier clientLeft) {
-        this.stoodMillis = stoodMillis;
-        this.silentMillis = silentMillis;
-        this.clientLeft = clientLeft;
+    Arrival(Trail trail) {
+        this.trail = trail;
     }
 
     static Arrival prompt() {
-        return new Arrival(() -> 0, () -> 0, () -> false);
+        return new Arrival(Trail.NONE);
     }
 
     /** Its last byte has been read. Its time runs from then, since a large body may take minutes to come. */
     void onWhole() {
         Moment read = Moment.now(Clock.SYSTEM);
-        long silent = silentMillis.getAsLong();
-        // A closed socket no longer tells.
-        long waited = Math.max(stoodMillis(), silent < 0 && clientLeft.getAsBoolean() ? sinceReadMillis() : silent);
+        long silent = trail.silentMillis();
+        if (silent >= 0) socketMillis = silent - trail.sinceRead().leastMillis();
+        long known = Math.max(Math.max(stoodMillis(), trail.sinceWholeMillis()), silent);
+        // A closed socket no longer tells, and a neglected one tells only of what came last.
+        boolean doubtful = (silent < 0 || trail.unreadMillis() > Standstills.LEAST_MILLIS) && trail.isClosing();
+        long waited = doubtful ? Math.max(known, sinceReadMillis() + trail.unreadMillis()) : known;
         spentMillis = () -> waited + read.ageMillis();
+    }
+
+    /** If so, its {@link #age} is right only once whatever lay behind it in its socket has been read too. */
+    boolean seemsToHaveWaited() {
+        Long told = socketMillis;
+        return trail.unreadMillis() > 0 || (told != null && told > LEAST_SOCKET_MILLIS);
     }
 
     /** The same instant, whenever it is asked for. */
@@ -76,13 +78,13 @@ public final class Arrival {
         long limit = time.toMillis();
         return () -> {
             long spent = spentMillis.getAsLong();
-            return spent > UNAWAITED_MILLIS && clientLeft.getAsBoolean() ? 0 : limit - spent;
+            return spent > UNAWAITED_MILLIS && trail.isClosing() ? 0 : limit - spent;
         };
     }
 
     /** At most how long its network thread has stood still since the request came. */
     public long stoodMillis() {
-        return stoodMillis.getAsLong();
+        return trail.stoodMillis();
     }
 
     /** If its node stops under it, it must get no status that clients retry by themselves. */
@@ -94,13 +96,22 @@ public final class Arrival {
         return repeatable;
     }
 
-    /** Since its headers were read, or since the whole of it lay in the socket if that was earlier. */
+    /**
+     * Since its headers were read, or since the whole of it lay in the socket if that was earlier. The kernel dates only a connection's
+     * last byte. Where that may have come later than the request, the request may be as old as the network thread was behind.
+     */
     public Age age() {
-        long silent = silentMillis.getAsLong();
-        long sinceRead = sinceReadMillis();
-        return silent - sinceRead > LEAST_SOCKET_MILLIS
-                ? new Age(silent - USUAL_TICK_MILLIS, silent + USUAL_TICK_MILLIS)
-                : new Age(sinceRead, sinceRead + 1);
+        Long told = socketMillis;
+        boolean waited = told != null && told > LEAST_SOCKET_MILLIS;
+        long least = told != null && waited ? told - USUAL_TICK_MILLIS : 0;
+        long most = waited ? least + 2 * USUAL_TICK_MILLIS : 0;
+        boolean followed = trail.isFollowed();
+        if (told == null || followed || trail.mayHaveBeenHeldBack()) {
+            most = Math.max(most, trail.unreadMillis());
+            if (waited || followed) most = Math.max(most, Standstills.UNSEEN_MILLIS);
+        }
+        Age sinceRead = trail.sinceRead();
+        return new Age(sinceRead.leastMillis() + least, sinceRead.mostMillis() + most);
     }
 
     public ClusterAdmin.Origin asOrigin() {
@@ -109,11 +120,11 @@ public final class Arrival {
 
     public boolean isSurelyAwaited() {
         // A node that has stood still may not have seen the client leave.
-        return !clientLeft.getAsBoolean() && stoodMillis() == 0;
+        return !trail.isClosing() && stoodMillis() == 0;
     }
 
     private long sinceReadMillis() {
-        return Duration.ofNanos(System.nanoTime() - readNanos).toMillis();
+        return trail.sinceRead().mostMillis();
     }
 
     /** Throws a 503 if it may have stood for longer. Call it before the request changes anything. */

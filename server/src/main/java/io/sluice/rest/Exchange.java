@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import java.util.concurrent.TimeUnit;
 import io.netty.handler.codec.DecoderException;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
@@ -82,14 +83,8 @@ final class Exchange {
     private volatile boolean clientLeft;
     private volatile @Nullable CompletableFuture<?> cancellable;
 
-    Exchange(Services services, Context context, LoopBacklog backlog, Standstills standstills, HttpServerRequest http) {
-        this.arrival = new Arrival(
-                standstills.onRequest(),
-                () -> Sockets.silentMillis(
-                        VertxInternals.handlerOf(http.connection()).channel()),
-                () -> clientLeft
-                        || Sockets.isClosing(
-                                VertxInternals.handlerOf(http.connection()).channel()));
+    Exchange(Services services, Context context, LoopBacklog backlog, Trail trail, HttpServerRequest http) {
+        this.arrival = new Arrival(trail);
         this.backlog = backlog;
         this.services = services;
         this.context = context;
@@ -210,6 +205,16 @@ final class Exchange {
         leaveReading(Stage.RUNNING);
         if (route.role() != Role.READ) arrival.onWhole();
         services.running().add(this);
+        if (route.role() == Role.WRITE && arrival.seemsToHaveWaited()) afterNextPoll(() -> dispatch(route, head, incoming));
+        else dispatch(route, head, incoming);
+    }
+
+    /** The loop reads its sockets between a task and the timers that it sets. */
+    private void afterNextPoll(Runnable task) {
+        context.runOnContext(_ -> context.owner().timer(1, TimeUnit.NANOSECONDS).onComplete(_ -> task.run()));
+    }
+
+    private void dispatch(Route route, RestRequest head, RequestBody incoming) {
         try {
             if (incoming.needsWorker()) services.workers().execute(() -> run(route, head, incoming));
             else run(route, head, incoming);

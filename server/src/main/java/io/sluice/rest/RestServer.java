@@ -236,9 +236,10 @@ public final class RestServer implements AutoCloseable {
                         handshakes.onEnded(VertxInternals.handlerOf(connection).channel());
                     VertxInternals.limitHeaders(connection, options, MAX_HEADERS);
                     pipelining.watch(connection);
+                    Intake.addTo(connection, standstills);
                     Lingering.addTo(connection, linger);
                 })
-                .requestHandler(request -> handle(context, backlog, standstills, request))
+                .requestHandler(request -> handle(context, backlog, Intake.takeTrailOf(request), request))
                 .invalidRequestHandler(Unreadable::refuse)
                 .exceptionHandler(failure -> LOG.debug("a client's connection failed", failure));
         return ListeningSocket.open(context.owner(), () -> server.listen(address))
@@ -248,15 +249,15 @@ public final class RestServer implements AutoCloseable {
                 });
     }
 
-    private void handle(Context context, LoopBacklog backlog, Standstills standstills, HttpServerRequest request) {
+    private void handle(Context context, LoopBacklog backlog, Trail trail, HttpServerRequest request) {
         connections.onRequest(context.owner(), request, !READY.equals(request.path()));
-        Outgoing.whenEarlierAnswersAreRead(request, () -> begin(context, backlog, standstills, request));
+        Outgoing.whenEarlierAnswersAreRead(request, () -> begin(context, backlog, trail, request));
     }
 
-    private void begin(Context context, LoopBacklog backlog, Standstills standstills, HttpServerRequest request) {
+    private void begin(Context context, LoopBacklog backlog, Trail trail, HttpServerRequest request) {
         if (closing) request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         if (!READY.equals(request.path())) {
-            new Exchange(services, context, backlog, standstills, request).start();
+            new Exchange(services, context, backlog, trail, request).start();
             return;
         }
         // A load balancer has no password, and the answer tells it nothing else.

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.sluice.runtime.Moment;
 import io.sluice.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -9,10 +10,14 @@ import java.util.function.LongSupplier;
 
 /**
  * Notices when a network thread has stood still, alone or with its process. A request that it finds on waking may have lain in a socket all that time, while
- * its client gave up and went on through another node. Nothing tells it from a new one. Thread-safe.
+ * its client gave up and went on through another node. Nothing tells it from a new one. It reads both clocks, since only the wall
+ * clock shows that the machine was suspended. Thread-safe.
  */
 final class Standstills {
-    private static final long TICK_MILLIS = 500;
+    private static final long TICK_MILLIS = 50;
+
+    /** A shorter gap may be the wait for the next tick. */
+    static final long UNSEEN_MILLIS = TICK_MILLIS + 20;
 
     /** A shorter gap is within the slack that a client should leave. */
     static final long LEAST_MILLIS = 2_000;
@@ -22,10 +27,14 @@ final class Standstills {
 
     private record Standstill(long ranBeforeMillis, long stoodBeforeMillis) {}
 
+    private record Gap(long fromMillis, long caughtUpMillis) {}
+
     private final Scheduler scheduler;
     private final Executor loop;
     private final Deque<Standstill> recent = new ArrayDeque<>();
-    private long runningAtMillis;
+    private final Deque<Gap> gaps = new ArrayDeque<>();
+    private Moment runningAt;
+    private long promptMillis;
     private long ranMillis;
     private long stoodMillis;
 
@@ -33,7 +42,7 @@ final class Standstills {
     Standstills(Scheduler scheduler, Executor loop) {
         this.loop = loop;
         this.scheduler = scheduler;
-        this.runningAtMillis = scheduler.millis();
+        this.runningAt = Moment.now(scheduler);
         scheduleTick();
     }
 
@@ -44,16 +53,22 @@ final class Standstills {
         return () -> stoodMillis() - before;
     }
 
+    /** How long ago the loop last kept up with its sockets, or 0 if it seems to do so now. Ask just after {@link #onRequest}. */
+    synchronized long behindMillis() {
+        return gaps.isEmpty() ? 0 : ranMillis + stoodMillis - gaps.getFirst().fromMillis();
+    }
+
     /** Other threads ask too, which shows nothing of the loop. */
     private synchronized long stoodMillis() {
-        long gap = scheduler.millis() - runningAtMillis;
+        long gap = runningAt.ageMillis();
         return stoodMillis + (gap > LEAST_MILLIS ? gap : 0);
     }
 
     private synchronized void onRunning() {
-        long now = scheduler.millis();
-        long gap = now - runningAtMillis;
-        runningAtMillis = now;
+        Moment now = Moment.now(scheduler);
+        long gap = gapUntil(now);
+        runningAt = now;
+        noteGap(gap);
         if (gap > LEAST_MILLIS) {
             recent.add(new Standstill(ranMillis, stoodMillis));
             stoodMillis += gap;
@@ -62,6 +77,24 @@ final class Standstills {
         }
         while (!recent.isEmpty() && ranMillis - recent.getFirst().ranBeforeMillis() >= BACKLOG_MILLIS)
             recent.removeFirst();
+    }
+
+    /** The clocks round at different instants, so always taking the larger step would make time run fast. */
+    private long gapUntil(Moment now) {
+        long byWall = now.wallMillis() - runningAt.wallMillis();
+        return Math.max(now.millis() - runningAt.millis(), byWall > UNSEEN_MILLIS ? byWall : 0);
+    }
+
+    /** The loop gets as long to catch up as it was away. */
+    private void noteGap(long millis) {
+        if (millis > UNSEEN_MILLIS) {
+            gaps.add(new Gap(ranMillis + stoodMillis, promptMillis + Math.min(millis, BACKLOG_MILLIS)));
+            // So that a loop which is always late still forgets.
+            promptMillis++;
+        } else {
+            promptMillis += millis;
+        }
+        gaps.removeIf(gap -> gap.caughtUpMillis() <= promptMillis);
     }
 
     private void scheduleTick() {

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.sluice.write.route.Age;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.runtime.Deadline;
@@ -10,9 +11,30 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ArrivalTest {
     private boolean clientLeft;
+    private long unreadMillis;
+    private boolean heldBack;
+    private boolean followed;
 
     private Arrival arrival(long stoodMillis, long silentMillis) {
-        Arrival arrival = new Arrival(() -> stoodMillis, () -> silentMillis, () -> clientLeft);
+        Arrival arrival = new Arrival(new Trail() {
+@Override
+public long stoodMillis() { return stoodMillis; }
+
+@Override
+public long silentMillis() { return clientLeft ? -1 : silentMillis; }
+
+@Override
+public long unreadMillis() { return unreadMillis; }
+
+@Override
+public boolean mayHaveBeenHeldBack() { return heldBack; }
+
+@Override
+public boolean isFollowed() { return followed; }
+
+@Override
+public boolean isClosing() { return clientLeft; }
+});
         arrival.onWhole();
         return arrival;
     }
@@ -46,5 +68,28 @@ class ArrivalTest {
         clientLeft = true;
         assertThat(ofChange.hasPassed()).isTrue();
         assertThat(arrival.deadline().hasPassed()).isFalse();
+    }
+
+    @Test
+    void aRequestKeepsItsAgeWhenItsSocketCloses() {
+        Arrival arrival = arrival(0, 1_000);
+        clientLeft = true;
+        assertThat(arrival.age()).isEqualTo(new Age(996, 1_004));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, false, false, 1200", "0, true, false, 1200", "200, false, true, 1200", "200, false, false, 204"})
+    void aRequestThatTheKernelCannotDateMayHaveWaitedOutTheWholePause(long silentMillis, boolean heldBack, boolean followed, long mostMillis) {
+        this.unreadMillis = 1_200;
+        this.heldBack = heldBack;
+        this.followed = followed;
+        assertThat(arrival(0, silentMillis).age().mostMillis()).isEqualTo(mostMillis);
+    }
+
+    @Test
+    void aWriteThatWasGivenUpInANeglectedSocketHasNoTimeLeft() {
+        unreadMillis = 30_000;
+        clientLeft = true;
+        assertThat(arrival(0, 0).deadline().hasPassed()).isTrue();
     }
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class StandstillsTest {
     private long now;
+    private long wallAhead;
     private Executor loop = Runnable::run;
     private Runnable tick = () -> {};
 
@@ -19,13 +20,14 @@ class StandstillsTest {
             (Scheduler) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {Scheduler.class}, (_, method, arguments) -> {
                         if (method.getName().equals("millis")) return now;
+ if (method.getName().equals("wallMillis")) return now + wallAhead;
                         tick = (Runnable) arguments[1];
                         return null;
                     }),
             task -> loop.execute(task));
 
     private void runFor(long millis) {
-        for (long end = now + millis; now < end; tick.run()) now += 500;
+        for (long end = now + millis; now < end; tick.run()) now += 50;
     }
 
     @Test
@@ -69,5 +71,26 @@ class StandstillsTest {
         }
         waiting.forEach(Runnable::run);
         assertThat(standstills.onRequest().getAsLong()).isEqualTo(40_000);
+    }
+
+    @Test
+    void aSuspensionCountsThoughTheMonotonicClockStoodStillToo() {
+        LongSupplier underWay = standstills.onRequest();
+        wallAhead += 45_000;
+        assertThat(underWay.getAsLong()).isEqualTo(45_000);
+        assertThat(standstills.onRequest().getAsLong()).isEqualTo(45_000);
+    }
+
+    @Test
+    void aLoopIsBehindAfterShortPausesUntilItHasHadTimeToCatchUp() {
+        runFor(1_000);
+        assertThat(standstills.behindMillis()).isZero();
+        now += 300;
+        runFor(100);
+        now += 800;
+        var _ = standstills.onRequest();
+        assertThat(standstills.behindMillis()).isEqualTo(1_200);
+        runFor(800);
+        assertThat(standstills.behindMillis()).isZero();
     }
 }

@@ -25,6 +25,12 @@ final class PostmarkClock {
         return monotonic + furthestAhead.get();
     }
 
+    /** How far it is ahead of the monotonic clock, which grows by the length of each suspension. */
+    long aheadMillis() {
+        var _ = millis();
+        return furthestAhead.get();
+    }
+
     Deadline deadlineOf(WriteEnvelope envelope) {
         return () -> envelope.wantedUntilMillis() - millis();
     }

@@ -102,7 +102,7 @@ final class PrimaryShard implements Primary {
         this.ledger = ledger;
         this.hold = host.mappings().switchHold(host.scheduler());
         this.choices = new HeldChoices(host.budget(), host.scheduler());
-        this.writeTimes = new WriteTimes(host.scheduler().millis());
+        this.writeTimes = new WriteTimes(host.scheduler().millis(), new PostmarkClock(host.scheduler())::aheadMillis);
     }
 
     static PrimaryShard open(long term, LuceneStorage storage, @Nullable Snapshot base, PrimaryLink link, Host host)

@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import java.util.function.LongSupplier;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import java.util.ArrayDeque;
@@ -12,7 +13,10 @@ final class WriteTimes {
     /** Longer than any request is held. */
     private static final long KEPT_MILLIS = 120_000;
 
-    /** Its writes were made no later, and it was published no earlier, than these times. */
+    /**
+     * Its writes were made no later, and it was published no earlier, than these times. The first is by the monotonic clock, which never makes
+     * an age too large. The second is by the {@link PostmarkClock}, which never makes one too small.
+     */
     private record Checkpoint(long lastSeqNo, long lastWriteMillis, long publishedMillis) {}
 
     /** A checkpoint as it is told to another node, whose clock has nothing in common with this one's. */
@@ -35,18 +39,26 @@ final class WriteTimes {
     /** The last sequence number that it inherited. */
     private @Nullable Long takenOverAt;
 
+    private final LongSupplier aheadMillis;
+    private final long aheadAtFirstMillis;
     private long lastWriteMillis;
     private Checkpoint captured;
 
-    /** Until it is told more, all that it knows of an earlier primary's writes is that they are over by now. */
-    WriteTimes(long nowMillis) {
+    /**
+     * Until it is told more, all that it knows of an earlier primary's writes is that they are over by now. Callers' times are monotonic.
+     *
+     * @param aheadMillis as {@link PostmarkClock#aheadMillis}
+     */
+    WriteTimes(long nowMillis, LongSupplier aheadMillis) {
+        this.aheadMillis = aheadMillis;
+        aheadAtFirstMillis = aheadMillis.getAsLong();
         lastWriteMillis = nowMillis;
         captured = new Checkpoint(-1, nowMillis, nowMillis);
     }
 
     /** It has replayed the log, and has made no write of its own. */
     synchronized void onTakenOver(long lastSeqNo, long nowMillis) {
-        if (published.isEmpty()) published.add(new Checkpoint(lastSeqNo, lastWriteMillis, nowMillis));
+        if (published.isEmpty()) published.add(new Checkpoint(lastSeqNo, lastWriteMillis, postmarkOf(nowMillis)));
         takenOverAt = lastSeqNo;
         prependInherited();
     }
@@ -57,7 +69,7 @@ final class WriteTimes {
                 .map(ages -> new Checkpoint(
                         ages.lastSeqNo(),
                         answeredMillis - ages.lastWriteMillis() + errorOf(ages.lastWriteMillis()),
-                        askedMillis - ages.publishedMillis() - errorOf(ages.publishedMillis())))
+                        askedMillis + aheadAtFirstMillis - ages.publishedMillis() - errorOf(ages.publishedMillis())))
                 .toList();
         prependInherited();
     }
@@ -81,7 +93,7 @@ final class WriteTimes {
                 .map(checkpoint -> new Ages(
                         checkpoint.lastSeqNo(),
                         nowMillis - checkpoint.lastWriteMillis(),
-                        nowMillis - checkpoint.publishedMillis()))
+                        postmarkOf(nowMillis) - checkpoint.publishedMillis()))
                 .toList();
     }
 
@@ -96,17 +108,19 @@ final class WriteTimes {
     /** A copy may serve the last capture from now on, long before this primary hears that it is published. */
     synchronized void onPublishing(long nowMillis) {
         if (!published.isEmpty() && captured.lastSeqNo() <= published.getLast().lastSeqNo()) return;
-        published.add(new Checkpoint(captured.lastSeqNo(), captured.lastWriteMillis(), nowMillis));
+        long postmark = postmarkOf(nowMillis);
+        published.add(new Checkpoint(captured.lastSeqNo(), captured.lastWriteMillis(), postmark));
         Checkpoint oldest = published.removeFirst();
-        while (!published.isEmpty() && nowMillis - published.getFirst().publishedMillis() > KEPT_MILLIS)
+        while (!published.isEmpty() && postmark - published.getFirst().publishedMillis() > KEPT_MILLIS)
             oldest = published.removeFirst();
         published.addFirst(oldest);
     }
 
     /** No higher sequence number was published by that time. */
     synchronized long lastPublishedAt(long millis) {
+        long postmark = postmarkOf(millis);
         return published.reversed().stream()
-                .filter(checkpoint -> checkpoint.publishedMillis() <= millis)
+                .filter(checkpoint -> checkpoint.publishedMillis() <= postmark)
                 .findFirst()
                 .orElse(published.getFirst())
                 .lastSeqNo();
@@ -119,5 +133,9 @@ final class WriteTimes {
                 .mapToLong(Checkpoint::lastWriteMillis)
                 .min()
                 .orElse(lastWriteMillis);
+    }
+
+    private long postmarkOf(long millis) {
+        return millis + aheadMillis.getAsLong();
     }
 }

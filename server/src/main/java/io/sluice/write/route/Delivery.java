@@ -1,5 +1,6 @@
 package io.sluice.write.route;
 
+import io.sluice.runtime.Moment;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Clock;
@@ -42,7 +43,7 @@ final class Delivery {
     private final ShardId shard;
     private final ShardRequest request;
     private final Patience patience;
-    private final long createdMillis;
+    private final Moment created;
     private final Age ageAtCreation;
     private final CompletableFuture<ShardReply> reply = new CompletableFuture<>();
 
@@ -60,27 +61,27 @@ final class Delivery {
     private String lastProblem = "it has no active primary";
 
     /**
-     * How long to go on, counted from {@code startMillis}.
+     * How long to go on, counted from {@code start}.
      *
      * @param hold for a primary to appear, while it is certain that nothing was applied
      * @param limit for anything
      * @param deadline for an attempt to be sent, and begun by its primary. Its answer is still awaited afterwards.
      */
-    record Patience(Clock clock, long startMillis, Duration hold, Duration limit, Deadline deadline) {
+    record Patience(Moment start, Duration hold, Duration limit, Deadline deadline) {
         Patience {
             if (hold.isNegative() || hold.compareTo(limit) > 0) hold = limit;
         }
 
         static Patience from(Clock clock, Duration hold, Duration limit) {
-            return new Patience(clock, clock.millis(), hold, limit, Deadline.NONE);
+            return new Patience(Moment.now(clock), hold, limit, Deadline.NONE);
         }
 
         static Patience of(Clock clock, Hold hold) {
-            return new Patience(clock, clock.millis(), hold.time(), WriteRouter.MAX_WAIT, hold.deadline());
+            return new Patience(Moment.now(clock), hold.time(), WriteRouter.MAX_WAIT, hold.deadline());
         }
 
         long remainingMillis(Duration total) {
-            return total.toMillis() - (clock.millis() - startMillis);
+            return total.toMillis() - (start.clock().millis() - start.millis());
         }
     }
 
@@ -97,7 +98,7 @@ final class Delivery {
         this.shard = shard;
         this.request = request;
         this.patience = patience;
-        this.createdMillis = patience.clock().millis();
+        this.created = Moment.now(patience.start().clock());
         this.ageAtCreation = age;
     }
 
@@ -122,7 +123,11 @@ final class Delivery {
 
     /** For how long a primary may still begin it. */
     long wantedMillis() {
-        return Math.min(remainingMillis(), patience.deadline().leftMillis());
+        // A suspension counts for a job's writes too, or one could be sent again after its primary has forgotten it.
+        long left = request instanceof ShardRequest.Writes
+                ? Deadline.after(patience.start(), patience.limit()).leftMillis()
+                : remainingMillis();
+        return Math.min(left, patience.deadline().leftMillis());
     }
 
     /**
@@ -175,7 +180,7 @@ final class Delivery {
     }
 
     private Age age() {
-        return ageAtCreation.plus(patience.clock().millis() - createdMillis);
+        return ageAtCreation.plusTimeSince(created);
     }
 
     /** The node's connection broke while it had an attempt. */

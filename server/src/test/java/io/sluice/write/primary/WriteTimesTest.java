@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WriteTimesTest {
     /** On its own clock it writes up to 4 at 100 and 9 at 300, publishes each 50 ms later, and is asked at 400. */
     private static List<WriteTimes.Ages> predecessor() {
-        WriteTimes times = new WriteTimes(0);
+        WriteTimes times = new WriteTimes(0, () -> 1_000_000);
         times.onTakenOver(-1, 0);
         times.onWrite(100);
         times.onCaptured(4);
@@ -24,7 +25,7 @@ class WriteTimesTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void timeOnTheWireMakesInheritedWritesLaterAndCheckpointsEarlier(boolean answeredLate) {
-        WriteTimes times = new WriteTimes(7_390);
+        WriteTimes times = new WriteTimes(7_390, () -> -5_000);
         if (answeredLate) times.onTakenOver(9, 7_405);
         times.inherit(predecessor(), 7_390, 7_410);
         if (!answeredLate) times.onTakenOver(9, 7_500);
@@ -37,7 +38,7 @@ class WriteTimesTest {
 
     @Test
     void aNumberThatIsGivenAgainDoesNotKeepTheDateOfALostWrite() {
-        WriteTimes times = new WriteTimes(400);
+        WriteTimes times = new WriteTimes(400, () -> 0);
         times.inherit(predecessor(), 400, 400);
         times.onTakenOver(6, 450);
         times.onWrite(500);
@@ -46,5 +47,20 @@ class WriteTimesTest {
 
         assertThat(times.lastPublishedAt(420)).isEqualTo(6);
         assertThat(times.writtenBy(7)).isEqualTo(500);
+    }
+
+    @Test
+    void aQueryThatWaitedOutASuspensionOfThePrimaryIsDueWhatWasPublishedBeforeIt() {
+        AtomicLong suspended = new AtomicLong();
+        WriteTimes times = new WriteTimes(0, suspended::get);
+        times.onTakenOver(-1, 0);
+        times.onWrite(5_000);
+        times.onCaptured(3);
+        times.onPublishing(5_050);
+        suspended.set(1_000);
+
+        long now = 5_100;
+        assertThat(times.lastPublishedAt(now - 900)).isEqualTo(3);
+        assertThat(times.lastPublishedAt(now - 1_100)).isEqualTo(-1);
     }
 }

@@ -1,5 +1,7 @@
 package io.sluice.write.route;
 
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
 import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,12 +21,46 @@ class DeliveryTest {
     private static final Duration AMPLE = Duration.ofHours(1);
     private static final ShardReply CONFLICT = new ShardReply.Done(List.of(new Outcome.Conflict(null)), 0);
 
+    private long suspendedMillis;
+
+    private final Clock suspendable = new Clock() {
+        @Override
+        public long millis() {
+            return 0;
+        }
+
+        @Override
+        public long wallMillis() {
+            return suspendedMillis;
+        }
+    };
+
     private static Delivery ofOneWrite() {
+        return ofOneWrite(Clock.SYSTEM);
+    }
+
+    private static Delivery ofOneWrite(Clock clock) {
         return new Delivery(
                 "items",
                 new ShardId("uuid", 0),
                 new ShardRequest.Writes(new BatchStamp(1, 0, 0), 1, List.of(index("x", "{}"))),
-                Delivery.Patience.from(Scheduler.system(), AMPLE, AMPLE));
+                Delivery.Patience.from(clock, AMPLE, AMPLE));
+    }
+
+    @Test
+    void aWriteIsNotSentAgainOnceASuspensionHasUsedUpItsTime() {
+        Delivery delivery = ofOneWrite(suspendable);
+        assertThat(delivery.next(() -> "a", true)).isNotNull();
+        suspendedMillis = AMPLE.toMillis();
+        assertThat(delivery.next(() -> "b", true)).isNull();
+        assertThat(delivery.reply()).isCompletedExceptionally();
+    }
+
+    @Test
+    void whatOnlyTheWallClockShowsMayOrMayNotHaveAgedARequest() {
+        Moment then = Moment.now(suspendable);
+        suspendedMillis = 900;
+        assertThat(new Age(5, 6).plusTimeSince(then)).isEqualTo(new Age(5, 906));
     }
 
     @Test

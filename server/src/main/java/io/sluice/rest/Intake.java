@@ -1,0 +1,152 @@
+package io.sluice.rest;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.util.AttributeKey;
+import io.sluice.http.Sockets;
+import io.sluice.http.VertxInternals;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
+import io.sluice.write.route.Age;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServerRequest;
+import java.time.Duration;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Dates one connection's requests as they are read. Their handlers may run much later, behind the answers to earlier ones or a check of
+ * a password. Its state belongs to the connection's event loop.
+ */
+final class Intake extends ChannelInboundHandlerAdapter {
+    private static final AttributeKey<Intake> KEY = AttributeKey.valueOf(Intake.class.getName());
+
+    /** A socket takes this much while nobody reads it. */
+    private static final long SOCKET_BYTES = 40 << 10;
+
+    private final Channel channel;
+    private final Standstills standstills;
+
+    /** By their headers, which are all that Vert.x shows of Netty's requests. */
+    private final Map<Object, Request> waiting = new IdentityHashMap<>(1);
+
+    private @Nullable Request latest;
+
+    /** Since when the socket has been left unread, because too many requests wait for their turn. */
+    private @Nullable Moment ignoredSince;
+
+    private Intake(Channel channel, Standstills standstills) {
+        this.channel = channel;
+        this.standstills = standstills;
+    }
+
+    static void addTo(HttpConnection connection, Standstills standstills) {
+        ChannelHandlerContext vertx = VertxInternals.handlerOf(connection);
+        Intake intake = new Intake(vertx.channel(), standstills);
+        vertx.channel().attr(KEY).set(intake);
+        if (!vertx.isRemoved()) vertx.pipeline().addBefore(vertx.name(), null, intake);
+    }
+
+    /** Call it once for each request. */
+    static Trail takeTrailOf(HttpServerRequest request) {
+        Intake intake = VertxInternals.handlerOf(request.connection()).channel().attr(KEY).get();
+        return Objects.requireNonNull(intake.waiting.remove(request.headers()));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof HttpRequest head) {
+            if (latest != null) latest.followed = true;
+            latest = new Request(HttpUtil.is100ContinueExpected(head));
+            waiting.put(head.headers(), latest);
+        }
+        if (latest != null && message instanceof HttpContent part) latest.onRead(part);
+        context.fireChannelRead(message);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        context.fireChannelReadComplete();
+        if (channel.config().isAutoRead()) ignoredSince = null;
+        else if (ignoredSince == null) ignoredSince = Moment.now(Clock.SYSTEM);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (latest != null && event instanceof SslCloseCompletionEvent close && close.isSuccess())
+            latest.followed = true;
+        context.fireUserEventTriggered(event);
+    }
+
+    private final class Request implements Trail {
+        private final long readNanos = System.nanoTime();
+        private final Moment read = Moment.now(Clock.SYSTEM);
+        private final LongSupplier stoodMillis = standstills.onRequest();
+        private final long unreadMillis =
+                Math.max(standstills.behindMillis(), ignoredSince == null ? 0 : ignoredSince.ageMillis());
+        private final boolean awaitedContinue;
+        private long bodyBytes;
+        private @Nullable Moment whole;
+        private volatile boolean followed;
+
+        Request(boolean awaitedContinue) {
+            this.awaitedContinue = awaitedContinue;
+        }
+
+        void onRead(HttpContent part) {
+            bodyBytes += part.content().readableBytes();
+            if (part instanceof LastHttpContent) whole = Moment.now(Clock.SYSTEM);
+        }
+
+        @Override
+        public Age sinceRead() {
+            long least = Duration.ofNanos(System.nanoTime() - readNanos).toMillis();
+            return new Age(least, Math.max(least + 1, read.ageMillis()));
+        }
+
+        @Override
+        public long sinceWholeMillis() {
+            return whole == null ? 0 : whole.ageMillis();
+        }
+
+        @Override
+        public long stoodMillis() {
+            return stoodMillis.getAsLong();
+        }
+
+        @Override
+        public long unreadMillis() {
+            return unreadMillis;
+        }
+
+        @Override
+        public long silentMillis() {
+            return Sockets.silentMillis(channel);
+        }
+
+        @Override
+        public boolean mayHaveBeenHeldBack() {
+            return awaitedContinue || bodyBytes > SOCKET_BYTES;
+        }
+
+        @Override
+        public boolean isFollowed() {
+            return followed;
+        }
+
+        @Override
+        public boolean isClosing() {
+            return Sockets.isClosing(channel);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package io.sluice.rest;
+
+import io.sluice.write.route.Age;
+
+/** What the network thread and the kernel saw of a request's coming. The defaults describe one that was made in this process just now. */
+interface Trail {
+    Trail NONE = new Trail() {};
+
+    /** Since its headers were read. */
+    default Age sinceRead() {
+        return Age.NONE;
+    }
+
+    /** Since its last byte was read. */
+    default long sinceWholeMillis() {
+        return 0;
+    }
+
+    /** At most how long its network thread has stood still since it came, in the long pauses that {@link Standstills} counts. */
+    default long stoodMillis() {
+        return 0;
+    }
+
+    /** For how long its socket may have been neglected when its headers were read. */
+    default long unreadMillis() {
+        return 0;
+    }
+
+    /** How long ago its connection last received anything, or -1 if that is not known. */
+    default long silentMillis() {
+        return 0;
+    }
+
+    /** Whether its client could not have sent all of it to a node that was standing still. */
+    default boolean mayHaveBeenHeldBack() {
+        return false;
+    }
+
+    /** Whether another request, or the end of TLS, has been read after it. */
+    default boolean isFollowed() {
+        return false;
+    }
+
+    /** Whether either end has closed its connection. */
+    default boolean isClosing() {
+        return false;
+    }
+}
