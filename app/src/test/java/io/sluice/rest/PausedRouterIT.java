@@ -43,22 +43,22 @@ final class PausedRouterIT {
     private int deleteDuringPause(String query) throws Exception {
         String primary = cluster.primaryOf("items", 0);
         String router = otherThan(primary);
-            eventually(() -> cluster.callOn(router, "POST", DELETION + "?refresh=true", EVERYTHING)
-                    .ok());
-            cluster.callOn(primary, "PUT", "/items/_doc/old?refresh=true", "{}").ok();
-            int status = postDuringPause(
-                    router,
-                    DELETION,
-                    query,
-                    () -> cluster.callOn(primary, "PUT", "/items/_doc/new?refresh=true", "{}")
-                            .ok());
+        eventually(() -> cluster.callOn(router, "POST", DELETION + "?refresh=true", EVERYTHING)
+                .ok());
+        cluster.callOn(primary, "PUT", "/items/_doc/old?refresh=true", "{}").ok();
+        int status = postDuringPause(
+                router,
+                DELETION,
+                query,
+                () -> cluster.callOn(primary, "PUT", "/items/_doc/new?refresh=true", "{}")
+                        .ok());
 
-            assertThat(status).isIn(200, 503);
-            assertThat(cluster.callOn(primary, "GET", "/items/_doc/new", "").status())
-                    .isEqualTo(200);
-            assertThat(cluster.callOn(primary, "GET", "/items/_doc/old", "").status())
-                    .isEqualTo(status == 200 ? 404 : 200);
-return status;
+        assertThat(status).isIn(200, 503);
+        assertThat(cluster.callOn(primary, "GET", "/items/_doc/new", "").status())
+                .isEqualTo(200);
+        assertThat(cluster.callOn(primary, "GET", "/items/_doc/old", "").status())
+                .isEqualTo(status == 200 ? 404 : 200);
+        return status;
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.sluice.rest;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Clock;
@@ -9,8 +8,8 @@ import io.sluice.runtime.Moment;
 import io.sluice.write.route.Age;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** When a request came, and what it may have waited through. Any thread may call it. */
 public final class Arrival {
@@ -104,7 +103,7 @@ public final class Arrival {
         Long told = socketMillis;
         boolean waited = told != null && told > LEAST_SOCKET_MILLIS;
         long least = told != null && waited ? told - USUAL_TICK_MILLIS : 0;
-        long most = waited ? least + 2 * USUAL_TICK_MILLIS : 0;
+        long most = told != null && told > 0 ? told + USUAL_TICK_MILLIS : 0;
         boolean followed = trail.isFollowed();
         if (told == null || followed || trail.mayHaveBeenHeldBack()) {
             most = Math.max(most, trail.unreadMillis());

@@ -1,10 +1,8 @@
 package io.sluice.rest;
 
-import java.util.concurrent.TimeUnit;
 import io.netty.handler.codec.DecoderException;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.http.Sockets;
 import io.sluice.http.VertxInternals;
 import io.sluice.json.JsonSize;
 import io.sluice.load.Caller;
@@ -28,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -205,7 +204,8 @@ final class Exchange {
         leaveReading(Stage.RUNNING);
         if (route.role() != Role.READ) arrival.onWhole();
         services.running().add(this);
-        if (route.role() == Role.WRITE && arrival.seemsToHaveWaited()) afterNextPoll(() -> dispatch(route, head, incoming));
+        if (route.role() == Role.WRITE && arrival.seemsToHaveWaited())
+            afterNextPoll(() -> dispatch(route, head, incoming));
         else dispatch(route, head, incoming);
     }
 

@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -59,7 +58,10 @@ final class Intake extends ChannelInboundHandlerAdapter {
 
     /** Call it once for each request. */
     static Trail takeTrailOf(HttpServerRequest request) {
-        Intake intake = VertxInternals.handlerOf(request.connection()).channel().attr(KEY).get();
+        Intake intake = VertxInternals.handlerOf(request.connection())
+                .channel()
+                .attr(KEY)
+                .get();
         return Objects.requireNonNull(intake.waiting.remove(request.headers()));
     }
 

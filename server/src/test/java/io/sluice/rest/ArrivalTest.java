@@ -1,9 +1,9 @@
 package io.sluice.rest;
 
-import io.sluice.write.route.Age;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.runtime.Deadline;
+import io.sluice.write.route.Age;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,24 +17,36 @@ class ArrivalTest {
 
     private Arrival arrival(long stoodMillis, long silentMillis) {
         Arrival arrival = new Arrival(new Trail() {
-@Override
-public long stoodMillis() { return stoodMillis; }
+            @Override
+            public long stoodMillis() {
+                return stoodMillis;
+            }
 
-@Override
-public long silentMillis() { return clientLeft ? -1 : silentMillis; }
+            @Override
+            public long silentMillis() {
+                return clientLeft ? -1 : silentMillis;
+            }
 
-@Override
-public long unreadMillis() { return unreadMillis; }
+            @Override
+            public long unreadMillis() {
+                return unreadMillis;
+            }
 
-@Override
-public boolean mayHaveBeenHeldBack() { return heldBack; }
+            @Override
+            public boolean mayHaveBeenHeldBack() {
+                return heldBack;
+            }
 
-@Override
-public boolean isFollowed() { return followed; }
+            @Override
+            public boolean isFollowed() {
+                return followed;
+            }
 
-@Override
-public boolean isClosing() { return clientLeft; }
-});
+            @Override
+            public boolean isClosing() {
+                return clientLeft;
+            }
+        });
         arrival.onWhole();
         return arrival;
     }
@@ -79,7 +91,8 @@ public boolean isClosing() { return clientLeft; }
 
     @ParameterizedTest
     @CsvSource({"-1, false, false, 1200", "0, true, false, 1200", "200, false, true, 1200", "200, false, false, 204"})
-    void aRequestThatTheKernelCannotDateMayHaveWaitedOutTheWholePause(long silentMillis, boolean heldBack, boolean followed, long mostMillis) {
+    void aRequestThatTheKernelCannotDateMayHaveWaitedOutTheWholePause(
+            long silentMillis, boolean heldBack, boolean followed, long mostMillis) {
         this.unreadMillis = 1_200;
         this.heldBack = heldBack;
         this.followed = followed;
@@ -91,5 +104,10 @@ public boolean isClosing() { return clientLeft; }
         unreadMillis = 30_000;
         clientLeft = true;
         assertThat(arrival(0, 0).deadline().hasPassed()).isTrue();
+    }
+
+    @Test
+    void aWaitThatMayBeJustATickOfTheKernelMayAlsoBeReal() {
+        assertThat(arrival(0, 16).age()).isEqualTo(new Age(0, 20));
     }
 }

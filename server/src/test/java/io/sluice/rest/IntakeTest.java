@@ -47,7 +47,8 @@ class IntakeTest {
 
             Arrival arrival = dated.join();
             assertThat(arrival.age().leastMillis()).isGreaterThanOrEqualTo(WAIT_MILLIS);
-            assertThat(arrival.deadline().leftMillis()).isLessThanOrEqualTo(WriteRouter.MAX_WAIT.toMillis() - WAIT_MILLIS);
+            assertThat(arrival.deadline().leftMillis())
+                    .isLessThanOrEqualTo(WriteRouter.MAX_WAIT.toMillis() - WAIT_MILLIS);
         } finally {
             vertx.close().await();
         }

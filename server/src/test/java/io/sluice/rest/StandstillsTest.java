@@ -20,7 +20,7 @@ class StandstillsTest {
             (Scheduler) Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {Scheduler.class}, (_, method, arguments) -> {
                         if (method.getName().equals("millis")) return now;
- if (method.getName().equals("wallMillis")) return now + wallAhead;
+                        if (method.getName().equals("wallMillis")) return now + wallAhead;
                         tick = (Runnable) arguments[1];
                         return null;
                     }),

@@ -128,7 +128,8 @@ final class StuckWorkTest {
         for (int i = 0; i < 20; i++) {
             replica.damageFile();
             world.runFor(250);
-            assertThat(replica.run().replication.copies()).anyMatch(copy -> copy.shard().equals(ITEMS) && copy.failure() != null);
+            assertThat(replica.run().replication.copies())
+                    .anyMatch(copy -> copy.shard().equals(ITEMS) && copy.failure() != null);
         }
         world.runFor(20_000);
         assertThat(serves(replica, ITEMS)).isTrue();

@@ -104,10 +104,13 @@ final class Troubles {
      * failover adds to the work of both.
      */
     private boolean isSlowPair(Collection<NodeState> everyNode, long nowMillis) {
-        return everyNode.size() == 2 && everyNode.stream().allMatch(node -> {
-            Long slowAt = storeSlowAtMillis.get(node);
-            return slowAt != null && nowMillis - slowAt < FailureTimers.PAIR_MEMORY && node.status.storeFailingMillis() < FailureTimers.PAIR_PATIENCE;
-        });
+        return everyNode.size() == 2
+                && everyNode.stream().allMatch(node -> {
+                    Long slowAt = storeSlowAtMillis.get(node);
+                    return slowAt != null
+                            && nowMillis - slowAt < FailureTimers.PAIR_MEMORY
+                            && node.status.storeFailingMillis() < FailureTimers.PAIR_PATIENCE;
+                });
     }
 
     /** Only a node with copies is sure to be trying. */

@@ -9,6 +9,7 @@ class CopyHealthTest {
     @Test
     void aFailedCopyGetsNoNewTimeByClosing() {
         CopyHealth failed = new CopyHealth(7, CheckpointId.NONE, true, 0);
-        assertThat(CopyHealth.observe(failed, null, 4_000).isHopeless(false, 5_000)).isTrue();
+        assertThat(CopyHealth.observe(failed, null, 4_000).isHopeless(false, 5_000))
+                .isTrue();
     }
 }

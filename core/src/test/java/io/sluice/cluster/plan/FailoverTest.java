@@ -148,7 +148,8 @@ class FailoverTest {
 
     @ParameterizedTest
     @CsvSource({"5, 3100, false", "5, 10000, true", "31, 3100, true"})
-    void aPairThatHasLatelyBeenSlowGivesItsWriterLongerToReachTheStore(int secondsAgo, long failingMillis, boolean replaced) {
+    void aPairThatHasLatelyBeenSlowGivesItsWriterLongerToReachTheStore(
+            int secondsAgo, long failingMillis, boolean replaced) {
         var pair = new PlannedCluster(2, 0).index("a", 1, 1);
         String first = pair.writers().iterator().next();
         String witness = name(first.equals(name(0)) ? 1 : 0);

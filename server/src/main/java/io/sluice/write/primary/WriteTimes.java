@@ -1,11 +1,11 @@
 package io.sluice.write.primary;
 
-import java.util.function.LongSupplier;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** When a shard's latest checkpoints were written and published, so that a request which was held up can tell what came after it. Thread-safe. */

@@ -1,10 +1,10 @@
 package io.sluice.write.route;
 
-import io.sluice.runtime.Moment;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Deadline;
+import io.sluice.runtime.Moment;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;

@@ -1,12 +1,11 @@
 package io.sluice.write.route;
 
-import io.sluice.runtime.Clock;
-import io.sluice.runtime.Moment;
 import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.ShardId;
-import io.sluice.runtime.Scheduler;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.BatchStamp;
 import io.sluice.write.message.ShardReply;
