@@ -18,7 +18,6 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
 import java.time.Duration;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +36,7 @@ final class Intake extends ChannelInboundHandlerAdapter {
     private final Standstills standstills;
 
     /** By their headers, which are all that Vert.x shows of Netty's requests. */
-    private final Map<Object, Request> waiting = new IdentityHashMap<>(1);
+    private final IdentityHashMap<Object, Request> waiting = new IdentityHashMap<>(1);
 
     private @Nullable Request latest;
 
@@ -63,6 +62,16 @@ final class Intake extends ChannelInboundHandlerAdapter {
                 .attr(KEY)
                 .get();
         return Objects.requireNonNull(intake.waiting.remove(request.headers()));
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        standstills.addConnections(1);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        standstills.addConnections(-1);
     }
 
     @Override

@@ -14,10 +14,15 @@ import java.util.function.LongSupplier;
  * clock shows that the machine was suspended. Thread-safe.
  */
 final class Standstills {
-    private static final long TICK_MILLIS = 50;
+    private static final long TICK_MILLIS = 500;
+
+    /** Only for a loop that has clients, since sixteen at this pace take 3% of a core. */
+    private static final long QUICK_TICK_MILLIS = 50;
+
+    private static final long LATE_MILLIS = 20;
 
     /** A shorter gap may be the wait for the next tick. */
-    static final long UNSEEN_MILLIS = TICK_MILLIS + 20;
+    static final long UNSEEN_MILLIS = TICK_MILLIS + LATE_MILLIS;
 
     /** A shorter gap is within the slack that a client should leave. */
     static final long LEAST_MILLIS = 2_000;
@@ -34,6 +39,8 @@ final class Standstills {
     private final Deque<Standstill> recent = new ArrayDeque<>();
     private final Deque<Gap> gaps = new ArrayDeque<>();
     private Moment runningAt;
+    private int connections;
+    private long tickMillis;
     private long promptMillis;
     private long ranMillis;
     private long stoodMillis;
@@ -82,12 +89,12 @@ final class Standstills {
     /** The clocks round at different instants, so always taking the larger step would make time run fast. */
     private long gapUntil(Moment now) {
         long byWall = now.wallMillis() - runningAt.wallMillis();
-        return Math.max(now.millis() - runningAt.millis(), byWall > UNSEEN_MILLIS ? byWall : 0);
+        return Math.max(now.millis() - runningAt.millis(), byWall > tickMillis + LATE_MILLIS ? byWall : 0);
     }
 
     /** The loop gets as long to catch up as it was away. */
     private void noteGap(long millis) {
-        if (millis > UNSEEN_MILLIS) {
+        if (millis > tickMillis + LATE_MILLIS) {
             gaps.add(new Gap(ranMillis + stoodMillis, promptMillis + Math.min(millis, BACKLOG_MILLIS)));
             // So that a loop which is always late still forgets.
             promptMillis++;
@@ -97,8 +104,17 @@ final class Standstills {
         gaps.removeIf(gap -> gap.caughtUpMillis() <= promptMillis);
     }
 
+    synchronized void addConnections(int change) {
+        connections += change;
+    }
+
+    private synchronized long nextTickMillis() {
+        tickMillis = connections > 0 ? QUICK_TICK_MILLIS : TICK_MILLIS;
+        return tickMillis;
+    }
+
     private void scheduleTick() {
-        scheduler.after(TICK_MILLIS, () -> {
+        scheduler.after(nextTickMillis(), () -> {
             try {
                 loop.execute(() -> {
                     onRunning();

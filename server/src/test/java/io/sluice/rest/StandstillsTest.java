@@ -83,6 +83,7 @@ class StandstillsTest {
 
     @Test
     void aLoopIsBehindAfterShortPausesUntilItHasHadTimeToCatchUp() {
+        standstills.addConnections(1);
         runFor(1_000);
         assertThat(standstills.behindMillis()).isZero();
         now += 300;
