@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -227,6 +228,63 @@ final class MemoryIT {
         assertThat(Arrays.stream(versions).sum())
                 .as("of %d writes", CLIENTS * versions.length)
                 .isBetween(1L, (long) CLIENTS * versions.length - 1);
+    }
+
+    @Test
+    void searchesAndViewsShareALongFilter() {
+        CLUSTER.call(
+                        "PUT",
+                        "/small/_alias/assortment",
+                        joined(
+                                40_000,
+                                n -> "\"key-" + (n < 5 ? n : "%030d".formatted(n)) + "\"",
+                                "{\"filter\":{\"terms\":{\"k\":[",
+                                "]}}}"))
+                .ok();
+        String node = CLUSTER.nodeNames().getFirst();
+        assertThat(CLUSTER.get("/assortment/_count").ok().path("count").asInt()).isEqualTo(5);
+        for (int view = 0; view < 20; view++)
+            CLUSTER.callOn(node, "POST", "/assortment/_search/point_in_time?keep_alive=5m", "")
+                    .ok();
+        eventually(() -> assertThat(CLUSTER.get("/_nodes/" + node + "/stats/breaker")
+                        .ok()
+                        .at("/nodes/" + node + "/breakers/scrolls.bodies/estimated_size_in_bytes")
+                        .asLong())
+                .as("one filter of 1.5 million characters")
+                .isBetween(1_400_000L, 4_000_000L));
+        CLUSTER.call("DELETE", "/_search/point_in_time/_all", "").ok();
+        CLUSTER.call("DELETE", "/small/_alias/assortment", "").ok();
+    }
+
+    @Test
+    void aSearchPaysOnlyForTheAliasesThatItNames() {
+        CLUSTER.createIndex(
+                "tenants", joined(10_000, n -> "\"t%d-%0100d\":{}".formatted(n, 0), "{\"aliases\":{", "}}"));
+        CLUSTER.call("PUT", "/tenants/_doc/1?refresh=true", "{}").ok();
+        String searches = Stream.of(
+                        "term:tenants", "term:t9999-" + "0".repeat(100), "prefix:t77-", "wildcard:t*9-0*", "term:t77-")
+                .map(query ->
+                        "{}\n{\"query\":{\"%s\":{\"_index\":\"%s\"}}}\n".formatted((Object[]) query.split(":", -1)))
+                .collect(Collectors.joining());
+        assertThat(CLUSTER.call("POST", "/tenants/_msearch", searches.repeat(200))
+                        .ok()
+                        .path("responses")
+                        .valueStream()
+                        .map(answer -> answer.at("/hits/total/value").asText())
+                        .collect(Collectors.joining()))
+                .isEqualTo("11110".repeat(200));
+        assertThat(CLUSTER.call(
+                                "POST",
+                                "/tenants/_search",
+                                joined(501, n -> "{\"x" + n + "*\":2}", "{\"indices_boost\":[", "]}"))
+                        .body())
+                .contains("would be compared with over");
+        assertThat(CLUSTER.get("/tenants/_alias").ok().at("/tenants/aliases")).hasSize(10_000);
+        CLUSTER.call("DELETE", "/tenants", "").ok();
+    }
+
+    private static String joined(int count, IntFunction<String> item, String before, String after) {
+        return IntStream.range(0, count).mapToObj(item).collect(Collectors.joining(",", before, after));
     }
 
     /** Sends the request from that many clients at once, through both nodes, and checks the answers one at a time. */

@@ -37,6 +37,14 @@ public final class ClaimedOutput extends OutputStream {
         claimedBytes += unclaimed;
     }
 
+    /** For an array that the caller drops at once. */
+    public byte[] finishUnclaimed() {
+        long staying = claimedBytes;
+        byte[] joined = finish();
+        if (staying > 0) claim.release(staying);
+        return joined;
+    }
+
     /** The array stays in the claim. */
     public byte[] finish() {
         byte[] joined = blocks.toByteArray();

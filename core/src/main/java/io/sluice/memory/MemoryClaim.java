@@ -2,8 +2,11 @@ package io.sluice.memory;
 
 import io.sluice.error.SluiceException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One piece of work's part of a {@link MemoryBudget}. Add to it before allocating. It takes nothing more once it is closed, so
@@ -17,6 +20,7 @@ public final class MemoryClaim implements AutoCloseable {
     private int holders = 1;
     private boolean closed;
     private boolean givesWay;
+    private @Nullable Set<Object> counted;
 
     MemoryClaim(MemoryBudget budget, boolean arriving) {
         this.budget = budget;
@@ -37,6 +41,14 @@ public final class MemoryClaim implements AutoCloseable {
         if (tryAdd(more, arriving ? bytes : 0)) return;
         if (arriving || holders == 0) throw refusalOf(needed);
         throw refusalOf(needed, bytes, budget.usedBytes());
+    }
+
+    /** As {@link #add}, for an object that several parts of the work may keep. It counts once, and is kept until the claim is closed. */
+    public synchronized void addOnce(Object shared, long more) {
+        if (counted == null) counted = new HashSet<>();
+        if (counted.contains(shared)) return;
+        add(more);
+        counted.add(shared);
     }
 
     /**
@@ -165,6 +177,7 @@ public final class MemoryClaim implements AutoCloseable {
     private synchronized void letGo() {
         if (holders == 1) {
             release(bytes);
+            counted = null;
             endGivingWay();
         }
         holders--;

@@ -186,10 +186,11 @@ public record IndexExpression(
                 matches.forEach(
                         way -> taken.putIfAbsent(List.of(way.name(), way.index().name()), way));
         }
-        SortedMap<String, IndexTarget> found = new TreeMap<>();
-        for (Way way : taken.values()) found.merge(way.index().name(), way.target(), IndexTarget::union);
+        SortedMap<String, List<IndexTarget>> found = new TreeMap<>();
+        for (Way way : taken.values())
+            found.computeIfAbsent(way.index().name(), _ -> new ArrayList<>()).add(way.target());
         if (found.isEmpty() && !allowNoIndices) throw SluiceException.indexNotFound(String.join(",", parts));
-        return List.copyOf(found.values());
+        return found.values().stream().map(IndexTarget::union).toList();
     }
 
     /** As in OpenSearch, an alias's own name takes away only that alias, and its indices may still be reached in other ways. */

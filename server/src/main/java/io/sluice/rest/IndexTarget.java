@@ -8,10 +8,16 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
+import io.sluice.memory.ClaimedOutput;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.search.message.IndexRef;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +68,30 @@ public record IndexTarget(IndexMetadata index, List<String> aliases) {
         return query;
     }
 
+    /** For a search. The filter's text is claimed as it is written, since a wildcard may join those of all aliases. */
+    public IndexRef searched(boolean amongOthers, MemoryClaim memory) {
+        JsonNode filter = filter();
+        if (filter == null) return ref(null, amongOthers);
+        ClaimedOutput out = new ClaimedOutput(memory, 256);
+        try {
+            Json.MAPPER.writeValue(out, filter);
+        } catch (IOException e) {
+            throw e.getCause() instanceof SluiceException refusal ? refusal : new UncheckedIOException(e);
+        }
+        IndexRef ref = ref(new String(out.finishUnclaimed(), StandardCharsets.UTF_8), amongOthers);
+        memory.addOnce(ref, ref.memoryBytes());
+        return ref;
+    }
+
+    /** Enough to find the index's copies, but not to search them. */
+    public IndexRef unfiltered() {
+        return ref(null, false);
+    }
+
+    private IndexRef ref(@Nullable String filter, boolean amongOthers) {
+        return new IndexRef(index.name(), index.uuid(), index.mappingVersion(), filter, amongOthers);
+    }
+
     private JsonNode options(String alias) {
         return index.aliases().path(alias);
     }
@@ -86,11 +116,13 @@ public record IndexTarget(IndexMetadata index, List<String> aliases) {
         return this;
     }
 
-    /** The index as reached both ways, which shows whatever either shows. */
-    IndexTarget union(IndexTarget other) {
-        if (aliases.isEmpty()) return this;
-        if (other.aliases.isEmpty()) return other;
-        return new IndexTarget(
-                index, Stream.concat(aliases.stream(), other.aliases.stream()).toList());
+    /** One index as reached in all those ways, which shows whatever any of them shows. */
+    static IndexTarget union(List<IndexTarget> ways) {
+        List<String> aliases = new ArrayList<>();
+        for (IndexTarget way : ways) {
+            if (way.aliases.isEmpty()) return way;
+            aliases.addAll(way.aliases);
+        }
+        return new IndexTarget(ways.getFirst().index, List.copyOf(aliases));
     }
 }

@@ -16,12 +16,12 @@ public record NodeFetch(Task task, List<ShardRef> shards, List<Hit> hits) {
 
     public static NodeFetch decode(byte[] bytes, SearchBodies bodies) {
         Decoder in = new Decoder(bytes);
-        return new NodeFetch(Task.readFrom(in, bodies), in.list(ShardRef::readFrom), in.list(Hit::readFrom));
+        return new NodeFetch(Task.readFrom(in, bodies), ShardRef.readAll(in), in.list(Hit::readFrom));
     }
 
     public byte[] encode() {
         Encoder out = new Encoder();
         task.writeTo(out);
-        return out.list(shards, ShardRef::writeTo).list(hits, Hit::writeTo).toBytes();
+        return ShardRef.writeAll(shards, out).list(hits, Hit::writeTo).toBytes();
     }
 }

@@ -34,7 +34,7 @@ public record NodeQuery(Task task, List<ShardRef> shards, Share share, int count
         Decoder in = new Decoder(bytes);
         return new NodeQuery(
                 Task.readFrom(in, bodies),
-                in.list(ShardRef::readFrom),
+                ShardRef.readAll(in),
                 in.choice(Share.values()),
                 Math.toIntExact(in.number()),
                 in.flag());
@@ -52,7 +52,7 @@ public record NodeQuery(Task task, List<ShardRef> shards, Share share, int count
     public byte[] encode() {
         Encoder out = new Encoder();
         task.writeTo(out);
-        return out.list(shards, ShardRef::writeTo)
+        return ShardRef.writeAll(shards, out)
                 .number(share.ordinal())
                 .number(countLimit)
                 .flag(patient)

@@ -4,6 +4,10 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,17 +24,40 @@ public record ShardRef(
         @Nullable Pin pin) {
     public record Pin(String node, CheckpointId checkpoint) {}
 
-    public static ShardRef readFrom(Decoder in) {
+    /** In place of a filter, for an index that an earlier shard of the list has given. */
+    private static final String AS_BEFORE = "";
+
+    public static List<ShardRef> readAll(Decoder in) {
+        Map<String, IndexRef> filtered = new HashMap<>();
+        return in.list(_ -> {
+            IndexRef index = IndexRef.readFrom(in);
+            if (AS_BEFORE.equals(index.filter())) index = Objects.requireNonNull(filtered.get(index.uuid()));
+            else if (index.filter() != null) filtered.put(index.uuid(), index);
+            return readFrom(index, in);
+        });
+    }
+
+    public static Encoder writeAll(List<ShardRef> shards, Encoder out) {
+        Map<String, IndexRef> filtered = new HashMap<>();
+        return out.list(shards, (shard, _) -> {
+            IndexRef index = shard.index();
+            boolean repeats =
+                    index.filter() != null && out.atLevelTwo() && index.equals(filtered.put(index.uuid(), index));
+            (repeats ? index.withFilter(AS_BEFORE) : index).writeTo(out);
+            shard.writeTo(out);
+        });
+    }
+
+    private static ShardRef readFrom(IndexRef index, Decoder in) {
         return new ShardRef(
-                IndexRef.readFrom(in),
+                index,
                 in.count(),
                 in.count(),
                 in.number(),
                 in.optional(_ -> new Pin(in.string(), CheckpointId.readFrom(in))));
     }
 
-    public void writeTo(Encoder out) {
-        index.writeTo(out);
+    private void writeTo(Encoder out) {
         out.number(number)
                 .number(rank)
                 .number(minSeqNo)

@@ -1,47 +1,128 @@
 package io.sluice.rest.search;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
+import io.sluice.json.JsonSize;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexExpression;
-import io.sluice.rest.IndexResolver;
+import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.request.Refinements;
+import io.sluice.source.Wildcards;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 
-/** Shards know only their index's name, so the aliases that a body may name are looked up before they see it. */
+/** Shards know only their index's name, so the aliases that a body names are looked up before they see it. */
 final class BodyAliases {
-    private BodyAliases() {}
+    /** Under a second of comparing names with patterns. */
+    private static final long MAX_COMPARISONS = 5_000_000;
 
-    static SearchBody resolved(SearchBody body, List<ShardRef> shards, IndexResolver resolver) {
-        return withBoostsByIndex(body.namesIndexField() ? withAliases(body, shards, resolver) : body, resolver);
+    private final Catalog catalog;
+    private final List<IndexRef> searched;
+    private final List<IndexMetadata> indices;
+    private long comparisons;
+
+    private BodyAliases(List<ShardRef> shards, Catalog catalog) {
+        this.catalog = catalog;
+        searched = shards.stream().map(ShardRef::index).distinct().toList();
+        indices = searched.stream()
+                .map(index -> catalog.byUuid(index.uuid()))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
-    private static SearchBody withAliases(SearchBody body, List<ShardRef> shards, IndexResolver resolver) {
-        ObjectNode json = (ObjectNode) Json.parse(body.bytes());
-        ObjectNode byIndex = json.putObject(Refinements.ALIASES);
-        for (ShardRef shard : shards) {
-            IndexMetadata index = resolver.cached().byUuid(shard.index().uuid());
-            if (index != null && !byIndex.has(shard.index().name()))
-                index.aliases()
-                        .fieldNames()
-                        .forEachRemaining(byIndex.putArray(shard.index().name())::add);
-        }
-        return new SearchBody(Json.toBytes(json));
-    }
-
-    private static SearchBody withBoostsByIndex(SearchBody body, IndexResolver resolver) {
+    static SearchBody resolved(SearchBody body, List<ShardRef> shards, Catalog catalog, MemoryClaim memory) {
         List<Refinements.IndexBoost> boosts = body.request().refinements().indexBoosts();
-        if (boosts.isEmpty()) return body;
+        if (!body.namesIndexField() && boosts.isEmpty()) return body;
+        BodyAliases aliases = new BodyAliases(shards, catalog);
         ObjectNode json = (ObjectNode) Json.parse(body.bytes());
-        ObjectNode byIndex = json.putObject("indices_boost");
+        if (body.namesIndexField()) json.set(Refinements.ALIASES, aliases.namedIn(json));
+        if (!boosts.isEmpty()) json.set("indices_boost", aliases.byIndex(boosts));
+        byte[] text = Json.toBytes(json);
+        SearchBody.requireSmall(text);
+        memory.add(JsonSize.of(text).treeBytes());
+        return new SearchBody(text);
+    }
+
+    /** By index. One alias is enough to show that a pattern matches it. */
+    private ObjectNode namedIn(JsonNode body) {
+        Set<String> patterns = new LinkedHashSet<>();
+        collectPatterns("", body, patterns);
+        for (IndexRef index : searched) {
+            String filter = index.filter();
+            if (filter != null && filter.contains("\"_index\""))
+                collectPatterns("", Json.parse(filter.getBytes(StandardCharsets.UTF_8)), patterns);
+        }
+        Map<String, Set<String>> byIndex = new LinkedHashMap<>();
+        indices.forEach(index -> byIndex.put(index.name(), new LinkedHashSet<>()));
+        for (String pattern : patterns) {
+            for (IndexMetadata index : Wildcards.isPattern(pattern) ? indices : catalog.byAlias(pattern)) {
+                Set<String> named = byIndex.get(index.name());
+                if (named != null) firstAlias(index, pattern).ifPresent(named::add);
+            }
+        }
+        return Json.MAPPER.valueToTree(byIndex);
+    }
+
+    /** Finds all that the queries on {@code _index} ask for, and perhaps more. */
+    private static void collectPatterns(String key, JsonNode node, Set<String> patterns) {
+        if (node.isArray()) node.forEach(element -> collectPatterns("", element, patterns));
+        else node.forEachEntry((name, value) -> collectPatterns(name, value, patterns));
+        JsonNode asked = node.get("_index");
+        if (asked == null) return;
+        String rest = key.equals("prefix") ? "*" : "";
+        if (asked.isValueNode()) patterns.add(asked.asText() + rest);
+        else asked.forEach(value -> patterns.add(value.asText() + rest));
+    }
+
+    private ObjectNode byIndex(List<Refinements.IndexBoost> boosts) {
+        ObjectNode byIndex = Json.object();
+        Set<String> seen = new HashSet<>();
         for (Refinements.IndexBoost each : boosts) {
-            for (IndexMetadata index :
-                    IndexExpression.of(List.of(each.pattern())).andClosed().indices(resolver.cached())) {
+            if (!seen.add(each.pattern())) continue;
+            for (IndexMetadata index : reachedBy(each.pattern())) {
                 if (!byIndex.has(index.name())) byIndex.put(index.name(), each.boost());
             }
         }
-        return new SearchBody(Json.toBytes(json));
+        return byIndex;
+    }
+
+    /** A name must exist, and only {@code _all} may start as it does. A wildcard matters only for the indices that are searched. */
+    private List<IndexMetadata> reachedBy(String pattern) {
+        if (!Wildcards.isPattern(pattern) || pattern.startsWith("_"))
+            return IndexExpression.of(List.of(pattern)).andClosed().indices(catalog);
+        return indices.stream()
+                .filter(index -> matches(pattern, index.name())
+                        || firstAlias(index, pattern).isPresent())
+                .toList();
+    }
+
+    private Optional<String> firstAlias(IndexMetadata index, String pattern) {
+        if (!Wildcards.isPattern(pattern)) return Optional.of(pattern).filter(index.aliases()::has);
+        return index.aliases()
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(alias -> matches(pattern, alias))
+                .findFirst();
+    }
+
+    private boolean matches(String pattern, String name) {
+        if (++comparisons > MAX_COMPARISONS)
+            throw SluiceException.illegalArgument(
+                    "the wildcards in [indices_boost] and in queries on [_index] would be compared with over "
+                            + MAX_COMPARISONS + " names of indices and aliases. Use fewer, or whole names");
+        return Wildcards.matches(pattern, name);
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.rest.search;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -43,6 +42,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request's index names, routing and preference into the shards to search. */
@@ -64,7 +64,9 @@ record Searches(
             Preference preference = Preference.parse(head.param("preference"));
             List<IndexTarget> targets = IndexExpression.of(head).targets(resolver.cached());
             return !preference.nodes().isEmpty()
-                    || service.admits(shards(targets, head.routingKeys(), preference, Token.EMPTY), head.caller());
+                    || service.admits(
+                            shards(targets, IndexTarget::unfiltered, head.routingKeys(), preference, Token.EMPTY),
+                            head.caller());
         } catch (SluiceException _) {
             // Reading the request will say what is wrong with it.
             return true;
@@ -181,7 +183,12 @@ record Searches(
         Token token = Objects.requireNonNullElse(parameters.request().token(), Token.EMPTY);
         return resolver.resolve(IndexExpression.of(request), maxStaleness).thenApply(targets -> {
             for (IndexTarget target : targets) requireWindow(body.request(), target.index());
-            List<ShardRef> shards = shards(targets, request.routingKeys(), preference, token);
+            List<ShardRef> shards = shards(
+                    targets,
+                    target -> target.searched(targets.size() > 1, request.memory()),
+                    request.routingKeys(),
+                    preference,
+                    token);
             return search(
                     parameters,
                     body,
@@ -245,7 +252,15 @@ record Searches(
             boolean mixedSort,
             Moment started) {
         Task task = new Task(
-                pipelines().applied(parameters.request(), BodyAliases.resolved(body, shards, resolver), shards),
+                pipelines()
+                        .applied(
+                                parameters.request(),
+                                BodyAliases.resolved(
+                                        body,
+                                        shards,
+                                        resolver.cached(),
+                                        parameters.request().memory()),
+                                shards),
                 System.currentTimeMillis(),
                 maxAgeMillis,
                 shards.size() > Search.MAX_NARROW_SHARDS,
@@ -291,18 +306,16 @@ record Searches(
 
     /** Ranked as OpenSearch breaks ties: by shard number, then by index name. */
     private static List<ShardRef> shards(
-            List<IndexTarget> targets, List<String> routing, Preference preference, Token token) {
+            List<IndexTarget> targets,
+            Function<IndexTarget, IndexRef> refs,
+            List<String> routing,
+            Preference preference,
+            Token token) {
         record Chosen(IndexRef index, ShardId id) {}
         List<Chosen> chosen = new ArrayList<>();
         for (IndexTarget target : targets) {
             IndexMetadata index = target.index();
-            JsonNode filter = target.filter();
-            IndexRef ref = new IndexRef(
-                    index.name(),
-                    index.uuid(),
-                    index.mappingVersion(),
-                    filter == null ? null : filter.toString(),
-                    targets.size() > 1);
+            IndexRef ref = refs.apply(target);
             List<String> keys = target.searchRouting(routing);
             BitSet numbers = new BitSet();
             if (keys.isEmpty()) numbers.set(0, index.shards());

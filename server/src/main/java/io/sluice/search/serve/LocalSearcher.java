@@ -35,6 +35,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -44,6 +45,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.search.IndexSearcher;
@@ -307,6 +309,7 @@ public final class LocalSearcher implements ShardSearcher {
                 task.caller(),
                 pulse -> {
                     try {
+                        holdFilters(taken, pulse::beatAndHold);
                         return RequestWork.reportingTo(pulse::beatAndHold, () -> work.run(pulse));
                     } catch (IndexSearcher.TooManyClauses e) {
                         throw new SluiceException(
@@ -321,6 +324,15 @@ public final class LocalSearcher implements ShardSearcher {
                     }
                 },
                 taken::release);
+    }
+
+    /** Each index's plan parses its aliases' filter. */
+    private static void holdFilters(TakenViews taken, LongConsumer hold) {
+        Set<IndexRef> seen = new HashSet<>();
+        for (OpenShard shard : taken.open) {
+            if (shard.index().filter() != null && seen.add(shard.index()))
+                hold.accept(shard.index().parsedFilterBytes());
+        }
     }
 
     /** Its status sends the search on to another copy. */

@@ -103,8 +103,7 @@ public final class FixedViews {
             Duration timeout = Duration.ofMillis(in.number());
             return view.mappings
                     .areMixed(SortTypes.readFrom(in), schemas)
-                    .thenApply(mixed -> new Encoder()
-                            .list(view.shards, ShardRef::writeTo)
+                    .thenApply(mixed -> ShardRef.writeAll(view.shards, new Encoder())
                             .number(view.beginSearch(keepAliveMillis, timeout).keepAliveMillis())
                             .flag(mixed)
                             .toBytes());
@@ -186,7 +185,9 @@ public final class FixedViews {
     /** One is always allowed, so that any search can be scrolled. */
     private synchronized void keep(String id, OpenView view) {
         long bytes = measure();
-        if (bytes > 0 && bytes + view.memoryBytes() > account.roomBytes()) {
+        long newFilterBytes = OpenView.filterBytes(Stream.concat(open.values().stream(), Stream.of(view)))
+                - OpenView.filterBytes(open.values().stream());
+        if (bytes > 0 && bytes + view.memoryBytes() + newFilterBytes > account.roomBytes()) {
             account.countRefusal();
             throw SluiceException.rejected("this node's open scrolls and points in time take " + (bytes >> 20)
                     + " MB of its memory, and this one does not fit beside them. Delete those that are finished.");
@@ -197,6 +198,7 @@ public final class FixedViews {
     private synchronized long measure() {
         measuredViews = open.size();
         account.set(open.values().stream().mapToLong(OpenView::memoryBytes).sum()
+                + OpenView.filterBytes(open.values().stream())
                 + OpeningMappings.replacedBytes(
                         open.values().stream().map(other -> other.mappings), catalog.current()));
         return account.usedBytes();
@@ -241,8 +243,7 @@ public final class FixedViews {
         return callHome(pointInTime, Kind.POINT_IN_TIME, SHARDS, request, timeout)
                 .thenApply(reply -> {
                     Decoder in = new Decoder(reply);
-                    return new PinnedShards(
-                            in.list(ShardRef::readFrom), new Task.Lease(pointInTime, in.number()), in.flag());
+                    return new PinnedShards(ShardRef.readAll(in), new Task.Lease(pointInTime, in.number()), in.flag());
                 });
     }
 

@@ -16,8 +16,10 @@ import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.Task;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A fixed view at its home. Any thread may call it. */
@@ -30,6 +32,7 @@ final class OpenView {
     private final String id;
     private final String owner;
     private final Task task;
+    private final List<String> filters;
     private final Duration timeout;
     private final AnswerStyle style;
     private final long total;
@@ -55,6 +58,11 @@ final class OpenView {
         this.kind = kind;
         this.shards =
                 first.gathered().sources().stream().map(Gathered.Source::pinned).toList();
+        this.filters = shards.stream()
+                .map(shard -> shard.index().filter())
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
         this.task = first.search().task();
         this.timeout = first.search().timeout();
         this.style = new AnswerStyle(
@@ -77,6 +85,14 @@ final class OpenView {
     /** What it keeps alive at its home. */
     long memoryBytes() {
         return task.body().memoryBytes() + 128L * shards.size();
+    }
+
+    /** What they keep besides of their aliases' filters, which those with the same one share. */
+    static long filterBytes(Stream<OpenView> views) {
+        return views.flatMap(view -> view.filters.stream())
+                .distinct()
+                .mapToLong(filter -> 2L * filter.length())
+                .sum();
     }
 
     synchronized FixedViews.Description describe() {

@@ -88,9 +88,9 @@ public final class AliasEndpoints {
             for (IndexMetadata index : indices) {
                 List<String> names = AliasChanges.matching(index, patterns.isEmpty() ? List.of("*") : patterns);
                 found.addAll(names);
-                if (patterns.isEmpty() || !names.isEmpty())
-                    answer.putObject(index.name())
-                            .set("aliases", index.aliases().deepCopy().retain(names));
+                if (!patterns.isEmpty() && names.isEmpty()) continue;
+                ObjectNode aliases = answer.putObject(index.name()).putObject("aliases");
+                names.forEach(name -> aliases.set(name, index.aliases().get(name)));
             }
             SortedSet<String> missing = missing(patterns, found);
             if (missing.isEmpty()) return RestResponse.json(asksExistence && found.isEmpty() ? 404 : 200, answer);
