@@ -283,6 +283,32 @@ final class MemoryIT {
         CLUSTER.call("DELETE", "/tenants", "").ok();
     }
 
+    @Test
+    void jobsAreRefusedBeforeTheirOrdersFillTheHeap() {
+        CLUSTER.createIndex("slow", "{}");
+        CLUSTER.call("POST", "/slow/_bulk?refresh=true", bulk(10, id -> document(id, 1)))
+                .ok();
+        String order = joined(
+                3_000,
+                n -> "\"%01000d\"".formatted(n),
+                "{\"query\":{\"bool\":{\"must_not\":{\"terms\":{\"absent\":[",
+                "]}}}}}");
+        List<String> tasks = new ArrayList<>();
+        TestCluster.Response answer;
+        do {
+            answer = CLUSTER.callOn(
+                    CLUSTER.nodeNames().getFirst(),
+                    "POST",
+                    "/slow/_update_by_query?wait_for_completion=false&conflicts=proceed&scroll_size=1&requests_per_second=0.001",
+                    order);
+            if (answer.status() == 200) tasks.add(answer.ok().path("task").asText());
+        } while (answer.status() == 200 && tasks.size() < 20);
+        tasks.forEach(
+                task -> CLUSTER.call("POST", "/_tasks/" + task + "/_cancel", "").ok());
+        assertThat(answer.status()).isEqualTo(429);
+        assertThat(tasks).hasSizeGreaterThan(5);
+    }
+
     private static String joined(int count, IntFunction<String> item, String before, String after) {
         return IntStream.range(0, count).mapToObj(item).collect(Collectors.joining(",", before, after));
     }

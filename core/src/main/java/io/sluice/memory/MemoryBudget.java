@@ -43,6 +43,11 @@ public final class MemoryBudget {
         return new MemoryClaim(this, true);
     }
 
+    /** The budget of another account in the same ledger, which is opened if it is new. */
+    public MemoryBudget beside(String name, long limitBytes) {
+        return new MemoryBudget(ledger, ledger.account(name, limitBytes));
+    }
+
     public long limitBytes() {
         return account.limitBytes();
     }

@@ -2,7 +2,6 @@ package io.sluice.rest.byquery;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobKind;
 import io.sluice.job.JobRecord;
@@ -131,19 +130,21 @@ public final class ByQueryEndpoints {
             QueryOrder order, List<MatchSource> sources, @Nullable MatchListing begun, RestRequest request) {
         Verb verb = order.verb();
         double rate = JobTasks.rate(request);
-        Encoder stored = new Encoder();
-        order.writeTo(stored);
+        byte[] stored = JobRoom.stored(order, sources);
         JobProgress none = new JobProgress();
         none.total = begun == null ? 0 : begun.total();
-        JobService.Started job = jobs.start(
-                verb.action,
-                order.description(),
-                request.caller(),
-                request.arrival().deadline(),
-                rate,
-                stored.list(sources, MatchSource::writeTo).toBytes(),
-                new JobAnswers(order, none, rate).status(),
-                (_, run) -> new QueryJob(means, order, sources, run).run(begun));
+        JobService.Started job;
+        try (var _ = new JobRoom(means.memory()).admit(stored)) {
+            job = jobs.start(
+                    verb.action,
+                    order.description(),
+                    request.caller(),
+                    request.arrival().deadline(),
+                    rate,
+                    stored,
+                    new JobAnswers(order, none, rate).status(),
+                    (_, run) -> new QueryJob(means, order, sources, run).run(begun));
+        }
         return request.flag("wait_for_completion", true)
                 ? JobAnswers.toClient(verb, job.ending().get().result())
                 : RestResponse.ok(Json.object().put("task", job.label().taskId()));

@@ -50,6 +50,8 @@ final class QueryJob {
     private final QueryOrder order;
     private final List<MatchSource> sources;
     private final JobRun run;
+    private final JobRoom room;
+    private final MemoryClaim listMemory;
     private final JobProgress progress;
     private final Treatment treatment;
     private final TalliedWrites writes;
@@ -72,6 +74,8 @@ final class QueryJob {
         this.order = order;
         this.sources = sources;
         this.run = run;
+        room = new JobRoom(means.memory());
+        listMemory = means.memory().open();
         progress = JobProgress.decode(run.state());
         if (run.isResumed() && JobProgress.hasRoomForLosses())
             progress.losses.watchFrom(progress.done, () -> run.save(snapshot()));
@@ -94,7 +98,8 @@ final class QueryJob {
 
     /** The first runner brings the listing that the request has begun. */
     ObjectNode run(@Nullable MatchListing begun) {
-        try {
+        try (var _ = room.hold(order, sources);
+                listMemory) {
             // Its catalog may not have the job's indices yet, which would then pass for deleted.
             while (begun == null
                     && attempt(() -> JobMeans.await(means.resolver().latest())).isEmpty()) run.requireLease();
@@ -146,6 +151,14 @@ final class QueryJob {
     }
 
     private void store(MatchListing listing) {
+        // One part is fetched while another is being stored.
+        long atOnce = Math.min(listing.total(), 2L * MatchListing.PART_MATCHES);
+        try (var _ = room.awaitFor(atOnce, run::requireLease)) {
+            storeParts(listing);
+        }
+    }
+
+    private void storeParts(MatchListing listing) {
         progress.listing = ThreadLocalRandom.current().nextLong();
         progress.total = listing.total();
         run.report(snapshot());
@@ -162,7 +175,7 @@ final class QueryJob {
                 run.putPart(name, ListedMatch.encode(next));
                 return true;
             });
-            if (sizes.isEmpty()) part = next;
+            if (sizes.isEmpty()) keep(next, 0);
             sizes.add((long) next.size());
             listed += next.size();
         }
@@ -188,15 +201,13 @@ final class QueryJob {
     }
 
     private void write() {
-        try (MemoryClaim listMemory = means.memory().open()) {
-            while (goesOn()) {
-                long from = flight == null ? progress.done : flight.end();
-                long wanted = limit() - from;
-                if (wanted <= 0 && flight == null) return;
-                if (wanted <= 0) land();
-                else if (switches.isDue()) followSwitch();
-                else writeRound(from, wanted, listMemory);
-            }
+        while (goesOn()) {
+            long from = flight == null ? progress.done : flight.end();
+            long wanted = limit() - from;
+            if (wanted <= 0 && flight == null) return;
+            if (wanted <= 0) land();
+            else if (switches.isDue()) followSwitch();
+            else writeRound(from, wanted);
         }
     }
 
@@ -216,14 +227,14 @@ final class QueryJob {
                 progress.total, Math.min(progress.total, order.maxDocs()) + counts.conflicts() + counts.noops());
     }
 
-    private void writeRound(long from, long wanted, MemoryClaim listMemory) {
+    private void writeRound(long from, long wanted) {
         Moment began = Moment.now(Clock.SYSTEM);
         double rate = run.wishes().rate();
         // A round cannot be much shorter than a second, so a high rate needs more than one batch in it.
         long size = rate == JobRecord.Wishes.UNLIMITED
                 ? roundSize
                 : Math.min(roundSize, Math.max(1, (long) rate / order.batchSize()) * order.batchSize());
-        List<ListedMatch> matches = matches(from, (int) Math.min(size, wanted), listMemory);
+        List<ListedMatch> matches = matches(from, (int) Math.min(size, wanted));
         try (MemoryClaim memory = means.memory().open()) {
             WriteRound round = prepare(matches, from, memory);
             land();
@@ -256,16 +267,27 @@ final class QueryJob {
     }
 
     /** Up to so many, and fewer at the end of a part. */
-    private List<ListedMatch> matches(long from, int most, MemoryClaim memory) {
-        if (from < partStart || from >= partStart + part.size()) {
-            int number = 0;
-            for (partStart = 0; partStart + progress.partSizes.get(number) <= from; number++)
-                partStart += progress.partSizes.get(number);
-            part = ListedMatch.decode(run.part(progress.partName(number)));
-            memory.force(ListedMatch.memoryBytes(part) - memory.bytes());
-        }
+    private List<ListedMatch> matches(long from, int most) {
+        if (from < partStart || from >= partStart + part.size()) readPartAt(from);
         int offset = (int) (from - partStart);
         return part.subList(offset, Math.min(part.size(), offset + most));
+    }
+
+    private void readPartAt(long position) {
+        keep(List.of(), position);
+        int number = 0;
+        long start = 0;
+        while (start + progress.partSizes.get(number) <= position) start += progress.partSizes.get(number++);
+        try (var _ = room.awaitFor(progress.partSizes.get(number), run::requireLease)) {
+            List<ListedMatch> whole = ListedMatch.decode(run.part(progress.partName(number)));
+            keep(whole.subList((int) (position - start), whole.size()), position);
+        }
+    }
+
+    private void keep(List<ListedMatch> ahead, long position) {
+        part = JobRoom.worthKeeping(ahead, run.wishes().rate(), order.batchSize());
+        partStart = position;
+        listMemory.force(ListedMatch.memoryBytes(part) - listMemory.bytes());
     }
 
     /** Gives the round to send, once every later runner knows where its writes go. */
