@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keepExisting whether a field that is already mapped stays as it is, as when two documents race to add it
  */
-record MappingMerger(int maxDepth, boolean keepExisting) {
+public record MappingMerger(int maxDepth, boolean keepExisting) {
+    /** JSON that nests deeper is neither read nor written. */
+    private static final int DEEPEST = 1_000;
+
     /** The parameters that do not change how a value, once accepted, is indexed. */
     private static final Set<String> UPDATABLE = Set.of(
             "fields",
@@ -39,7 +42,33 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
         return merged;
     }
 
-    static boolean isObject(JsonNode definition) {
+    /** The same mapping with no dots in its names. Its index's own limit on depth is not known yet. */
+    public static ObjectNode expanded(ObjectNode mapping) {
+        ObjectNode expanded = new MappingMerger(DEEPEST, false).merge(mapping.objectNode(), mapping);
+        markEmptyObjects(expanded);
+        return expanded;
+    }
+
+    /** A merge drops empty {@code properties}, without which the next would take the object for a field that lacks its type. */
+    private static void markEmptyObjects(JsonNode parent) {
+        for (JsonNode child : parent.path("properties")) {
+            if (child instanceof ObjectNode object && object.isEmpty()) object.putObject("properties");
+            else markEmptyObjects(child);
+        }
+    }
+
+    /** Throws a 400 if a later definition of an object says otherwise of whether it is nested. One without a type says nothing. */
+    public static void requireSameKindOfObject(JsonNode earlier, JsonNode later, String name) {
+        if (later.hasNonNull("type") && isNested(earlier) != isNested(later))
+            throw nestingChanged(isNested(earlier), name);
+    }
+
+    private static SluiceException nestingChanged(boolean wasNested, String name) {
+        return SluiceException.illegalArgument("cannot change object mapping from "
+                + (wasNested ? "nested to non-nested" : "non-nested to nested") + " for [" + name + "]");
+    }
+
+    public static boolean isObject(JsonNode definition) {
         return definition.path("type").asText("object").equals("object") || isNested(definition);
     }
 
@@ -73,9 +102,7 @@ record MappingMerger(int maxDepth, boolean keepExisting) {
 
     private static void requireSameNesting(@Nullable Nesting was, @Nullable Nesting is, String name) {
         if (Objects.equals(was, is)) return;
-        if (was == null || is == null)
-            throw SluiceException.illegalArgument("cannot change object mapping from "
-                    + (was == null ? "non-nested to nested" : "nested to non-nested") + " for [" + name + "]");
+        if (was == null || is == null) throw nestingChanged(was != null, name);
         throw was.inParent() != is.inParent()
                 ? conflict(name, "include_in_parent", was.inParent(), is.inParent())
                 : conflict(name, "include_in_root", was.inRoot(), is.inRoot());

@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import io.sluice.mapping.MappingMerger;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
@@ -15,20 +16,30 @@ final class MappingLayers {
         ObjectNode merged = Json.object().setAll(weaker);
         stronger.forEachEntry((key, value) -> {
             if (weaker.get(key) instanceof ObjectNode below && value instanceof ObjectNode above)
-                merged.set(key, key.equals("properties") ? below.deepCopy().setAll(above) : blend(below, above));
+                merged.set(key, key.equals("properties") ? replaced(below, above) : blend(below, above));
             else merged.set(key, value);
         });
         return merged;
     }
 
-    /** For composable templates: objects are merged, and a field or a dynamic template is replaced whole, in its place. */
-    static ObjectNode overlay(ObjectNode weaker, ObjectNode stronger) {
+    /** The stronger fields come last, since the later of two spellings of one name wins. */
+private static ObjectNode replaced(ObjectNode weaker, ObjectNode stronger) {
+  ObjectNode kept = weaker.deepCopy();
+  stronger.fieldNames().forEachRemaining(kept::remove);
+  return kept.setAll(stronger);
+}
+
+/** For composable templates: objects are merged, and a field or a dynamic template is replaced whole, in its place. */
+    static ObjectNode overlay(ObjectNode weaker, ObjectNode stronger) { return overlay(MappingMerger.expanded(weaker), MappingMerger.expanded(stronger), ""); }
+
+private static ObjectNode overlay(ObjectNode weaker, ObjectNode stronger, String prefix) {
         ObjectNode merged = Json.object().setAll(weaker);
-        stronger.forEachEntry((key, value) -> merged.set(key, overlaid(key, weaker.path(key), value)));
+        stronger.forEachEntry((key, value) -> merged.set(key, overlaid(key, weaker.path(key), value, prefix)));
         return merged;
     }
 
-    private static JsonNode overlaid(String key, JsonNode weaker, JsonNode stronger) {
+    private static JsonNode overlaid(String key, JsonNode weaker, JsonNode stronger, String prefix) {
+if (key.equals("type") && stronger.isNull() && weaker.isTextual()) return weaker;
         if (key.equals("dynamic_templates") && isNamedList(weaker) && isNamedList(stronger)) {
             Map<String, JsonNode> named = byName(weaker);
             named.putAll(byName(stronger));
@@ -40,15 +51,14 @@ final class MappingLayers {
         ObjectNode merged = Json.object().setAll(below);
         above.forEachEntry((name, field) -> merged.set(
                 name,
-                isObject(below.path(name)) && isObject(field)
-                        ? overlay((ObjectNode) below.get(name), (ObjectNode) field)
-                        : field));
+                overlaidField(below.path(name), field, prefix + name)));
         return merged;
     }
 
-    private static boolean isObject(JsonNode field) {
-        String type = field.path("type").asText("object");
-        return field.isObject() && (type.equals("object") || type.equals("nested"));
+    private static JsonNode overlaidField(JsonNode weaker, JsonNode stronger, String name) {
+if (!(weaker instanceof ObjectNode below && stronger instanceof ObjectNode above && MappingMerger.isObject(below) && MappingMerger.isObject(above))) return stronger;
+MappingMerger.requireSameKindOfObject(below, above, name);
+return overlay(below, above, name + ".");
     }
 
     private static boolean isNamedList(JsonNode list) {
