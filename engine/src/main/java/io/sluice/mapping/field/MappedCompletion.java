@@ -31,7 +31,9 @@ import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
  */
 public final class MappedCompletion extends MappedOpaque {
     public static final int GRADES = 256;
-    private static final int MAX_FORMS = 256;
+    /** As in OpenSearch. Lucene leaves out further ones. */
+    private static final int MAX_FORMS = ConcatenateGraphFilter.DEFAULT_MAX_GRAPH_EXPANSIONS;
+
     private static final int MAX_INPUT_LENGTH = 1_000;
 
     private final Analyzer analyzer;
