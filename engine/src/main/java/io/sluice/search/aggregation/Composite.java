@@ -269,19 +269,23 @@ final class Composite implements Aggregation {
 
         @Override
         public void render(Output output) throws IOException {
-            if (!buckets.isEmpty()) renderKey("after_key", buckets.lastKey(), output);
+            if (!buckets.isEmpty()) {
+                output.json.writeObjectFieldStart("after_key");
+                for (int i = 0; i < parts.size(); i++) parts.get(i).renderAfter(buckets.lastKey()[i], output);
+                output.json.writeEndObject();
+            }
             output.startBuckets(false);
             for (var entry : buckets.entrySet()) {
                 output.startBucket(null);
-                renderKey("key", entry.getKey(), output);
+                renderKey(entry.getKey(), output);
                 entry.getValue().onThePage().render(output);
                 output.json.writeEndObject();
             }
             output.endBuckets(false);
         }
 
-        private void renderKey(String name, @Nullable Object[] key, Output output) throws IOException {
-            output.json.writeObjectFieldStart(name);
+        private void renderKey(@Nullable Object[] key, Output output) throws IOException {
+            output.json.writeObjectFieldStart("key");
             for (int i = 0; i < key.length; i++) parts.get(i).render(key[i], output);
             output.json.writeEndObject();
         }

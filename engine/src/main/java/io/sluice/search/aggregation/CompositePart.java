@@ -2,9 +2,11 @@ package io.sluice.search.aggregation;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
@@ -74,7 +76,7 @@ final class CompositePart {
         return Scalars.key(key);
     }
 
-    /** The inverse of {@link #render}. */
+    /** The inverse of {@link #renderAfter}. */
     @Nullable
     Object keyIn(JsonNode after, Column column) {
         JsonNode value = after.path(name);
@@ -85,6 +87,25 @@ final class CompositePart {
         return column instanceof NumberColumn numbers && (grid != null || !numbers.blurs(numbers.parse(value)))
                 ? Scalars.key(numbers.parse(value))
                 : column.keyOf(value);
+    }
+
+    /** As {@link #render}, but a key that its format cannot tell from another stays a number, or the next page would begin elsewhere. */
+    void renderAfter(@Nullable Object key, Output output) throws IOException {
+        if (formatted && key instanceof Number number && !readsBack(number, source.format(output))) {
+            output.json.writeFieldName(name);
+            Scalars.render(key, output.json);
+        } else {
+            render(key, output);
+        }
+    }
+
+    private static boolean readsBack(Number key, ValueFormat format) {
+        String text = format.exactText(key);
+        try {
+            return text == null || format.parse(TextNode.valueOf(text), () -> 0) == key.doubleValue();
+        } catch (SluiceException | IllegalArgumentException _) {
+            return false;
+        }
     }
 
     void render(@Nullable Object key, Output output) throws IOException {
