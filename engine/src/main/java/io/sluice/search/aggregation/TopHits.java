@@ -75,6 +75,7 @@ final class TopHits implements Aggregation {
     private final class Best implements Tally {
         private final Workspace workspace;
         private final Map<HitPicker, IntArrayList> listed = new HashMap<>();
+        private final Map<HitPicker, Matches> ranked = new HashMap<>();
         private final Map<Integer, HitPicker> byRank = new HashMap<>();
         private Matches best = Matches.NONE;
         private long rankedBytes;
@@ -91,16 +92,21 @@ final class TopHits implements Aggregation {
             int room = docs.buffer.length;
             docs.add(doc);
             workspace.charge((long) Integer.BYTES * (docs.buffer.length - room));
-            if (docs.size() == MAX_LISTED) rank(shard, docs);
+            if (docs.size() < MAX_LISTED) return;
+            ranked.put(shard, rank(shard, docs));
+            holdRanked(ranked.values().stream().mapToLong(Matches::memoryBytes).sum());
         }
 
-        private void rank(HitPicker shard, IntArrayList docs) throws IOException {
-            if (docs.isEmpty()) return;
-            Matches found = shard.best(docs.sort().toArray());
+        /** Takes all that is kept of a shard, listed or ranked, and gives its best. */
+        private Matches rank(HitPicker shard, IntArrayList docs) throws IOException {
+            Matches earlier = Objects.requireNonNullElse(ranked.remove(shard), Matches.NONE);
+            if (docs.isEmpty()) return earlier;
+            Matches found = shard.best(earlier, docs.sort().toArray());
             docs.clear();
-            byRank.put(found.hits().getFirst().rank(), shard);
-            best = Matches.merge(List.of(best, found), request);
-            long bytes = best.hits().stream().mapToLong(Hit::textBytes).sum();
+            return found;
+        }
+
+        private void holdRanked(long bytes) {
             workspace.charge(Math.max(0, bytes - rankedBytes));
             rankedBytes = Math.max(bytes, rankedBytes);
         }
@@ -108,8 +114,13 @@ final class TopHits implements Aggregation {
         @Override
         public void writeTo(Encoder out, boolean whole) {
             try {
-                for (Map.Entry<HitPicker, IntArrayList> shard : listed.entrySet())
-                    rank(shard.getKey(), shard.getValue());
+                for (Map.Entry<HitPicker, IntArrayList> shard : listed.entrySet()) {
+                    Matches found = shard.getKey().rescored(rank(shard.getKey(), shard.getValue()), request.window());
+                    if (found.hits().isEmpty()) continue;
+                    byRank.put(found.hits().getFirst().rank(), shard.getKey());
+                    best = Matches.merge(List.of(best, found), request);
+                    holdRanked(best.hits().stream().mapToLong(Hit::textBytes).sum());
+                }
                 out.number(best.total())
                         .fixedInt(Float.floatToIntBits(best.maxScore()))
                         .number(best.hits().size());

@@ -38,12 +38,17 @@ final class BucketHits implements HitPicker {
     }
 
     @Override
-    public Matches best(int[] docs) throws IOException {
+    public Matches best(Matches earlier, int[] docs) throws IOException {
         pulse.beat();
         float[] scores = new float[docs.length];
         Arrays.fill(scores, Float.NaN);
         if (plan.needsScores()) bySegment(shard, docs, (segment, from, to) -> score(segment, docs, scores, from, to));
-        return rank(plan, shard, docs, scores);
+        return Matches.merge(List.of(earlier, rank(plan, shard, docs, scores)), plan.request);
+    }
+
+    @Override
+    public Matches rescored(Matches best, int wanted) throws IOException {
+        return SecondRanking.of(best, plan, shard, wanted);
     }
 
     @FunctionalInterface

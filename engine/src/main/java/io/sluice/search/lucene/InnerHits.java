@@ -27,6 +27,7 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
 import org.jspecify.annotations.Nullable;
 
 /** The nested objects that each hit shows, for one version of one index. Threads share it. */
@@ -118,9 +119,8 @@ final class InnerHits {
             SearchRequest request = entry.plan().request;
             for (int i = request.from(); i < found.hits().size(); i++) {
                 Hit hit = found.hits().get(i);
-                Explanation why = request.contents().explain()
-                        ? shard.explain(entry.query().children(), hit.doc())
-                        : null;
+                Explanation why =
+                        request.contents().explain() ? explain(entry.query().children(), hit.doc()) : null;
                 byte[] rendered = entry.plan().renderer.render(hit, shard.getIndexReader(), documents, why, pulse);
                 rendered = names.added(entry.plan(), rendered, hit.doc());
                 pulse.hold(2L * rendered.length);
@@ -130,8 +130,19 @@ final class InnerHits {
             json.writeEndObject();
         }
 
+        /** The searcher's own way would take a nested object for a deleted document. */
+        private Explanation explain(Query query, int object) throws IOException {
+            LeafReaderContext segment = segmentOf(object);
+            return shard.createWeight(shard.rewrite(query), ScoreMode.COMPLETE, 1)
+                    .explain(segment, object - segment.docBase);
+        }
+
+        private LeafReaderContext segmentOf(int doc) {
+            return shard.getLeafContexts().get(ReaderUtil.subIndex(doc, shard.getLeafContexts()));
+        }
+
         private Matches find(Entry entry, int doc) throws IOException {
-            LeafReaderContext segment = shard.getLeafContexts().get(ReaderUtil.subIndex(doc, shard.getLeafContexts()));
+            LeafReaderContext segment = segmentOf(doc);
             Prepared query = prepare(entry);
             // Hits come in no order, so each opens the segment anew.
             Children children = Children.of(query.matching(), segment);

@@ -97,9 +97,13 @@ final class Plan {
         for (SearchRequest each : request.candidateSearches()) candidates.add(new Plan(each, index, schema, nowMillis));
     }
 
-    /** For the hits of a search's buckets. The request says only how to sort and show them. */
+    /** For the hits of a search's buckets. The request says only how to sort and show them. That of inner hits also has their query. */
     Plan(SearchRequest request, Plan search) {
-        this.request = request;
+        boolean rescored = !search.rescorers.isEmpty()
+                && request.query() == null
+                && request.sort().isEmpty()
+                && search.request.refinements().hybrid() == null;
+        this.request = rescored ? request.refinedAs(search.request).beforeRescoring() : request;
         this.index = search.index;
         this.schema = search.schema;
         this.nowMillis = search.nowMillis;
@@ -108,7 +112,7 @@ final class Plan {
         this.hitQuery = search.query;
         this.sort = search.columns(request);
         this.collapse = null;
-        this.rescorers = List.of();
+        this.rescorers = rescored ? search.rescorers : List.of();
         this.named = request.query() == null ? search.named : new HashMap<>();
         if (request.query() != null) search.compile(request.query(), named);
         this.innerHits = search.innerHits;

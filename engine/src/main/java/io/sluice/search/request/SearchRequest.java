@@ -176,6 +176,10 @@ public record SearchRequest(
         return changed(query, 0, wanted, refinements);
     }
 
+    public SearchRequest refinedAs(SearchRequest other) {
+        return changed(query, from, size, other.refinements);
+    }
+
     /** Its hybrid query, unless a sort by fields leaves nothing to fuse. */
     public @Nullable Hybrid fusing() {
         return sort.isEmpty() ? refinements.hybrid() : null;
