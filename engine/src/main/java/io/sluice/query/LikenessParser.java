@@ -138,7 +138,7 @@ final class LikenessParser {
         for (MappedTerms field : fields) {
             if (!only.isEmpty() && !Wildcards.matchesAny(only, field.name())) continue;
             Analyzer analyzer = field instanceof MappedText text ? text.analyzer() : field.searchAnalyzer(false);
-            SourcePaths.valuesAndNulls(source, List.of(scope.schema().sourcePath(field)))
+            SourcePaths.valuesAndNulls(source, scope.schema().sourcePaths(field))
                     .flatMap(value -> Stream.ofNullable(field.indexedText(value)))
                     .forEach(text -> count(
                             analyzer, text, examples.documents().computeIfAbsent(field.name(), _ -> new HashMap<>())));

@@ -22,7 +22,9 @@ public final class SegmentScript {
         this.fields = new DocFields(script.schema, segment, run, listener);
         this.seeds = (long) System.identityHashCode(segment) << Integer.SIZE;
         run.doc = fields;
-        run.params = script.usesSource() ? new SourceParams(script.params, fields, run) : script.params;
+        run.params = script.usesSource()
+                ? new SourceParams(script.params, fields, run, script.schema.shownSource())
+                : script.params;
     }
 
     /** Sets {@code _score} for the calls that follow. */

@@ -5,27 +5,30 @@ import io.sluice.mapping.SegmentSources;
 import io.sluice.script.JsonValues;
 import io.sluice.script.runtime.Halt;
 import io.sluice.script.runtime.Run;
+import io.sluice.source.SourceFilter;
 import java.io.IOException;
 import java.util.AbstractMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A script's parameters, and beside them the current document's source. It is read only if the script asks for it. */
+/** A script's parameters, and beside them the current document's source, without what the mapping hides. It is read only if the script asks for it. */
 final class SourceParams extends AbstractMap<String, Object> {
     static final String NAME = "_source";
 
     private final Map<String, Object> params;
     private final DocFields fields;
     private final Run run;
+    private final SourceFilter shown;
     private @Nullable SegmentSources sources;
     private int doc = -1;
     private @Nullable Object source;
 
-    SourceParams(Map<String, Object> params, DocFields fields, Run run) {
+    SourceParams(Map<String, Object> params, DocFields fields, Run run, SourceFilter shown) {
         this.params = params;
         this.fields = fields;
         this.run = run;
+        this.shown = shown;
     }
 
     @Override
@@ -38,7 +41,7 @@ final class SourceParams extends AbstractMap<String, Object> {
 
     private RawJson read() {
         try {
-            if (sources == null) sources = new SegmentSources(fields.segment);
+            if (sources == null) sources = new SegmentSources(fields.segment, shown);
             return sources.of(fields.doc());
         } catch (IOException | RuntimeException e) {
             throw new Halt(e);

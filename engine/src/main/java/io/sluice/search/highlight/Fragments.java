@@ -5,6 +5,7 @@ import java.text.BreakIterator;
 import java.text.StringCharacterIterator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -30,19 +31,24 @@ final class Fragments {
     private final Highlight options;
     private final boolean whole;
     private final boolean html;
+    private final Runnable check;
     private final BreakIterator sentences = BreakIterator.getSentenceInstance(Locale.ROOT);
     private final BreakIterator words = BreakIterator.getWordInstance(Locale.ROOT);
     private final List<Passage> fragments = new ArrayList<>();
+
+    /** Those that {@link #sentences} has passed. It only goes forwards, since a step back can read the whole text again. */
+    private final BitSet sentenceBounds = new BitSet();
 
     /** Where the sentences of the last fragment end. */
     private int sentencesEnd;
 
     /** With {@code whole}, values are not cut. With {@code html}, the text's own tags are no part of any word. */
-    Fragments(String text, Highlight options, boolean whole, boolean html) {
+    Fragments(String text, Highlight options, boolean whole, boolean html, Runnable check) {
         this.text = text;
         this.options = options;
         this.whole = whole;
         this.html = html;
+        this.check = check;
     }
 
     /** Each passage is a value with its matches. */
@@ -76,6 +82,7 @@ final class Fragments {
         int to = Math.min(value.getEndOffset(), text.length());
         sentences.setText(new StringCharacterIterator(text, from, to, from));
         words.setText(new StringCharacterIterator(text, from, to, from));
+        sentenceBounds.set(from);
         Passage fragment = null;
         for (int i = 0; i < value.getNumMatches(); i++) {
             // What a character filter adds has no length in the text, and lies at the last character that it replaced.
@@ -85,6 +92,7 @@ final class Fragments {
             if (start > from && Character.isLowSurrogate(text.charAt(start))) start--;
             if (end < to && Character.isLowSurrogate(text.charAt(end))) end++;
             if (fragment == null || start >= fragment.getEndOffset()) {
+                check.run();
                 fragment = whole ? span(from, to) : around(start, to);
                 fragments.add(fragment);
             }
@@ -97,15 +105,23 @@ final class Fragments {
         int size = options.fragmentSize();
         int start = fragments.isEmpty() ? 0 : fragments.getLast().getEndOffset();
         if (match >= sentencesEnd) {
-            start = Math.max(start, sentences.preceding(match + 1));
-            sentencesEnd = sentences.following(match);
-            while (sentencesEnd < valueEnd && sentences.following(sentencesEnd) - start <= size)
-                sentencesEnd = sentences.current();
+            sentencesEnd = endOfSentenceAt(match);
+            start = Math.max(start, sentenceBounds.previousSetBit(match));
+            while (sentencesEnd < valueEnd && endOfSentenceAt(sentencesEnd) - start <= size)
+                sentencesEnd = endOfSentenceAt(sentencesEnd);
         }
         if (size == 0 || sentencesEnd - start <= size) return span(start, sentencesEnd);
         if (match + 1 - size > start) start = Math.max(start, words.preceding(match + 1 - size));
         int end = Math.max(match + 1, start + size);
         return span(start, end < sentencesEnd ? Math.min(sentencesEnd, words.following(end)) : sentencesEnd);
+    }
+
+    private int endOfSentenceAt(int offset) {
+        while (sentences.current() <= offset) {
+            check.run();
+            sentenceBounds.set(sentences.next());
+        }
+        return sentenceBounds.nextSetBit(offset + 1);
     }
 
     private static Passage span(int start, int end) {

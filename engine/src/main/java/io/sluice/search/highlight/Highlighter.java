@@ -84,14 +84,20 @@ public final class Highlighter {
 
     /**
      * The fragments by field name. A field that has none is left out. The check is run now and then, and the claim is told what
-     * each fragment takes. Either may stop the work.
+     * each fragment takes. Either may stop the work. Only stored fields are read from the whole source.
      */
-    public ObjectNode highlight(byte[] source, Runnable check, LongConsumer claim) throws IOException {
-        JsonNode tree = Json.parse(source);
+    public ObjectNode highlight(byte[] visible, byte[] whole, Runnable check, LongConsumer claim) throws IOException {
+        JsonNode shown = Json.parse(visible);
+        JsonNode stored = visible.length != whole.length
+                        && targets.values().stream()
+                                .anyMatch(target -> target.field().stored())
+                ? Json.parse(whole)
+                : shown;
         ObjectNode all = Json.object();
         long markedLength = 0;
         for (Target target : targets.values()) {
             check.run();
+            JsonNode tree = target.field().stored() ? stored : shown;
             List<String> values = SourcePaths.valuesAndNulls(tree, schema.sourcePaths(target.field()))
                     .flatMap(value -> Stream.ofNullable(textOf(value, target.field())))
                     .toList();
@@ -110,14 +116,19 @@ public final class Highlighter {
             if (markedLength > MAX_MARKED_LENGTH)
                 throw CandidateLimit.tooManyMatches(target.field().name());
             boolean html = target.field() instanceof MappedText words && Trait.STRIPS_HTML.isOf(words.analyzer());
-            boolean whole =
+            boolean uncut =
                     target.field().type().equals("keyword") || target.options().fragments() == 0;
-            for (String fragment : new Fragments(text, target.options(), whole, html).of(matches)) {
+            for (String fragment : new Fragments(text, target.options(), uncut, html, check).of(matches)) {
                 claim.accept((long) BYTES_FOR_A_SHOWN_CHARACTER * fragment.length());
                 all.withArrayProperty(target.field().name()).add(fragment);
             }
         }
         return all;
+    }
+
+    /** The same for a source of which the mapping hides nothing. */
+    public ObjectNode highlight(byte[] source, Runnable check, LongConsumer claim) throws IOException {
+        return highlight(source, source, check, claim);
     }
 
     /** Null if the field leaves the value out. */

@@ -88,8 +88,8 @@ final class HitFields {
         return !stored.isEmpty() || !fromSource.isEmpty();
     }
 
-    /** The values by field name. A field that has none is left out. */
-    ObjectNode read(LeafReader segment, int doc, byte[] source, GrowingHold memory) throws IOException {
+    /** The values by field name. A field that has none is left out. Only stored fields are read from the whole source. */
+    ObjectNode read(LeafReader segment, int doc, byte[] visible, byte[] whole, GrowingHold memory) throws IOException {
         ObjectNode fields = Json.object();
         for (ShownField wanted : fromDocValues) {
             // A field that is asked for again, in another format, gets both.
@@ -98,8 +98,8 @@ final class HitFields {
             forEachDocValue(wanted, segment, doc, value -> add(value, values, memory));
             put(fields, wanted, values);
         }
-        if (!stored.isEmpty()) read(stored.values(), ExactTree.withDecimalsAsText(source), fields, memory);
-        if (!fromSource.isEmpty()) read(fromSource.values(), Json.parse(source), fields, memory);
+        if (!stored.isEmpty()) read(stored.values(), ExactTree.withDecimalsAsText(whole), fields, memory);
+        if (!fromSource.isEmpty()) read(fromSource.values(), Json.parse(visible), fields, memory);
         return fields;
     }
 

@@ -45,7 +45,8 @@ final class HitRenderer {
     private final IndexRef index;
     private final Schema schema;
     private final HitContents contents;
-    private final Function<byte[], byte[]> sourceFilter;
+    private final SourceFilter.Compiled shown;
+    private final SourceFilter.Compiled asked;
     private final SerializedString indexName;
     private final MemberChoice neededTexts;
     private final boolean showsWholeSource;
@@ -63,9 +64,8 @@ final class HitRenderer {
         this.index = index;
         this.schema = schema;
         this.contents = request.contents();
-        SourceFilter.Compiled asked = contents.source().compiled();
-        SourceFilter shown = contents.hiddenSource() ? SourceFilter.ALL : schema.shownSource();
-        this.sourceFilter = shown.compiled().andThen(asked);
+        this.asked = contents.source().compiled();
+        this.shown = (contents.hiddenSource() ? SourceFilter.ALL : schema.shownSource()).compiled();
         this.indexName = new SerializedString(index.name());
         this.fields = new HitFields(contents, schema, collapse);
         this.neededTexts = fields.needsSource() || !contents.highlights().isEmpty() ? MemberChoice.ALL : asked;
@@ -92,7 +92,8 @@ final class HitRenderer {
         GrowingHold memory = new GrowingHold(pulse);
         if (document.source().length > LARGE_SOURCE_BYTES) memory.add(memoryFor(document.source()));
         byte[] whole = nested == null ? document.source() : nested.alone(document.source());
-        byte[] source = contents.source().enabled() ? sourceFilter.apply(whole) : Hit.NOT_FETCHED;
+        byte[] visible = withSource ? shown.apply(whole) : Hit.NOT_FETCHED;
+        byte[] source = contents.source().enabled() ? asked.apply(visible) : Hit.NOT_FETCHED;
         if (nested != null && contents.source().enabled()) source = nested.unwrapped(source);
         JsonOutput out = output();
         JsonGenerator json = out.json();
@@ -113,12 +114,12 @@ final class HitRenderer {
             out.raw(source);
         }
         if (!fields.isEmpty() || !contents.scriptFields().isEmpty()) {
-            ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, whole, memory);
+            ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, visible, whole, memory);
             scriptFields.addTo(values, segment.reader(), hit.doc() - segment.docBase, memory, pulse);
             if (!values.isEmpty()) json.writeObjectField("fields", values);
         }
         if (highlighter != null) {
-            ObjectNode fragments = highlighter.highlight(whole, pulse::beat, memory::add);
+            ObjectNode fragments = highlighter.highlight(visible, whole, pulse::beat, memory::add);
             if (!fragments.isEmpty()) json.writeObjectField("highlight", fragments);
         }
         if (!hit.sortValues().isEmpty()) {
