@@ -3,8 +3,10 @@ package io.sluice.mapping;
 import io.sluice.index.document.Families;
 import io.sluice.index.reader.LiveSegment;
 import java.io.IOException;
+import java.util.function.IntPredicate;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,15 @@ public record Descent(FixedBitSet parents, FixedBitSet children) {
     /** Null if the segment has no nested document. */
     public static @Nullable Families familiesOf(LeafReader segment) throws IOException {
         return LiveSegment.familiesOf(segment);
+    }
+
+    /** The documents of a level that are not deleted. A nested one lives as long as its root. */
+    public static IntPredicate livingAt(LeafReader segment, String level) throws IOException {
+        Bits live = segment.getLiveDocs();
+        IntPredicate isLive = doc -> live == null || live.get(doc);
+        if (level.isEmpty()) return isLive;
+        Descent descent = of(segment, "", level);
+        return doc -> descent != null && descent.children().get(doc) && isLive.test(descent.parentFrom(doc));
     }
 
     /** Whether the objects of one level lie inside those of another. The root's path is empty. */

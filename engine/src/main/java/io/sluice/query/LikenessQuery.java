@@ -97,6 +97,9 @@ final class LikenessQuery extends Query implements Accountable {
 
     @Override
     public void visit(QueryVisitor visitor) {
+        for (Bag bag : bags) {
+            if (!bag.counts().isEmpty()) bag.fields().forEach(visitor::acceptField);
+        }
         visitor.visitLeaf(this);
     }
 

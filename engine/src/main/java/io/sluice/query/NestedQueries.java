@@ -8,17 +8,22 @@ import io.sluice.mapping.Descent;
 import io.sluice.mapping.Schema;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.nested.NestedQuery;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 
 /** Compiles {@code nested} queries, and keeps track of the level whose documents the query at hand is about. */
 public final class NestedQueries {
-    private record Within(String level, JsonNode query) {}
+    private record Within(String enclosing, String level, JsonNode query) {}
+
+    /** @param filtered in the filter of a {@code knn} query, the level of its vectors */
+    private record Place(String enclosing, String level, String filtered) {}
 
     private final QueryCompiler compiler;
     private final Schema schema;
-    private String level = "";
+    private Place place = new Place("", "", "");
 
     NestedQueries(QueryCompiler compiler, Schema schema) {
         this.compiler = compiler;
@@ -27,7 +32,7 @@ public final class NestedQueries {
 
     /** A query about the documents of a nested level, as the filter of a sort or of an aggregation may be. No request can spell it. */
     public static JsonNode within(String level, JsonNode query) {
-        return new POJONode(new Within(level, query));
+        return new POJONode(new Within("", level, query));
     }
 
     /** Whether the path is that of a nested object. It is a 400 if it is that of another object. */
@@ -43,20 +48,36 @@ public final class NestedQueries {
 
     /** That of the documents which the clause being compiled is about. */
     String level() {
-        return level;
+        return place.level();
+    }
+
+    /** That of the documents which the {@code nested} query around the clause matches. */
+    String enclosing() {
+        return place.enclosing();
+    }
+
+    /** As {@link #level}, but in the filter of a nested vector, a clause that names its object's fields is about that object. */
+    String levelNaming(Supplier<List<String>> fields) {
+        String filtered = place.filtered();
+        return !filtered.isEmpty() && fields.get().stream().map(schema::levelOf).anyMatch(filtered::equals)
+                ? filtered
+                : level();
+    }
+
+    Query filterOfVectors(String field, JsonNode filter) {
+        return at(new Within("", "", filter), schema.levelOf(field));
     }
 
     /** For what {@link #within} made. */
     Query within(POJONode json) {
-        Within within = (Within) json.getPojo();
-        return at(within.level(), within.query());
+        return at((Within) json.getPojo(), "");
     }
 
-    private Query at(String inner, JsonNode query) {
-        String outer = level;
-        level = inner;
-        Query compiled = compiler.query(query);
-        level = outer;
+    private Query at(Within within, String filtered) {
+        Place outer = place;
+        place = new Place(within.enclosing(), within.level(), filtered);
+        Query compiled = compiler.query(within.query());
+        place = outer;
         return compiled;
     }
 
@@ -70,15 +91,17 @@ public final class NestedQueries {
             if (optional) return MatchNoDocsQuery.INSTANCE;
             throw unmapped(path);
         }
+        String level = level();
         if (!Descent.isInside(path, level))
             throw QueryScope.failure(
                     "[nested] path [" + path + "] is not inside [" + level + "], whose objects the query is about");
+        var children = new Within(level, path, query);
         return new NestedQuery(
                 level,
                 path,
-                at(path, query),
+                at(children, ""),
                 fold,
-                shown == null ? null : new NestedQuery.Shown(shown, within(path, query)));
+                shown == null ? null : new NestedQuery.Shown(shown, new POJONode(children)));
     }
 
     private static NestedQuery.Fold fold(String mode) {

@@ -102,9 +102,9 @@ public final class QueryCompiler {
             case "nested" -> boosted(type, body, nested::nested);
             case "dis_max" -> boosted(type, body, this::disMax);
             case "boosting" -> boosted(type, body, this::boosting);
-            case "function_score" -> boosted(type, body, new ScoreFunctionParser(this, scope)::functionScore);
+            case "function_score" -> boosted(type, body, new ScoreFunctionParser(this, scope, nested)::functionScore);
             case "script_score" ->
-                named(QueryScope.options(body, type), new ScoreFunctionParser(this, scope)::scriptScore);
+                named(QueryScope.options(body, type), new ScoreFunctionParser(this, scope, nested)::scriptScore);
             case "script" -> boosted(type, body, this::script);
             case "rank_feature" -> boosted(type, body, new FeatureQueries(scope)::rankFeature);
             case "more_like_this" -> boosted(type, body, options -> new LikenessParser(scope, options).query());
@@ -173,15 +173,19 @@ public final class QueryCompiler {
     }
 
     private Query script(JsonOptions options) {
-        return leaf(new ScriptQuery(
-                new SearchScript(
-                        Script.parseFilter(options.require("script")), Purpose.FILTER, scope.schema(), scope::now),
-                nested.level()));
+        var script = new SearchScript(
+                Script.parseFilter(options.require("script")), Purpose.FILTER, scope.schema(), scope::now);
+        return leaf(new ScriptQuery(script, nested.levelNaming(script::namedFields)));
     }
 
     private Query knn(String field, JsonOptions options) {
         return KnnParser.parse(
-                scope, field, options, nested.level(), filter -> query(NestedQueries.within("", filter)));
+                scope,
+                field,
+                options,
+                nested.levelNaming(() -> List.of(field)),
+                nested.enclosing(),
+                filter -> nested.filterOfVectors(field, filter));
     }
 
     private Query wrapper(JsonOptions options) {

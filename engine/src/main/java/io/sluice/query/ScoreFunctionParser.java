@@ -33,7 +33,7 @@ import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a {@code function_score} query. */
-record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
+record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope, NestedQueries nested) {
     Query functionScore(JsonOptions options) {
         JsonNode inner = options.get("query");
         Query query = inner == null ? MatchAllDocsQuery.INSTANCE : compiler.query(inner);
@@ -72,7 +72,7 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
         options.finish();
         scope.countClause();
         return FunctionScoreQuery.boostedLast(new FunctionScoreQuery(
-                (function instanceof ScoreFunction.Scripted(SearchScript script) && script.usesScore())
+                (function instanceof ScoreFunction.Scripted(SearchScript script, String _) && script.usesScore())
                                 || FunctionScoreQuery.hasMinimum(query)
                         ? query
                         : new ConstantScoreQuery(query),
@@ -98,8 +98,8 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
     private ScoreFunction scripted(JsonOptions options) {
         JsonNode script = options.require("script");
         if (script.path("lang").asText().equals("knn")) return knnScore(QueryScope.options(script, "script"));
-        return new ScoreFunction.Scripted(
-                new SearchScript(Script.parse(script), Purpose.NUMBER, scope.schema(), scope::now));
+        var compiled = new SearchScript(Script.parse(script), Purpose.NUMBER, scope.schema(), scope::now);
+        return new ScoreFunction.Scripted(compiled, nested.levelNaming(compiled::namedFields));
     }
 
     /** Null if it leaves nothing out. Its boost means nothing. Of a list, OpenSearch takes only the last. */
@@ -158,7 +158,8 @@ record ScoreFunctionParser(QueryCompiler compiler, QueryScope scope) {
         options.finish();
         if (scope.field(name) == null && !Double.isNaN(missing))
             return new ScoreFunction.Constant(modifier.apply(missing * factor));
-        return new ScoreFunction.FieldValue(numeric(name), factor, modifier, missing);
+        return new ScoreFunction.FieldValue(
+                numeric(name), factor, modifier, missing, nested.levelNaming(() -> List.of(name)));
     }
 
     private ScoreFunction decay(Curve curve, JsonNode body, JsonOptions outer) {

@@ -1,13 +1,12 @@
 package io.sluice.search;
 
-import java.util.stream.IntStream;
-import io.sluice.index.IndexResources;
 import static io.sluice.compare.Dice.clause;
 import static io.sluice.compare.Dice.object;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.index.IndexResources;
 import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -133,19 +133,28 @@ class CompositePagesTest {
         return counts;
     }
 
-@Test
-void pagesGoOnPastKeysThatAFormatShowsAlike(@TempDir Path root) throws IOException {
- try (var rig = new SearchRig(root, 1, 2, new IndexResources(), "{\"properties\":{\"at\":{\"type\":\"date\"}}}")) {
-  rig.load(IntStream.range(0, 4).mapToObj("{'at':'2025-10-26T0%d:30:00Z'}"::formatted).toArray(String[]::new));
-  for (String format : List.of("yyyy-MM-dd HH:mm", "yyyy", "HH", "EEE", "yyyy-MM-dd hh", "epoch_second", "yyyy-MM-dd HH:mmXXX")) {
-   String body = "{'size':0,'aggs':{'c':{'composite':{%s'size':1,'sources':[{'h':{'date_histogram':{'field':'at','calendar_interval':'1h','time_zone':'Europe/Berlin','format':'%s'}}}]}}}}";
-   String after = "";
-   for (int page = 0; page <= 4; page++) {
-    JsonNode found = rig.node("client").search("", body.formatted(after, format)).at("/aggregations/c");
-    assertThat(found.path("buckets")).as("%s, page %d", format, page).hasSize(page < 4 ? 1 : 0);
-    after = "'after':" + found.path("after_key") + ",";
-   }
-  }
- }
-}
+    @Test
+    void pagesGoOnPastKeysThatAFormatShowsAlike(@TempDir Path root) throws IOException {
+        try (var rig =
+                new SearchRig(root, 1, 2, new IndexResources(), "{\"properties\":{\"at\":{\"type\":\"date\"}}}")) {
+            rig.load(IntStream.range(0, 4)
+                    .mapToObj("{'at':'2025-10-26T0%d:30:00Z'}"::formatted)
+                    .toArray(String[]::new));
+            for (String format : List.of(
+                    "yyyy-MM-dd HH:mm", "yyyy", "HH", "EEE", "yyyy-MM-dd hh", "epoch_second", "yyyy-MM-dd HH:mmXXX")) {
+                String body =
+                        "{'size':0,'aggs':{'c':{'composite':{%s'size':1,'sources':[{'h':{'date_histogram':{'field':'at','calendar_interval':'1h','time_zone':'Europe/Berlin','format':'%s'}}}]}}}}";
+                String after = "";
+                for (int page = 0; page <= 4; page++) {
+                    JsonNode found = rig.node("client")
+                            .search("", body.formatted(after, format))
+                            .at("/aggregations/c");
+                    assertThat(found.path("buckets"))
+                            .as("%s, page %d", format, page)
+                            .hasSize(page < 4 ? 1 : 0);
+                    after = "'after':" + found.path("after_key") + ",";
+                }
+            }
+        }
+    }
 }

@@ -1,8 +1,8 @@
 package io.sluice.search;
 
+import static io.sluice.search.SearchRig.ids;
 import static io.sluice.search.SearchRig.json;
 import static org.assertj.core.api.Assertions.assertThat;
-import static io.sluice.search.SearchRig.ids;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.index.IndexResources;
@@ -15,38 +15,54 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class HiddenSourceTest {
-private static final String MAPPINGS = """
+    private static final String MAPPINGS = """
             {"_source": {"excludes": ["secret", "kept", "counted", "o.secret"]}, "properties": {
               "title": {"type": "text", "copy_to": "all"}, "secret": {"type": "text", "copy_to": "all"}, "all": {"type": "text"},
               "kept": {"type": "text", "store": true}, "counted": {"type": "text", "term_vector": "yes"},
               "o": {"type": "nested", "properties": {"name": {"type": "text"}, "secret": {"type": "text"}}}}}""";
 
-private SearchRig rig;
+    private SearchRig rig;
 
-@BeforeEach
-void open(@TempDir Path root) throws IOException { rig = new SearchRig(root, 1, 2, new IndexResources(), MAPPINGS); rig.load("{'title':'oak desk','secret':'oak mill','kept':'oak store','counted':'round mill','o':{'name':'oak leg','secret':'oak mill'}}", "{'title':'pine desk','secret':'mill','kept':'store','counted':'round'}"); }
+    @BeforeEach
+    void open(@TempDir Path root) throws IOException {
+        rig = new SearchRig(root, 1, 2, new IndexResources(), MAPPINGS);
+        rig.load(
+                "{'title':'oak desk','secret':'oak mill','kept':'oak store','counted':'round mill','o':{'name':'oak leg','secret':'oak mill'}}",
+                "{'title':'pine desk','secret':'mill','kept':'store','counted':'round'}");
+    }
 
-@AfterEach
-void close() throws IOException { rig.close(); }
+    @AfterEach
+    void close() throws IOException {
+        rig.close();
+    }
 
-private JsonNode search(String body) { return rig.node("client").search("", body); }
+    private JsonNode search(String body) {
+        return rig.node("client").search("", body);
+    }
 
-@Test
-void aHitShowsOfHiddenFieldsOnlyThoseThatAreStored() {
- String shown = "'_source':true,'fields':['*'],'stored_fields':['*'],'highlight':{'require_field_match':false,'no_match_size':99,'fields':{'*':{}}}";
- JsonNode answer = search("{" + shown + ",'script_fields':{'s':{'script':'params._source'}},'aggs':{'t':{'top_hits':{" + shown + "}}},'query':{'nested':{'path':'o','query':{'match':{'o.name':'oak'}},'inner_hits':{" + shown + "}}}}");
- assertThat(answer.toString()).doesNotContain("mill").contains("<em>oak</em> store", "<em>oak</em> leg", "<em>oak</em> desk");
- assertThat(answer.at("/hits/hits/0/fields/kept")).isEqualTo(json("['oak store']"));
- assertThat(answer.at("/hits/hits/0/fields/s/0/title").asText()).isEqualTo("oak desk");
-}
+    @Test
+    void aHitShowsOfHiddenFieldsOnlyThoseThatAreStored() {
+        String shown =
+                "'_source':true,'fields':['*'],'stored_fields':['*'],'highlight':{'require_field_match':false,'no_match_size':99,'fields':{'*':{}}}";
+        JsonNode answer =
+                search("{" + shown + ",'script_fields':{'s':{'script':'params._source'}},'aggs':{'t':{'top_hits':{"
+                        + shown + "}}},'query':{'nested':{'path':'o','query':{'match':{'o.name':'oak'}},'inner_hits':{"
+                        + shown + "}}}}");
+        assertThat(answer.toString())
+                .doesNotContain("mill")
+                .contains("<em>oak</em> store", "<em>oak</em> leg", "<em>oak</em> desk");
+        assertThat(answer.at("/hits/hits/0/fields/kept")).isEqualTo(json("['oak store']"));
+        assertThat(answer.at("/hits/hits/0/fields/s/0/title").asText()).isEqualTo("oak desk");
+    }
 
-private List<String> like(String field, String example) {
- return ids(search("{'query':{'more_like_this':{'fields':['%s'],'like':%s,'min_term_freq':1,'min_doc_freq':1}}}".formatted(field, example)));
-}
+    private List<String> like(String field, String example) {
+        return ids(search("{'query':{'more_like_this':{'fields':['%s'],'like':%s,'min_term_freq':1,'min_doc_freq':1}}}"
+                .formatted(field, example)));
+    }
 
-@Test
-void aLikedDocumentHasTheTextThatIsCopiedToAField() {
- assertThat(like("all", "{'doc':{'title':'pine'}}")).containsExactly("1");
- assertThat(like("all", "{'_index':'items','_id':'0'}")).containsExactly("1");
-}
+    @Test
+    void aLikedDocumentHasTheTextThatIsCopiedToAField() {
+        assertThat(like("all", "{'doc':{'title':'pine'}}")).containsExactly("1");
+        assertThat(like("all", "{'_index':'items','_id':'0'}")).containsExactly("1");
+    }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -253,5 +254,73 @@ final class KnnSearchTest {
         assertFails(knn("brand", "'vector':[1,1],'k':1"), 400, "brand", "not knn_vector");
         assertThat(scores(knn("absent", "'vector':[1,1],'k':1,'ignore_unmapped':true")))
                 .isEmpty();
+    }
+
+    @Test
+    void everyKindOfClauseInAFilterIsAboutTheLevelWhoseFieldsItNames(@TempDir Path root) throws IOException {
+        rig.close();
+        rig = new SearchRig(root, 1, 2, new IndexResources(), """
+      {"properties": {"t": {"type": "text"}, "n": {"type": "long"}, "o": {"type": "nested", "properties": {
+        "t": {"type": "text"}, "n": {"type": "long"}, "v": {"type": "knn_vector", "dimension": 2}}}}}""");
+        List<String> values = List.of("'t':'oak desk','n':9", "'t':'pine bed','n':1");
+        rig.load(IntStream.range(0, 4)
+                .mapToObj(i -> "{%s,'o':{%s,'v':[%d,0]}}".formatted(values.get(i / 2), values.get(i % 2), i))
+                .toArray(String[]::new));
+        Function<String, List<String>> passing = filter ->
+                ids(search("{'query':{'nested':{'path':'o','query':{'knn':{'o.v':{'vector':[0,0],'k':9,'filter':"
+                        + filter + "}}}}}}"));
+        for (String clause : List.of(
+                "{'match':{'@t':'oak'}}",
+                "{'match_phrase':{'@t':'oak desk'}}",
+                "{'match_phrase_prefix':{'@t':'oak de'}}",
+                "{'match_bool_prefix':{'@t':'oak de'}}",
+                "{'fuzzy':{'@t':'oaks'}}",
+                "{'span_term':{'@t':'oak'}}",
+                "{'terms':{'@n':[8,9]}}",
+                "{'range':{'@n':{'gt':5}}}",
+                "{'more_like_this':{'fields':['@t'],'like':'oak','min_term_freq':1,'min_doc_freq':1}}",
+                "{'script':{'script':'doc[\\'@n\\'].value > 5'}}",
+                "{'script':{'script':{'source':'doc[params.f].value > 5','params':{'f':'@n'}}}}",
+                "{'script_score':{'query':{'match_all':{}},'script':'doc[\\'@n\\'].value','min_score':5}}",
+                "{'function_score':{'field_value_factor':{'field':'@n','missing':0},'min_score':5}}",
+                "{'function_score':{'functions':[{'filter':{'term':{'@t':'oak'}},'weight':9}],'min_score':5}}")) {
+            String ofRoot = clause.replace("@", "");
+            String ofObject = clause.replace("@", "o.");
+            String without = "{'bool':{'filter':%s,'must_not':%s}}";
+            assertThat(passing.apply(ofRoot)).as(clause).containsExactly("0", "1");
+            assertThat(passing.apply(ofObject)).as(clause).containsExactly("0", "2");
+            assertThat(passing.apply(without.formatted(ofRoot, ofObject)))
+                    .as(clause)
+                    .containsExactly("1");
+            assertThat(passing.apply(without.formatted(ofObject, ofRoot)))
+                    .as(clause)
+                    .containsExactly("2");
+        }
+    }
+
+    @Test
+    void deepVectorsCountByTheObjectOfTheEnclosingQuery(@TempDir Path root) throws IOException {
+        rig.close();
+        rig = new SearchRig(root, 1, 2, new IndexResources(), """
+      {"properties": {"a": {"type": "nested", "properties": {"colour": {"type": "keyword"},
+        "b": {"type": "nested", "properties": {"v": {"type": "knn_vector", "dimension": 2}}}}}}}""");
+        rig.load("{'a':[{'colour':'blue','b':{'v':[0,0]}},{'colour':'red','b':[{'v':[2,0]},{'v':[1,0]}]}]}");
+        String near = "{'nested':{'path':'a.b','query':{'knn':{'a.b.v':{'vector':[0,0],'k':9}}}}}";
+        assertThat(scores(search(
+                        "{'query':{'nested':{'path':'a','query':{'bool':{'filter':{'term':{'a.colour':'red'}},'must':"
+                                + near + "}}}}}")))
+                .containsExactly(1 / 2f);
+        assertThat(scores(search("{'query':" + near + "}"))).containsExactly(1f);
+    }
+
+    @Test
+    void theEngineLuceneTakesAnInnerProductForADistance(@TempDir Path root) throws IOException {
+        rig.close();
+        rig = new SearchRig(root, 1, 2, new IndexResources(), """
+      {"properties": {"v": {"type": "knn_vector", "dimension": 2, "method": {"engine": "lucene", "space_type": "innerproduct"}}}}""");
+        rig.load("{'v':[3,1]}", "{'v':[0,1]}", "{'v':[-3,1]}");
+        assertThat(ids(knn("v", "'vector':[1,0],'max_distance':2.5"))).containsExactly("0");
+        assertThat(ids(knn("v", "'vector':[1,0],'max_distance':-2.5"))).containsExactly("0", "1");
+        assertThat(ids(knn("v", "'vector':[1,0],'k':3"))).hasSize(3);
     }
 }

@@ -76,14 +76,19 @@ class TopHitsTest {
                 .isEqualTo(SearchRig.json("{'total':{'value':0,'relation':'eq'},'max_score':null,'hits':[]}"));
     }
 
-@ParameterizedTest
-@ValueSource(ints = {2, 50, 5_000})
-void aBucketsHitsAreRescoredAsASearchForThatBucketIs(int window) {
-  String rescored = "'query':" + QUERY + ",'rescore':{'window_size':" + window + ",'query':{'rescore_query':{'function_score':{'field_value_factor':{'field':'price'}}}}}";
-  String brand = "{'term':{'brand':'b0'}}";
-  RigNode client = rig.node("client");
-  JsonNode grouped = client.search("", "{'size':0," + rescored + ",'aggs':{'b':{'filter':" + brand + ",'aggs':{'t':{'top_hits':{'from':1}}}}}}");
-  JsonNode alone = client.search("", "{'from':1,'size':3,'track_total_hits':true," + rescored + ",'post_filter':" + brand + "}");
-  assertThat(grouped.at("/aggregations/b/t/hits")).isEqualTo(alone.path("hits"));
-}
+    @ParameterizedTest
+    @ValueSource(ints = {2, 50, 5_000})
+    void aBucketsHitsAreRescoredAsASearchForThatBucketIs(int window) {
+        String rescored = "'query':" + QUERY + ",'rescore':{'window_size':" + window
+                + ",'query':{'rescore_query':{'function_score':{'field_value_factor':{'field':'price'}}}}}";
+        String brand = "{'term':{'brand':'b0'}}";
+        RigNode client = rig.node("client");
+        JsonNode grouped = client.search(
+                "",
+                "{'size':0," + rescored + ",'aggs':{'b':{'filter':" + brand
+                        + ",'aggs':{'t':{'top_hits':{'from':1}}}}}}");
+        JsonNode alone = client.search(
+                "", "{'from':1,'size':3,'track_total_hits':true," + rescored + ",'post_filter':" + brand + "}");
+        assertThat(grouped.at("/aggregations/b/t/hits")).isEqualTo(alone.path("hits"));
+    }
 }

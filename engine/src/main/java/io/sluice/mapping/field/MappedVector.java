@@ -28,6 +28,7 @@ public final class MappedVector extends MappedOpaque {
     private final int dimension;
     private final Space space;
     private final Numbers numbers;
+    private final boolean ofLuceneEngine;
     private final FieldType luceneType;
 
     MappedVector(FieldSpec spec) {
@@ -41,7 +42,9 @@ public final class MappedVector extends MappedOpaque {
         space = spaceOf(options);
         options.text("mode");
         options.text("compression_level");
-        options.text("engine");
+        JsonNode method = options.get("method");
+        String engine = options.text("engine", "");
+        ofLuceneEngine = (method == null ? engine : method.path("engine").asText(engine)).equalsIgnoreCase("lucene");
         options.flag("doc_values", true);
         if (!indexed || !subfields().isEmpty() || !copyTo().isEmpty() || options.get("null_value") != null)
             throw options.error("does not support [index], [fields], [copy_to] or [null_value]");
@@ -79,6 +82,11 @@ public final class MappedVector extends MappedOpaque {
 
     public Space space() {
         return space;
+    }
+
+    /** Whether {@code max_distance} is the least inner product, as in OpenSearch's engine {@code lucene}, and not minus that. */
+    public boolean takesProductForDistance() {
+        return ofLuceneEngine && space == Space.INNERPRODUCT;
     }
 
     @Override

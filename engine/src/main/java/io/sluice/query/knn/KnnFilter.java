@@ -8,6 +8,8 @@ import io.sluice.query.clause.FilterClause;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.query.nested.NestedQuery;
+import io.sluice.query.score.FunctionScoreQuery;
+import io.sluice.query.script.ScriptQuery;
 import io.sluice.vector.format.SegmentVectors;
 import io.sluice.vector.nearest.Eligible;
 import java.io.IOException;
@@ -87,7 +89,18 @@ record KnnFilter(
             }
 
             @Override
+            public void visitLeaf(Query leaf) {
+                if (!(leaf instanceof ScriptQuery script)) return;
+                levels.add(script.level());
+                script.namedFields().forEach(this::acceptField);
+            }
+
+            @Override
             public QueryVisitor getSubVisitor(Occur occur, Query parent) {
+                if (parent instanceof FunctionScoreQuery scored && !scored.keepsEveryMatch()) {
+                    scored.namedFields().forEach(this::acceptField);
+                    for (Query condition : scored.filters()) condition.visit(this);
+                }
                 if (!(parent instanceof NestedQuery nested)) return this;
                 levels.add(nested.level());
                 return EMPTY_VISITOR;
@@ -96,8 +109,8 @@ record KnnFilter(
         return levels;
     }
 
-    /** In each segment that has vectors in the field. */
-    List<Eligible> eligible(IndexSearcher shard, String field) throws IOException {
+    /** In each segment that has vectors in the field. Each document of the counted level heads a family. */
+    List<Eligible> eligible(IndexSearcher shard, String field, String counted) throws IOException {
         var quick = ofRoots != null && shard instanceof QuickFilters own ? own.inEachSegment(ofRoots) : null;
         IOFunction<LeafReaderContext, FixedBitSet> roots = ofRoots == null
                 ? null
@@ -116,7 +129,8 @@ record KnnFilter(
             Bits docs = roots == null ? segment.reader().getLiveDocs() : roots.apply(segment);
             Descent descent = level.isEmpty() ? null : Descent.of(segment.reader(), "", level);
             if (descent != null) docs = objectsOf(docs, descent, objects == null ? null : objects.apply(segment));
-            segments.add(new Eligible(segment.docBase, vectors, docs, descent == null ? null : descent.parents()));
+            Descent families = descent == null ? null : Descent.of(segment.reader(), counted, level);
+            segments.add(new Eligible(segment.docBase, vectors, docs, families == null ? null : families.parents()));
         }
         return segments;
     }

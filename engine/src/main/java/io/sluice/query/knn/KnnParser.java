@@ -28,12 +28,19 @@ public final class KnnParser {
      * Whatever does not fit the field of that name is a 400.
      *
      * @param level that of the documents which the query is about
-     * @param filters compiles a query about the documents that are not nested
+     * @param enclosing that of the documents which {@code k} counts, if the vectors are nested
+     * @param filters compiles its filter
      */
     public static Query parse(
-            QueryScope scope, String name, JsonOptions options, String level, Function<JsonNode, Query> filters) {
+            QueryScope scope,
+            String name,
+            JsonOptions options,
+            String level,
+            String enclosing,
+            Function<JsonNode, Query> filters) {
         JsonNode vector = options.require("vector");
-        KnnQuery.Reach reach = reach(options);
+        KnnQuery.Reach reach =
+                reach(options, scope.field(name) instanceof MappedVector known && known.takesProductForDistance());
         JsonNode filter = options.get("filter");
         boolean optional = options.flag("ignore_unmapped", false);
         scope.countClause();
@@ -48,11 +55,12 @@ public final class KnnParser {
                 field,
                 field.queryVector(vector),
                 reach,
+                enclosing,
                 KnnFilter.of(filter == null ? null : filters.apply(filter), own, scope.schema()));
         return own.equals(level) ? query : MatchNoDocsQuery.INSTANCE;
     }
 
-    private static KnnQuery.Reach reach(JsonOptions options) {
+    private static KnnQuery.Reach reach(JsonOptions options, boolean byProduct) {
         if (Stream.of("k", "max_distance", "min_score")
                         .filter(limit -> options.get(limit) != null)
                         .count()
@@ -60,9 +68,10 @@ public final class KnnParser {
         if (options.number("min_score", 1) <= 0) throw options.invalid("min_score", "must be greater than 0");
         int k = options.integer("k", MAX_K, 1, MAX_K);
         options.integer(QUOTA, k, 1, k);
+        int sign = byProduct ? -1 : 1;
         return new KnnQuery.Reach(
                 k,
-                (float) options.number("max_distance", Double.POSITIVE_INFINITY),
+                sign * (float) options.number("max_distance", sign * Double.POSITIVE_INFINITY),
                 (float) options.number("min_score", 0),
                 effort(options),
                 options.flag("expand_nested_docs", false));

@@ -39,16 +39,21 @@ public final class KnnQuery extends Query implements Accountable {
     private final Space space;
     private final float[] vector;
     private final Reach reach;
+
+    /** The level whose documents count once each, with the nearest of their nested vectors. */
+    private final String counted;
+
     private final KnnFilter filter;
     private final int hash;
 
-    KnnQuery(MappedVector field, float[] vector, Reach reach, KnnFilter filter) {
+    KnnQuery(MappedVector field, float[] vector, Reach reach, String counted, KnnFilter filter) {
         this.field = field.name();
         this.space = field.space();
         this.vector = vector;
         this.reach = reach;
+        this.counted = counted;
         this.filter = filter;
-        this.hash = Objects.hash(this.field, Arrays.hashCode(vector), reach, filter);
+        this.hash = Objects.hash(this.field, Arrays.hashCode(vector), reach, counted, filter);
     }
 
     @Override
@@ -61,7 +66,7 @@ public final class KnnQuery extends Query implements Accountable {
     }
 
     private Query find(IndexSearcher shard) throws IOException {
-        List<Eligible> segments = filter.eligible(shard, field);
+        List<Eligible> segments = filter.eligible(shard, field, counted);
         float farthest = Math.min(reach.maxDistance(), space.farthestWith(reach.minScore()));
         SortedMap<Integer, Float> scores = new TreeMap<>();
         for (NearDoc near : new NearestSearch(space, vector, reach.k(), farthest, reach.effort())
@@ -112,6 +117,7 @@ public final class KnnQuery extends Query implements Accountable {
                 && space == that.space
                 && Arrays.equals(vector, that.vector)
                 && reach.equals(that.reach)
+                && counted.equals(that.counted)
                 && filter.equals(that.filter);
     }
 

@@ -145,7 +145,7 @@ public final class PhrasePrefixQuery extends Query {
 
     @Override
     public void visit(QueryVisitor visitor) {
-        visitor.visitLeaf(this);
+        if (visitor.acceptField(phrase.getTermArrays()[0][0].field())) visitor.visitLeaf(this);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.query.score.ScoreFunction.Curve;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.IndexReader;
@@ -19,6 +20,11 @@ import org.apache.lucene.util.SloppyMath;
 public record DistanceDecay(
         MappedGeoPoint field, Curve curve, GeoPoint origin, double offset, double scale, double decay)
         implements ScoreFunction {
+    @Override
+    public List<String> namedFields() {
+        return List.of(field.name());
+    }
+
     @Override
     public double most(IndexReader shard) {
         return 1;

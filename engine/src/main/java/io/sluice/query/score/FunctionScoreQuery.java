@@ -86,6 +86,13 @@ public final class FunctionScoreQuery extends Query {
                 .toList();
     }
 
+    /** Those that its functions read. */
+    public List<String> namedFields() {
+        return scoring.parts().stream()
+                .flatMap(part -> part.function().namedFields().stream())
+                .toList();
+    }
+
     public Rescoring functions(IndexSearcher searcher) throws IOException {
         return new Rescoring(scoring, searcher);
     }

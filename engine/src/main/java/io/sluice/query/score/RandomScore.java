@@ -2,6 +2,7 @@ package io.sluice.query.score;
 
 import io.sluice.mapping.field.MappedField;
 import java.io.IOException;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
@@ -44,5 +45,10 @@ public record RandomScore(int seed, @Nullable MappedField field) implements Scor
 
     private double spread(long value) {
         return new SplittableRandom(value ^ Long.rotateLeft(seed * GOLDEN, 29)).nextFloat();
+    }
+
+    @Override
+    public List<String> namedFields() {
+        return field == null ? List.of() : List.of(field.name());
     }
 }

@@ -1,6 +1,7 @@
 package io.sluice.query.score;
 
 import io.sluice.error.SluiceException;
+import io.sluice.mapping.Descent;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.query.script.SearchScript;
@@ -8,6 +9,7 @@ import io.sluice.query.script.SegmentScript;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
+import java.util.function.IntPredicate;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
@@ -17,7 +19,7 @@ import org.apache.lucene.index.PointValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.IOFunction;
 
-/** A number for each document, which {@code function_score} folds into its score. */
+/** A number for each document, which {@code function_score} folds into its score. Under a {@code min_score} Lucene also scores deleted documents and those of other levels, so a function that can fail knows its level, and gives those 0. */
 public interface ScoreFunction {
     /** Documents must be asked for in order. */
     interface Values {
@@ -53,11 +55,19 @@ public interface ScoreFunction {
     /** No document of the shard gets more. It is not a number if some document might get an error, or less than zero. */
     double most(IndexReader shard) throws IOException;
 
+    /** Those that it reads. */
+    List<String> namedFields();
+
     private static double valid(double value) {
         return value >= 0 && Double.isFinite(value) ? value : Double.NaN;
     }
 
     record Constant(double value) implements ScoreFunction {
+        @Override
+        public List<String> namedFields() {
+            return List.of();
+        }
+
         @Override
         public double most(IndexReader shard) {
             return valid(value);
@@ -70,16 +80,23 @@ public interface ScoreFunction {
     }
 
     /** Nothing bounds it, and it may fall as the query's score rises, so every match is scored. */
-    record Scripted(SearchScript script) implements ScoreFunction {
+    record Scripted(SearchScript script, String level) implements ScoreFunction {
+        @Override
+        public List<String> namedFields() {
+            return script.namedFields();
+        }
+
         @Override
         public double most(IndexReader shard) {
             return Double.NaN;
         }
 
         @Override
-        public Values open(LeafReader segment, IOFunction<String, Numbers> fields) {
+        public Values open(LeafReader segment, IOFunction<String, Numbers> fields) throws IOException {
             SegmentScript values = script.open(segment, RequestWork.listener());
+            IntPredicate asked = script.readsDocument() ? Descent.livingAt(segment, level) : _ -> true;
             return (doc, queryScore) -> {
+                if (!asked.test(doc)) return 0;
                 values.setScore(queryScore);
                 double value = values.number(doc);
                 if (value >= 0) return value;
@@ -118,7 +135,13 @@ public interface ScoreFunction {
     }
 
     /** A field's smallest value, scaled. {@code missing} is NaN if a document must have a value. */
-    record FieldValue(MappedField field, float factor, Modifier modifier, double missing) implements ScoreFunction {
+    record FieldValue(MappedField field, float factor, Modifier modifier, double missing, String level)
+            implements ScoreFunction {
+        @Override
+        public List<String> namedFields() {
+            return List.of(field.name());
+        }
+
         @Override
         public double most(IndexReader shard) throws IOException {
             double most = 0;
@@ -148,10 +171,12 @@ public interface ScoreFunction {
             Numbers values = fields.apply(field.name());
             return (doc, _) -> {
                 double value = values.moveTo(doc) > 0 ? field.decode(values.next()) : missing;
+                double result = modifier.apply(value * factor);
+                if (!(result >= 0) && !Descent.livingAt(segment, level).test(doc)) return 0;
                 if (Double.isNaN(value))
                     throw SluiceException.illegalArgument(
                             "Missing value for " + field + " in [field_value_factor]; set [missing]");
-                double result = modifier.apply(value * factor);
+
                 if (result < 0)
                     throw SluiceException.illegalArgument(
                             "[field_value_factor] must not produce negative scores, but got " + result + " for "
@@ -180,6 +205,11 @@ public interface ScoreFunction {
     /** Falls from 1 within {@code offset} of the origin to {@code decay} at {@code scale} beyond. The nearest value counts. */
     record Decay(MappedField field, Curve curve, double origin, double offset, double scale, double decay)
             implements ScoreFunction {
+        @Override
+        public List<String> namedFields() {
+            return List.of(field.name());
+        }
+
         @Override
         public double most(IndexReader shard) {
             return Double.isFinite(origin + offset + scale) ? 1 : Double.NaN;

@@ -4,6 +4,7 @@ import io.sluice.vector.Space;
 import io.sluice.vector.format.SegmentVectors;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
@@ -56,5 +57,10 @@ public final class VectorScore implements ScoreFunction {
     @Override
     public String toString() {
         return "knn_score(" + field + ", " + space + ")";
+    }
+
+    @Override
+    public List<String> namedFields() {
+        return List.of(field);
     }
 }

@@ -3,9 +3,9 @@ package io.sluice.query.script;
 import io.sluice.mapping.Descent;
 import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.ConstantScoreScorer;
@@ -18,7 +18,6 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
-import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 
 /** The documents for which a script is true. Its matches are never kept, since nothing says which fields it reads. */
@@ -33,6 +32,14 @@ public final class ScriptQuery extends Query {
     public ScriptQuery(SearchScript script, String level) {
         this.script = script;
         this.level = level;
+    }
+
+    public String level() {
+        return level;
+    }
+
+    public List<String> namedFields() {
+        return script.namedFields();
     }
 
     /**
@@ -69,7 +76,8 @@ public final class ScriptQuery extends Query {
             @Override
             public ScorerSupplier scorerSupplier(LeafReaderContext segment) throws IOException {
                 SegmentScript test = script.open(segment.reader(), listener);
-                IntPredicate asked = askedIn(segment.reader());
+                // A deleted document, or one of another level, must not make the search fail.
+                IntPredicate asked = Descent.livingAt(segment.reader(), level);
                 var matches = new TwoPhaseIterator(
                         DocIdSetIterator.all(segment.reader().maxDoc())) {
                     @Override
@@ -91,15 +99,6 @@ public final class ScriptQuery extends Query {
                 return false;
             }
         };
-    }
-
-    /** A deleted document, or one of another level, must not make the search fail. A nested one lives as long as its root. */
-    private IntPredicate askedIn(LeafReader segment) throws IOException {
-        Bits live = segment.getLiveDocs();
-        IntPredicate isLive = doc -> live == null || live.get(doc);
-        if (level.isEmpty()) return isLive;
-        Descent descent = Descent.of(segment, "", level);
-        return doc -> descent != null && descent.children().get(doc) && isLive.test(descent.parentFrom(doc));
     }
 
     @Override

@@ -8,9 +8,13 @@ import io.sluice.script.JsonValues;
 import io.sluice.script.Purpose;
 import io.sluice.script.Script;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReader;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class SearchScript {
     /** Parameters are held as a tree and as maps. */
     private static final int COPIES_OF_PARAMS = 2;
+
+    private static final Pattern USE_OF_DOC = Pattern.compile("\\bdoc\\b(?:\\[['\"]([^'\"]++)['\"]])?");
+    private static final Pattern BETWEEN_QUOTES = Pattern.compile("(?<=['\"])[^'\"]++(?=['\"])");
 
     final Compiled compiled;
     final Schema schema;
@@ -43,6 +50,22 @@ public final class SearchScript {
     /** Whether it may read {@code params._source}. */
     public boolean usesSource() {
         return script.source().contains(SourceParams.NAME);
+    }
+
+    public boolean readsDocument() {
+        return usesSource() || USE_OF_DOC.matcher(script.source()).find();
+    }
+
+    /** The mapped fields that it gives to {@code doc} by a name in its text. If it computes names, any that its texts or parameters spell. */
+    public List<String> namedFields() {
+        List<MatchResult> uses = USE_OF_DOC.matcher(script.source()).results().toList();
+        Stream<String> names = uses.stream().allMatch(use -> use.group(1) != null)
+                ? uses.stream().map(use -> use.group(1))
+                : BETWEEN_QUOTES
+                        .matcher(script.source() + script.params())
+                        .results()
+                        .map(MatchResult::group);
+        return names.filter(name -> schema.field(name) != null).distinct().toList();
     }
 
     /** The listener is told of further memory, or of none, and throws to stop the script. */

@@ -1,9 +1,9 @@
 package io.sluice.rest.admin.indices;
 
-import io.sluice.mapping.MappingMerger;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
+import io.sluice.mapping.MappingMerger;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -23,23 +23,25 @@ final class MappingLayers {
     }
 
     /** The stronger fields come last, since the later of two spellings of one name wins. */
-private static ObjectNode replaced(ObjectNode weaker, ObjectNode stronger) {
-  ObjectNode kept = weaker.deepCopy();
-  stronger.fieldNames().forEachRemaining(kept::remove);
-  return kept.setAll(stronger);
-}
+    private static ObjectNode replaced(ObjectNode weaker, ObjectNode stronger) {
+        ObjectNode kept = weaker.deepCopy();
+        stronger.fieldNames().forEachRemaining(kept::remove);
+        return kept.setAll(stronger);
+    }
 
-/** For composable templates: objects are merged, and a field or a dynamic template is replaced whole, in its place. */
-    static ObjectNode overlay(ObjectNode weaker, ObjectNode stronger) { return overlay(MappingMerger.expanded(weaker), MappingMerger.expanded(stronger), ""); }
+    /** For composable templates: objects are merged, and a field or a dynamic template is replaced whole, in its place. */
+    static ObjectNode overlay(ObjectNode weaker, ObjectNode stronger) {
+        return overlay(MappingMerger.expanded(weaker), MappingMerger.expanded(stronger), "");
+    }
 
-private static ObjectNode overlay(ObjectNode weaker, ObjectNode stronger, String prefix) {
+    private static ObjectNode overlay(ObjectNode weaker, ObjectNode stronger, String prefix) {
         ObjectNode merged = Json.object().setAll(weaker);
         stronger.forEachEntry((key, value) -> merged.set(key, overlaid(key, weaker.path(key), value, prefix)));
         return merged;
     }
 
     private static JsonNode overlaid(String key, JsonNode weaker, JsonNode stronger, String prefix) {
-if (key.equals("type") && stronger.isNull() && weaker.isTextual()) return weaker;
+        if (key.equals("type") && stronger.isNull() && weaker.isTextual()) return weaker;
         if (key.equals("dynamic_templates") && isNamedList(weaker) && isNamedList(stronger)) {
             Map<String, JsonNode> named = byName(weaker);
             named.putAll(byName(stronger));
@@ -49,16 +51,17 @@ if (key.equals("type") && stronger.isNull() && weaker.isTextual()) return weaker
         if (key.equals("_meta")) return blend(below, above);
         if (!key.equals("properties")) return stronger;
         ObjectNode merged = Json.object().setAll(below);
-        above.forEachEntry((name, field) -> merged.set(
-                name,
-                overlaidField(below.path(name), field, prefix + name)));
+        above.forEachEntry((name, field) -> merged.set(name, overlaidField(below.path(name), field, prefix + name)));
         return merged;
     }
 
     private static JsonNode overlaidField(JsonNode weaker, JsonNode stronger, String name) {
-if (!(weaker instanceof ObjectNode below && stronger instanceof ObjectNode above && MappingMerger.isObject(below) && MappingMerger.isObject(above))) return stronger;
-MappingMerger.requireSameKindOfObject(below, above, name);
-return overlay(below, above, name + ".");
+        if (!(weaker instanceof ObjectNode below
+                && stronger instanceof ObjectNode above
+                && MappingMerger.isObject(below)
+                && MappingMerger.isObject(above))) return stronger;
+        MappingMerger.requireSameKindOfObject(below, above, name);
+        return overlay(below, above, name + ".");
     }
 
     private static boolean isNamedList(JsonNode list) {
