@@ -6,8 +6,8 @@
 
 **Cause.** `LikenessParser` read only the field's own path in the source.
 
-**Fix.** It reads `Schema.sourcePaths`, as highlights do.
+**Fix.** It reads `Schema.sourcePaths`, as highlights do. A liked document is fetched whole, and `HiddenFields` keeps those hidden fields that have `store` or a `term_vector`.
 
-**Cost.** None.
+**Cost.** A liked document passes through one more thread.
 
 **Test.** `HiddenSourceTest`.

@@ -142,12 +142,14 @@ class CompositePagesTest {
                     .toArray(String[]::new));
             for (String format : List.of(
                     "yyyy-MM-dd HH:mm", "yyyy", "HH", "EEE", "yyyy-MM-dd hh", "epoch_second", "yyyy-MM-dd HH:mmXXX")) {
-                String body =
-                        "{'size':0,'aggs':{'c':{'composite':{%s'size':1,'sources':[{'h':{'date_histogram':{'field':'at','calendar_interval':'1h','time_zone':'Europe/Berlin','format':'%s'}}}]}}}}";
+
                 String after = "";
                 for (int page = 0; page <= 4; page++) {
                     JsonNode found = rig.node("client")
-                            .search("", body.formatted(after, format))
+                            .search(
+                                    "",
+                                    "{'size':0,'aggs':{'c':{'composite':{%s'size':1,'sources':[{'h':{'date_histogram':{'field':'at','calendar_interval':'1h','time_zone':'Europe/Berlin','format':'%s'}}}]}}}}"
+                                            .formatted(after, format))
                             .at("/aggregations/c");
                     assertThat(found.path("buckets"))
                             .as("%s, page %d", format, page)

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.index.IndexResources;
+import io.sluice.security.Role;
+import io.sluice.security.User;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,5 +66,34 @@ final class HiddenSourceTest {
     void aLikedDocumentHasTheTextThatIsCopiedToAField() {
         assertThat(like("all", "{'doc':{'title':'pine'}}")).containsExactly("1");
         assertThat(like("all", "{'_index':'items','_id':'0'}")).containsExactly("1");
+    }
+
+    @Test
+    void aDocumentIsLikedByAHiddenFieldOnlyIfOpenSearchWouldKeepIt() {
+        String first = "{'_index':'items','_id':'0'}";
+        assertThat(like("kept", first)).containsExactly("1");
+        assertThat(like("counted", first)).containsExactly("1");
+        assertThat(like("secret", first)).isEmpty();
+    }
+
+    private String answerTo(Role role, String body) {
+        return RigNode.leave(rig.node("client").send(new User("u", role), "search", "", body))
+                .toString();
+    }
+
+    @Test
+    void onlyAWriterMayAskForTheHiddenSource() {
+        assertThat(answerTo(Role.WRITE, "{'hidden_source':true}")).contains("mill");
+        assertThat(answerTo(Role.READ, "{'hidden_source':true}"))
+                .contains("needs the write role")
+                .doesNotContain("mill");
+    }
+
+    @Test
+    void aReaderMayLookUpOnlyTermsThatAreShown() {
+        String lookup = "{'timeout':'1ms','query':{'terms':{'title':{'index':'items','id':'0','path':'@'}}}}";
+        for (String path : List.of("secret", "o.secret"))
+            assertThat(answerTo(Role.READ, lookup.replace("@", path))).contains("security_exception");
+        assertThat(answerTo(Role.READ, lookup.replace("@", "o.name"))).doesNotContain("security_exception");
     }
 }

@@ -19,6 +19,7 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.rest.search.SearchEndpoints;
+import io.sluice.security.User;
 import io.sluice.shard.Freshness;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
@@ -81,6 +82,10 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
 
     /** The parameters are written as in a URL, without escapes. Single quotes in the body stand for double ones. */
     CompletableFuture<RestResponse> send(String routeName, String parameters, String body) {
+        return send(User.ANYONE, routeName, parameters, body);
+    }
+
+    CompletableFuture<RestResponse> send(User user, String routeName, String parameters, String body) {
         Route route = routes.stream()
                 .filter(candidate -> candidate.name().equals(routeName))
                 .findFirst()
@@ -95,8 +100,7 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
                         || route.params().contains(key));
         RestRequest request =
                 new RestRequest("POST", params, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
-        request = new RestRequest(
-                "POST", params, request.body(), request.memory(), request.user(), request.arrival(), caller);
+        request = new RestRequest("POST", params, request.body(), request.memory(), user, request.arrival(), caller);
         return Cancellable.then(CompletableFuture.completedFuture(request), route.handler()::handle);
     }
 

@@ -76,13 +76,14 @@ record LikedDocuments(
     private ObjectNode bodyFor(int size) {
         return Json.object()
                 .put("size", size)
+                .put("hidden_source", true)
                 .put("track_total_hits", false)
                 .put("timeout", parameters.timeout(outer).toMillis() + "ms");
     }
 
     private CompletableFuture<Optional<byte[]>> firstSource(
             SearchParameters inner, Predicate<Map<String, RawJson>> wanted) {
-        return Cancellable.map(
+        return Cancellable.then(
                 searches.asAsked(inner, new SearchBody(inner.request().body()), false)
                         .answer(),
                 answer -> {
@@ -91,9 +92,24 @@ record LikedDocuments(
                             .map(hit -> RawJson.of(hit.json()).members())
                             .filter(wanted)
                             .findFirst()
-                            .map(hit -> hit.get("_source"))
-                            .map(RawJson::toBytes);
+                            .map(hit ->
+                                    likeable(Json.parse(member(hit, "_index")).asText(), member(hit, "_source")))
+                            .orElseGet(LikedDocuments::none);
                 });
+    }
+
+    private static byte[] member(Map<String, RawJson> hit, String name) {
+        return Objects.requireNonNull(hit.get(name)).toBytes();
+    }
+
+    private static CompletableFuture<Optional<byte[]>> none() {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** A large source must not be parsed on an I/O thread. */
+    private CompletableFuture<Optional<byte[]>> likeable(String index, byte[] source) {
+        return CompletableFuture.supplyAsync(
+                () -> Optional.of(new HiddenFields(searches, parameters.request()).likeable(index, source)));
     }
 
     /** A search has shown the document to be missing from a state that is new enough. That stands if no primary can say more. */
@@ -108,7 +124,9 @@ record LikedDocuments(
                                 liked.routing(),
                                 parameters.request().memory())
                         .copy()
-                        .completeOnTimeout(Optional.empty(), patienceMillis, TimeUnit.MILLISECONDS),
+                        .completeOnTimeout(Optional.empty(), patienceMillis, TimeUnit.MILLISECONDS)
+                        .thenCompose(found ->
+                                found.map(source -> likeable(index, source)).orElseGet(LikedDocuments::none)),
                 failure -> failure instanceof SluiceException refusal && refusal.status() == 503
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : CompletableFuture.failedFuture(failure));
