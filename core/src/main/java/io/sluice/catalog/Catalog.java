@@ -170,8 +170,18 @@ public final class Catalog {
     /** Each takes the place of any index of its name. */
     public Catalog withAll(Collection<IndexMetadata> changed) {
         if (changed.isEmpty()) return this;
-        return withIndices(
-                Stream.concat(indices().values().stream(), changed.stream()).toList());
+        // Snapshots keep the last retention that their index named, even if that was set a moment ago.
+        return (changed.stream().anyMatch(this::changesSchedule) ? ScheduledSnapshot.withPresentRetentions(this) : this)
+                .withIndices(Stream.concat(indices().values().stream(), changed.stream()).toList());
+    }
+
+    private boolean changesSchedule(IndexMetadata next) {
+        IndexMetadata present = indices().get(next.name());
+        return present != null
+                && !holds().snapshots().isEmpty()
+                && present.definition().damage() == null
+                && next.definition().damage() == null
+                && !present.settings().path("snapshot").equals(next.settings().path("snapshot"));
     }
 
     public Catalog with(Holds next) {

@@ -99,6 +99,22 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
     }
 
     @Test
+    void aRaisedRetentionOutlastsAScheduleThatIsRemovedAtOnce() {
+        rig = new BackupRig(0, directory);
+        rig.bucket.observe(this);
+        recreate();
+        rig.world.runFor(3 * INTERVAL_MILLIS);
+        awaitNoSnapshot();
+        rig.change(catalog -> {
+            IndexMetadata raised = scheduled(catalog.byUuid(uuid), 600_000);
+            return catalog.with(raised).with(BackupRig.withSettings(raised, "{}"));
+        });
+        rig.world.runFor(300_000);
+        assertThat(expired).isZero();
+        assertThat(taken).hasSizeBetween(2, 4);
+    }
+
+    @Test
     void healthNamesAScheduleThatHasNoRoom() {
         rig = new BackupRig(0, directory);
         rig.change(catalog -> {
