@@ -172,7 +172,8 @@ public final class Catalog {
         if (changed.isEmpty()) return this;
         // Snapshots keep the last retention that their index named, even if that was set a moment ago.
         return (changed.stream().anyMatch(this::changesSchedule) ? ScheduledSnapshot.withPresentRetentions(this) : this)
-                .withIndices(Stream.concat(indices().values().stream(), changed.stream()).toList());
+                .withIndices(Stream.concat(indices().values().stream(), changed.stream())
+                        .toList());
     }
 
     private boolean changesSchedule(IndexMetadata next) {

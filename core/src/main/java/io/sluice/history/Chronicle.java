@@ -46,12 +46,23 @@ public record Chronicle(
 
     /** Whether it goes on from a list that was lost. What that one may name must stay, until this has expired its own start. */
     public boolean lacksStart() {
-        return !entries.isEmpty() && entries.getFirst() instanceof HistoryEntry.Gap;
+        return lastLoss() >= 0;
+    }
+
+    /** The part that follows the last lost list. */
+    public Chronicle sinceLoss() {
+        return with(entries.subList(lastLoss() + 1, entries.size()));
+    }
+
+    private int lastLoss() {
+        for (int i = entries.size() - 1; i >= 0; i--)
+            if (entries.get(i) instanceof HistoryEntry.Gap gap && (i == 0 || gap.isOfList())) return i;
+        return -1;
     }
 
     /** Why it {@link #lacksStart}, or null. */
     public @Nullable String loss() {
-        return !entries.isEmpty() && entries.getFirst() instanceof HistoryEntry.Gap gap
+        return lacksStart() && entries.get(lastLoss()) instanceof HistoryEntry.Gap gap
                 ? gap.slotKey() + " is damaged or missing, so no rewind reaches that term until it is put back"
                 : null;
     }

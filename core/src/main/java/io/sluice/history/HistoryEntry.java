@@ -3,6 +3,7 @@ package io.sluice.history;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
@@ -70,13 +71,24 @@ public sealed interface HistoryEntry {
     record MappingUse(MappingId mapping, long fromMillis) {}
 
     /** Records of an earlier term that are still only in its writer's log. The shard is not settled while it has such an entry. */
-    record Unread(long term, Owner.LogRange log) implements HistoryEntry {}
+    record Unread(long term, Owner.LogRange log) implements HistoryEntry {
+        /** What stands for it once that log is gone. */
+        public Gap asGap() {
+            return new Gap(Keys.log(log.writer(), log.from()));
+        }
+    }
 
     /** Records may be lost here, with that log slot. Nothing leads across it to the entries before the next waypoint. */
     record Gap(String slotKey) implements HistoryEntry {
-        /** Stands first, in place of all that a lost list had up to the end of that term. */
+        private static final String OF_TERM = " of term ";
+
+        /** Stands for all that a lost list had up to the end of that term. Any entries before it are from an outdated list. */
         public static Gap ofList(String key, long term) {
-            return new Gap(key + " of term " + term);
+            return new Gap(key + OF_TERM + term);
+        }
+
+        public boolean isOfList() {
+            return slotKey.contains(OF_TERM);
         }
     }
 

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class HistoryFaultsTest {
     private static final ShardId SHARD = new ShardId("source", 0);
     private static final String LIST = Keys.history(SHARD);
+    private static final String SPARE = Keys.spareHistory(SHARD);
     private static final long DAY = 86_400_000;
 
     private BackupRig rig;
@@ -82,6 +83,59 @@ final class HistoryFaultsTest {
         assertThat(rig.problems()).isEmpty();
         restartAfter(() -> {});
         instants.forEach(this::rewind);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"damaged, earlier", "missing, earlier", "damaged, same", "missing, same"})
+    void anOutdatedListDoesNotHideTheLossOfTheSpare(String harm, String term) {
+        retain("1h");
+        writeFor(4);
+        rig.node.storeFaults().unwritable = LIST::equals;
+        if (term.equals("earlier")) restartAfter(() -> {});
+        writeFor(8);
+        rig.world.runFor(40_000);
+        List<byte[]> backup = new ArrayList<>();
+        restartAfter(() -> {
+            backup.add(rig.bucket.get(SPARE).bytes());
+            harm(SPARE, harm);
+            rig.node.storeFaults().unwritable = _ -> false;
+        });
+        writeFor(4);
+        rig.world.runFor(60_000);
+        restartAfter(() -> {});
+        rig.world.runFor(10_000);
+        assertThat(rig.problems()).anyMatch(problem -> problem.contains(SPARE + " of term"));
+        assertThatThrownBy(() -> rewind(instants.get(4))).hasMessageContaining(SPARE);
+
+        put(SPARE, backup.getFirst());
+        rig.await("good health", () -> rig.problems().isEmpty());
+        instants.forEach(this::rewind);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOutdatedListInPlaceOfTheLatestServesItsInstantsAndCostsNoChapter(boolean afterDamage) {
+        retain("1h");
+        writeFor(8);
+        byte[] outdated = rig.bucket.get(LIST).bytes();
+        byte[] blank = rig.bucket.get(SPARE).bytes();
+        restartAfter(() -> {
+            if (afterDamage) List.of(LIST, SPARE).forEach(key -> harm(key, "damaged"));
+        });
+        writeFor(8);
+        List<String> had = chapters();
+        restartAfter(() -> {
+            put(LIST, outdated);
+            put(SPARE, blank);
+        });
+        writeFor(4);
+        rig.world.runFor(60_000);
+        assertThat(chapters()).containsAll(had);
+        rewind(instants.getFirst());
+        assertThatThrownBy(() -> rewind(instants.get(5))).hasMessageContaining(SPARE);
+        rewind(instants.getLast());
+        retain("20s");
+        rig.await("cleanup", () -> chapters().isEmpty() && rig.problems().isEmpty());
     }
 
     @ParameterizedTest

@@ -119,14 +119,20 @@ final class HistoryKeeper {
     private Chronicle continued(Chronicle old, Owner.Base base) {
         long baseTerm = base.checkpoint() == null ? 0 : base.checkpoint().id().term();
         Chronicle next = old.inTerm(term, writer.id(), baseTerm);
-        if (base.checkpoint() != null && stored.isLost(urgent)) return next.with(afterLoss(base, base.checkpoint()));
-        if (!old.reaches(baseTerm)) return next.with(List.of());
+        if (base.checkpoint() == null) return old.reaches(baseTerm) ? next : next.with(List.of());
         // A term that has published nothing has taken no writes.
-        if (old.term() != baseTerm) return next;
-        return next.plus(leftInLog(old.writer(), old.nextSlot(), base, baseTerm));
+        List<Unread> left = old.term() == baseTerm && old.reaches(baseTerm)
+                ? leftInLog(old.writer(), old.nextSlot(), base, baseTerm)
+                : List.of();
+        boolean lost = stored.isLost(urgent)
+                || stored.isOutdated(
+                        urgent,
+                        baseTerm,
+                        patient -> new HistoryMender(node, patient, shard, chapters).missesRecords(old, left));
+        return lost ? next.with(afterLoss(old, base, base.checkpoint())) : next.plus(left);
     }
 
-    private List<HistoryEntry> leftInLog(String ofWriter, long fromSlot, Owner.Base base, long baseTerm) {
+    private List<Unread> leftInLog(String ofWriter, long fromSlot, Owner.Base base, long baseTerm) {
         Owner.LogRange listed = Stored.head(urgent, ofWriter).value().unarchived(shard, baseTerm);
         Owner.LogRange log = listed == null ? base.log() : listed.joining(base.log());
         if (log == null || fromSlot >= log.to()) return List.of();
@@ -134,11 +140,13 @@ final class HistoryKeeper {
     }
 
     /** The log goes once this term has settled, so its records are saved now, for when the lost list is back. */
-    private List<HistoryEntry> afterLoss(Owner.Base base, Pointer checkpoint) {
+    private List<HistoryEntry> afterLoss(Chronicle outdated, Owner.Base base, Pointer checkpoint) {
         long baseTerm = checkpoint.id().term();
         String lost = stored.other().key();
         LOG.error("{} is damaged or missing, and all that it may name is kept", lost);
-        List<HistoryEntry> entries = new ArrayList<>(List.of(Gap.ofList(lost, baseTerm)));
+        List<HistoryEntry> entries = new ArrayList<>(outdated.entries());
+        entries.replaceAll(entry -> entry instanceof Unread unread ? unread.asGap() : entry);
+        entries.add(Gap.ofList(lost, baseTerm));
         Keys.WriterKey pack = Keys.parseWriterKey(checkpoint.slice().key());
         if (base.log() != null) entries.addAll(leftInLog(base.log().writer(), 0, base, baseTerm));
         else if (pack != null) entries.addAll(leftInLog(pack.writer(), 0, base, baseTerm));
@@ -307,8 +315,9 @@ final class HistoryKeeper {
         Chronicle found = place.content();
         if (found == null || found.entries().isEmpty()) return;
         for (long lostTerm : List.of(found.term(), found.followsTerm())) {
-            if (!stored.known().entries().getFirst().equals(Gap.ofList(place.key(), lostTerm))) continue;
-            List<HistoryEntry> whole = mender.joined(found, lostTerm, stored.known());
+            int gap = stored.known().entries().indexOf(Gap.ofList(place.key(), lostTerm));
+            if (gap < 0) continue;
+            List<HistoryEntry> whole = mender.joined(found, lostTerm, stored.known(), gap);
             found.keys().forEach(tenure.checkpoints().retention()::onFound);
             store(queued, history -> history.with(whole));
             return;
@@ -434,6 +443,7 @@ final class HistoryKeeper {
         if (!lacksStart()) return false;
         Keys.SegmentKey object = Keys.parseSegmentKey(key);
         long firstKnownTerm = stored.known()
+                .sinceLoss()
                 .each(Waypoint.class)
                 .mapToLong(point -> point.checkpoint().id().term())
                 .findFirst()

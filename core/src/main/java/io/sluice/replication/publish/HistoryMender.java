@@ -3,6 +3,7 @@ package io.sluice.replication.publish;
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
+import io.sluice.format.Owner;
 import io.sluice.history.Chronicle;
 import io.sluice.history.HistoryEntry;
 import io.sluice.history.HistoryEntry.Chapter;
@@ -18,6 +19,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Joins the parts of a history that damage has parted, by the numbers of their records. For fibers only. */
 final class HistoryMender {
@@ -44,7 +48,7 @@ final class HistoryMender {
         List<HistoryEntry> gaps = new ArrayList<>();
         Chapter before = null;
         for (HistoryEntry entry : entries) {
-            if (entry instanceof Gap) gaps.add(entry);
+            if (entry instanceof Gap gap && !gap.isOfList()) gaps.add(entry);
             if (!(entry instanceof Chapter after)) continue;
             if (before != null && !realGaps.containsAll(gaps)) {
                 if (follows(recordsOf(after.key()), recordsOf(before.key()))) kept.removeAll(gaps);
@@ -61,23 +65,57 @@ final class HistoryMender {
     }
 
     /**
+     * Whether the list's term stored records that neither it nor the rest of the log has, so that it had a later version. A chapter alone
+     * does not show that, since it may have expired, or its writer may have died before it could list it.
+     */
+    boolean missesRecords(Chronicle list, List<Unread> leftInLog) {
+        String lastListed =
+                list.each(Chapter.class).map(Chapter::key).reduce(Keys.chapter(shard, 0, 0), (_, next) -> next);
+        long begins = list.each(Waypoint.class)
+                .mapToLong(Waypoint::atMillis)
+                .findFirst()
+                .orElse(0);
+        Predicate<LogSlot.Item> isOwn = record -> record.shard().equals(shard) && record.term() == list.term();
+        return unlisted(lastListed, list.term()).stream()
+                .flatMap(key -> recordsOf(key).stream())
+                .filter(isOwn.and(record -> record.stampMillis() > begins))
+                .findFirst()
+                .filter(unlisted -> leftInLog.stream()
+                        .flatMap(unread -> recordsIn(unread.log()))
+                        .filter(isOwn)
+                        .limit(1)
+                        .allMatch(logged -> numberOf(logged) > numberOf(unlisted)))
+                .isPresent();
+    }
+
+    private Stream<LogSlot.Item> recordsIn(Owner.LogRange log) {
+        return LongStream.range(log.from(), log.to())
+                .boxed()
+                .flatMap(slot -> recordsOf(Keys.log(log.writer(), slot)).stream());
+    }
+
+    /**
      * The entries of a list that was lost and is back, and then those of the one that went on without it. That one begins with what was
      * left of the log, which may repeat records.
      *
      * @param lostTerm the last that had published when the list was lost
+     * @param gap where the later list stands in for it
      */
-    List<HistoryEntry> joined(Chronicle found, long lostTerm, Chronicle later) {
+    List<HistoryEntry> joined(Chronicle found, long lostTerm, Chronicle later, int gap) {
         List<HistoryEntry> entries = new ArrayList<>();
+        // It has all that an outdated list had, unless it began without that one.
+        if (found.entries().getFirst() instanceof Gap)
+            entries.addAll(later.entries().subList(0, gap));
         String lastChapter = Keys.chapter(shard, 0, 0);
         for (HistoryEntry entry : found.entries()) {
             if (entry instanceof Chapter chapter) lastChapter = chapter.key();
             if (!(entry instanceof Unread unread)) entries.add(entry);
-            else if (unread.term() != lostTerm)
-                entries.add(new Gap(Keys.log(unread.log().writer(), unread.log().from())));
+            else if (unread.term() != lostTerm) entries.add(unread.asGap());
         }
         Seam seam = new Seam(entries, lostTerm, recordsOf(lastChapter));
         unlisted(lastChapter, lostTerm).forEach(seam::add);
-        List<HistoryEntry> rest = later.entries().subList(1, later.entries().size());
+        List<HistoryEntry> rest =
+                later.entries().subList(gap + 1, later.entries().size());
         for (; !(rest.getFirst() instanceof Waypoint); rest = rest.subList(1, rest.size())) {
             if (rest.getFirst() instanceof Chapter chapter) seam.add(chapter.key());
             else entries.add(rest.getFirst());
@@ -118,10 +156,10 @@ final class HistoryMender {
         }
     }
 
-    /** None if the chapter is damaged or missing. */
-    private List<LogSlot.Item> recordsOf(String chapter) {
+    /** None if the chapter or slot is damaged or missing. */
+    private List<LogSlot.Item> recordsOf(String key) {
         LogSlot read =
-                Rereading.of(node.fibers(), requests, chapter, LogSlot::decode).value();
+                Rereading.of(node.fibers(), requests, key, LogSlot::decode).value();
         return read == null ? List.of() : read.items();
     }
 

@@ -62,10 +62,27 @@ final class HistoryObject {
     boolean isLost(Requests requests) {
         if (known.term() > 0) return false;
         if (!usual.isAbsent() || !spare.isAbsent()) return true;
-        inSpare = unlessRefused(
+        inSpare = hasChapters(requests);
+        return inSpare;
+    }
+
+    /**
+     * Whether there may have been a later list than the one that was read. This term then stays in that one's place, and leaves the other
+     * for the later one to come back to.
+     */
+    boolean isOutdated(Requests requests, long publishedTerm, Function<Requests, @Nullable Boolean> missesRecords) {
+        boolean outdated = known.entries().isEmpty()
+                ? known.term() > 0 && (usual.content() == null || spare.content() == null) && hasChapters(requests)
+                : !known.reaches(publishedTerm)
+                        || unlessRefused(requests, missesRecords).orElse(false);
+        if (outdated) inSpare |= known.equals(spare.content());
+        return outdated;
+    }
+
+    private boolean hasChapters(Requests requests) {
+        return unlessRefused(
                         requests, patient -> !patient.list(Keys.chapters(shard)).isEmpty())
                 .orElse(false);
-        return inSpare;
     }
 
     /** The change may wait, and may run again. Throws {@link CancellationException} once a later term has the history. */
