@@ -101,6 +101,19 @@ class LoadIT {
     }
 
     @Test
+    void theLastHitForAnIdWinsWhateverItsVersion() throws IOException {
+        byte[] hits = """
+            {"_id": "1", "_version": 5, "_source": {"sku": "A", "line": 1}}
+            {"_id": "1", "_version": 1, "_source": {"sku": "A", "line": 2}}
+            {"_id": "2", "_version": 1, "_source": {"sku": "A", "line": 3}}
+            """.getBytes(StandardCharsets.UTF_8);
+        load("by-sku", hits, "--id-field=_source.sku").succeeded();
+        assertThat(CLUSTER.get("/by-sku/_source/A").ok().path("line").asInt()).isEqualTo(3);
+        load("by-id", hits).succeeded();
+        assertThat(CLUSTER.get("/by-id/_source/1").ok().path("line").asInt()).isEqualTo(2);
+    }
+
+    @Test
     void inputOfAnotherKindOrCutShortIsAnError() throws IOException {
         assertThat(load("other", "{}".getBytes(StandardCharsets.UTF_16)).failure())
                 .contains("UTF-16");

@@ -33,6 +33,10 @@ record Item(
         return new Item(line, id, idKind, routing, LOWEST_VERSION, false, origin, source);
     }
 
+    Item withVersionAtLeast(long least) {
+        return new Item(line, id, idKind, routing, Math.max(rank(), least), yields, origin, source);
+    }
+
     /** The version, or the lowest if it has none. */
     long rank() {
         return version == null ? LOWEST_VERSION : version;

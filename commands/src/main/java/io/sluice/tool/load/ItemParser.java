@@ -91,8 +91,10 @@ final class ItemParser {
         else kind.checkDocument(line.number(), document);
         String idName = idField == null && hit && document.has(ID) ? ID : idField;
         String sourceName = sourceField == null && hit ? SOURCE : sourceField;
+        // A hit's version says nothing about another id.
+        boolean keepsId = hit && ID.equals(idName);
         boolean yields =
-                hit && document.has(VERSION) && versionField == null && sourceField == null && keepExisting == null;
+                keepsId && document.has(VERSION) && versionField == null && sourceField == null && keepExisting == null;
         Item item = new Item(
                 line.number(),
                 idName == null ? idPrefix + line.number() : key(document, idName),
@@ -100,7 +102,7 @@ final class ItemParser {
                 routing(document, hit),
                 version(document, yields ? VERSION : versionField, hit),
                 yields,
-                hit && ID.equals(idName) ? origin(document) : Item.NO_ORIGIN,
+                keepsId ? origin(document) : Item.NO_ORIGIN,
                 sourceName == null ? text : written(text, document, sourceName));
         return new Parsed(item, sourceName == null ? document : field(document, sourceName));
     }

@@ -22,7 +22,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads one lane's batches so that the last line for an id wins, unless its version is lower. A plain bulk would not see to
+ * Loads one lane's batches so that the last line for an id wins, unless its --version-field is lower. A plain bulk would not see to
  * that: under another routing key both lines would stay, and of two with one version the first would. One thread uses it at a time.
  */
 final class LastLines implements Closeable {
@@ -97,10 +97,12 @@ final class LastLines implements Closeable {
     private Map<Item, Past> pastsOf(List<Item> items) throws IOException, InterruptedException {
         Map<Item, Past> pasts = new LinkedHashMap<>();
         Map<Place, Seen> skipped = new HashMap<>();
-        for (Item item : items) {
+        for (Item read : items) {
+            Seen line = read.idKind() == Item.IdKind.TRACKED ? seen().get(read.id()) : null;
+            // Nobody asked for such a line to be ranked by its version, which starts again after a delete.
+            Item item = line != null && read.yields() ? read.withVersionAtLeast(line.version()) : read;
             Past past = new Past();
             pasts.put(item, past);
-            Seen line = item.idKind() == Item.IdKind.TRACKED ? seen().get(item.id()) : null;
             if (line == null) continue;
             past.line = line;
             past.holdsLine = line.skippedSource() == Seen.LOADED;
