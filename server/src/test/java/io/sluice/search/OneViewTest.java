@@ -157,6 +157,37 @@ class OneViewTest {
                 .containsExactly("1");
     }
 
+    private void setAliases(String aliases) {
+        rig.catalog
+                .update(old -> old.with(rig.catalog.index().withAliases((ObjectNode) SearchRig.json(aliases))))
+                .join();
+    }
+
+    @Test
+    void aPointInTimeFindsALikedDocumentByTheAliasesOfItsOpening() {
+        setAliases("{'shop':{}}");
+        String body = "{" + pointInTime(client, "") + "," + LIKE_THE_FIRST.replace("items", "shop") + "}";
+        setAliases("{}");
+        assertThat(ids(rig.node("p").search("", body))).containsExactly("1");
+    }
+
+    @Test
+    void aPointInTimeHoldsALikedDocumentOutsideItsFilter() throws IOException {
+        setAliases("{'shop':{'filter':{'ids':{'values':['1','2']}}}}");
+        JsonNode opened = client.request("create_pit", "index=shop&keep_alive=1m", "");
+        rig.load("{'title':'chair'}");
+        String body = "{'pit':{'id':'" + opened.path("pit_id").asText() + "'}," + LIKE_THE_FIRST + "}";
+        assertThat(ids(client.search("", body))).containsExactly("1");
+    }
+
+    @Test
+    void aLikedDocumentUnderANameThatAPointInTimeNeverKnewIsReadAsItIsNow() throws IOException {
+        String body = "{" + pointInTime(client, "") + "," + LIKE_THE_FIRST.replace("items", "shop") + "}";
+        setAliases("{'shop':{}}");
+        rig.load("{'title':'chair'}");
+        assertThat(ids(client.search("", body))).containsExactly("2");
+    }
+
     @Test
     void aLikedDocumentThatIsMissingNeedsNoPrimary() {
         assertThat(ids(client.search("max_staleness=5m", "{" + LIKE.formatted("gone") + "}")))

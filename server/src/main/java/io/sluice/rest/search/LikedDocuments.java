@@ -1,6 +1,5 @@
 package io.sluice.rest.search;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
@@ -52,12 +51,12 @@ record LikedDocuments(
         if (held == null) return CompletableFuture.completedFuture(Optional.empty());
         ObjectNode body = bodyFor(liked.routing() == null ? 1 : MOST_NAMESAKES);
         body.putObject("pit").put("id", held.id());
-        ArrayNode filter = body.putObject("query").putObject("bool").putArray("filter");
-        filter.addObject().putObject("term").put("_id", liked.id());
-        filter.addObject().putObject("term").put("_index", index);
-        return firstSource(
-                parameters.inner(Map.of(), Json.toBytes(body)),
-                hit -> liked.routing() == null || liked.routing().equals(routingOf(hit)));
+        body.putObject("query").putObject("term").put("_id", liked.id());
+        SearchParameters inner = parameters.inner(Map.of(), Json.toBytes(body));
+        Predicate<Map<String, RawJson>> wanted = hit -> liked.routing() == null || liked.routing().equals(routingOf(hit));
+        // Of several with the id, one that the filter shows is meant.
+        return or(firstSource(inner.within(new HeldPart(index, true)), wanted),
+                () -> firstSource(inner.within(new HeldPart(index, false)), wanted));
     }
 
     private static String routingOf(Map<String, RawJson> hit) {

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * The URL parameters that say where and how to search, as opposed to what for.
  *
  * @param fallback the operator's default for {@code max_staleness}, once the search has come to need it
+ * @param heldPart null to search the whole of a point in time
  */
-record SearchParameters(RestRequest request, @Nullable Duration fallback) {
+record SearchParameters(RestRequest request, @Nullable Duration fallback, @Nullable HeldPart heldPart) {
     /** Those that an {@code _msearch} also takes for each of its searches. */
     static final List<String> PER_SEARCH = Stream.concat(
                     IndexExpression.PARAMS.stream(),
@@ -64,7 +65,11 @@ record SearchParameters(RestRequest request, @Nullable Duration fallback) {
     }
 
     SearchParameters(RestRequest request) {
-        this(request, null);
+        this(request, null, null);
+    }
+
+    SearchParameters within(HeldPart part) {
+        return new SearchParameters(request, fallback, part);
     }
 
     /**
@@ -87,7 +92,7 @@ record SearchParameters(RestRequest request, @Nullable Duration fallback) {
         return new SearchParameters(
                 new RestRequest(
                         "POST", params, body, request.memory(), request.user(), request.arrival(), request.caller()),
-                fallback);
+                fallback, null);
     }
 
     SearchParameters inner(String index, @Nullable String routing, byte[] body) {

@@ -84,7 +84,7 @@ record Searches(
         RetriedSearch asked = asAsked(parameters, body, countOnly);
         Duration limit = fallback.limit();
         if (limit == null || parameters.namesStaleness() || body.request().pointInTime() != null) return asked;
-        return asked.orStale(() -> asAsked(new SearchParameters(parameters.request(), limit), body, countOnly));
+        return asked.orStale(() -> asAsked(new SearchParameters(parameters.request(), limit, null), body, countOnly));
     }
 
     /** Without the operator's default for {@code max_staleness}, unless the parameters have it already. */
@@ -213,12 +213,13 @@ record Searches(
         if (token != null && !token.seqNos().isEmpty())
             throw SluiceException.invalid("a [token] cannot be presented to a point in time, only when it is opened");
 
+        HeldPart part = parameters.heldPart();
         return service.fixedViews()
                 .shardsOf(
                         pointInTime.id(),
                         SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()),
                         parameters.timeout(body.request()),
-                        SortTypes.of(body.request()))
+                        SortTypes.of(body.request()), part == null ? null : part.name())
                 .thenApply(pinned -> {
                     try {
                         pinned.shards().stream()
@@ -229,7 +230,7 @@ record Searches(
                         return search(
                                 parameters,
                                 body,
-                                pinned.shards(),
+                                part == null ? pinned.shards() : part.of(pinned, resolver.cached()),
                                 Preference.DEFAULT,
                                 Task.ANY_AGE,
                                 pinned.lease(),

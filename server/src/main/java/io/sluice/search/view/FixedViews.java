@@ -1,5 +1,6 @@
 package io.sluice.search.view;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.capacity.Cancellable;
@@ -65,7 +66,8 @@ public final class FixedViews {
 
     public record Description(String id, String owner, long createdMillis, long keepAliveMillis) {}
 
-    public record PinnedShards(List<ShardRef> shards, Task.Lease lease, boolean mixedSort) {}
+    /** @param aliased the UUIDs of the indices that had the alias that was asked about. Null if none was, or the home is too old to say. */
+    public record PinnedShards(List<ShardRef> shards, Task.Lease lease, boolean mixedSort, @Nullable List<String> aliased) {}
 
     private final ClusterView cluster;
     private final Transport transport;
@@ -101,12 +103,17 @@ public final class FixedViews {
             OpenView view = find(in.string(), Kind.POINT_IN_TIME);
             long keepAliveMillis = in.number();
             Duration timeout = Duration.ofMillis(in.number());
+            SortTypes sort = SortTypes.readFrom(in);
+            String alias = in.remaining() > 0 ? in.string() : null;
             return view.mappings
-                    .areMixed(SortTypes.readFrom(in), schemas)
-                    .thenApply(mixed -> ShardRef.writeAll(view.shards, new Encoder())
+                    .areMixed(sort, schemas)
+                    .thenApply(mixed -> {
+ Encoder out = ShardRef.writeAll(view.shards, new Encoder())
                             .number(view.beginSearch(keepAliveMillis, timeout).keepAliveMillis())
-                            .flag(mixed)
-                            .toBytes());
+                            .flag(mixed);
+ if (alias != null) out.strings(view.aliases.uuidsOf(alias));
+ return out.toBytes();
+});
         });
         handleAtOnce(SEARCHED, (in, _) -> find(in.string(), Kind.POINT_IN_TIME).endSearch());
         handleAtOnce(CLOSE, (in, out) -> out.flag(closeHere(in.string(), in.choice(Kind.values()))));
@@ -158,6 +165,8 @@ public final class FixedViews {
     public CompletableFuture<Answer> open(
             Kind kind, String owner, Search search, AnswerStyle style, long keepAliveMillis) {
         String id = ViewId.random(cluster.localNode()).toString();
+        // Before the shards answer, since an alias may move meanwhile.
+        OpeningAliases aliases = kind == Kind.SCROLL ? OpeningAliases.NONE : OpeningAliases.of(search.shards(), catalog.current());
         opening.add(id);
         if (opening.size() + open.size() > MAX_OPEN) {
             opening.remove(id);
@@ -169,7 +178,7 @@ public final class FixedViews {
                     OpeningMappings mappings = kind == Kind.SCROLL
                             ? OpeningMappings.NONE
                             : OpeningMappings.of(first.gathered().sources(), catalog.current());
-                    OpenView view = new OpenView(id, owner, kind, first, mappings, keepAliveMillis);
+                    OpenView view = new OpenView(id, owner, kind, first, mappings, aliases, keepAliveMillis);
                     keep(id, view);
                     return kind == Kind.SCROLL ? view.asPage(first, 1) : first;
                 });
@@ -199,6 +208,7 @@ public final class FixedViews {
         measuredViews = open.size();
         account.set(open.values().stream().mapToLong(OpenView::memoryBytes).sum()
                 + OpenView.filterBytes(open.values().stream())
+                + OpeningAliases.bytes(open.values().stream().map(other -> other.aliases))
                 + OpeningMappings.replacedBytes(
                         open.values().stream().map(other -> other.mappings), catalog.current()));
         return account.usedBytes();
@@ -234,16 +244,17 @@ public final class FixedViews {
 
     /** Begins a search, for which {@link #endSearch} must follow. */
     public CompletableFuture<PinnedShards> shardsOf(
-            String pointInTime, long keepAliveMillis, Duration timeout, SortTypes sort) {
+            String pointInTime, long keepAliveMillis, Duration timeout, SortTypes sort, @Nullable String alias) {
         Encoder request = new Encoder()
                 .string(pointInTime)
                 .number(keepAliveMillis)
                 .number(Math.clamp(timeout.toMillis(), 0, LONGEST_PAGE_MILLIS));
         sort.writeTo(request);
+        if (alias != null) request.string(alias);
         return callHome(pointInTime, Kind.POINT_IN_TIME, SHARDS, request, timeout)
                 .thenApply(reply -> {
                     Decoder in = new Decoder(reply);
-                    return new PinnedShards(ShardRef.readAll(in), new Task.Lease(pointInTime, in.number()), in.flag());
+                    return new PinnedShards(ShardRef.readAll(in), new Task.Lease(pointInTime, in.number()), in.flag(), in.remaining() > 0 ? in.strings() : null);
                 });
     }
 

@@ -28,6 +28,7 @@ final class OpenView {
 
     final List<ShardRef> shards;
     final OpeningMappings mappings;
+    final OpeningAliases aliases;
 
     private final String id;
     private final String owner;
@@ -51,8 +52,10 @@ final class OpenView {
             FixedViews.Kind kind,
             Answer first,
             OpeningMappings mappings,
+            OpeningAliases aliases,
             long keepAliveMillis) {
         this.mappings = mappings;
+        this.aliases = aliases;
         this.id = id;
         this.owner = owner;
         this.kind = kind;

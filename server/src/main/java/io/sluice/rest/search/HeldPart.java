@@ -1,0 +1,32 @@
+package io.sluice.rest.search;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.ShardRef;
+import io.sluice.search.view.FixedViews;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The part of a point in time in which an inner search looks.
+ *
+ * @param name an index, or an alias as it stood at the opening
+ * @param filtered whether the filters under which it was opened apply
+ */
+record HeldPart(String name, boolean filtered) {
+    List<ShardRef> of(FixedViews.PinnedShards pinned, Catalog present) {
+        Set<String> aliased = Set.copyOf(Objects.requireNonNullElseGet(
+                pinned.aliased(), () -> present.byAlias(name).stream().map(IndexMetadata::uuid).toList()));
+        List<ShardRef> part = new ArrayList<>();
+        for (ShardRef shard : pinned.shards()) {
+            IndexRef index = shard.index();
+            if (!index.name().equals(name) && !aliased.contains(index.uuid())) continue;
+            if (!filtered) index = new IndexRef(index.name(), index.uuid(), index.mappingVersion(), null, index.amongOthers());
+            part.add(new ShardRef(index, shard.number(), part.size(), shard.minSeqNo(), shard.pin()));
+        }
+        return part;
+    }
+}
