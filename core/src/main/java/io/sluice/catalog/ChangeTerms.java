@@ -11,8 +11,6 @@ import io.sluice.runtime.Deadline;
  *     given up. Only a write makes that one's condition fail, so that it cannot undo what a client is about to be told.
  */
 public record ChangeTerms(Deadline deadline, boolean settlesDoubt) {
-    public static final String ALREADY_EXISTS = "resource_already_exists_exception";
-
     /** For the cluster's own work. */
     public static final ChangeTerms NONE = onTheWay(Deadline.NONE);
 
@@ -33,6 +31,6 @@ public record ChangeTerms(Deadline deadline, boolean settlesDoubt) {
     /** Whether a refusal tells its client that things are already as it wants them. */
     public static boolean findsItDone(Throwable failure) {
         return failure instanceof SluiceException refusal
-                && (refusal.status() == 404 || refusal.type().equals(ALREADY_EXISTS));
+                && (refusal.status() == 404 || refusal instanceof AlreadyExistsException);
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.snapshot;
 
+import io.sluice.catalog.AlreadyExistsException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
@@ -171,8 +172,7 @@ public final class Snapshots {
 
     private static void requireRoom(Catalog catalog, String name) {
         if (catalog.holds().snapshot(name).isPresent())
-            throw new SluiceException(
-                    400, "invalid_snapshot_name_exception", "a snapshot named [" + name + "] already exists");
+            throw new AlreadyExistsException("invalid_snapshot_name_exception", "a snapshot named [" + name + "]");
         if (catalog.holds().snapshots().size() >= MAX_SNAPSHOTS)
             throw SluiceException.illegalArgument(
                     "the bucket has " + MAX_SNAPSHOTS + " snapshots, which is the limit. Delete one first.");

@@ -1,5 +1,7 @@
 package io.sluice.rest.admin.indices;
 
+import io.sluice.catalog.AlreadyExistsException;
+import java.util.function.Consumer;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
@@ -99,6 +101,19 @@ public final class CatalogEditor {
                         .thenCombine(
                                 acknowledgment(new Stored(stored, change.indices()), timeout), Boolean::logicalAnd))
                 .thenApply(acknowledged -> RestResponse.ok(Json.object().put("acknowledged", acknowledged)));
+    }
+
+    /** Runs the check that comes before a job. It may block, since "already exists" holds only once no earlier change can land. */
+    public void checkAhead(RestRequest request, Catalog seen, Consumer<Catalog> check) {
+        try {
+            check.accept(seen);
+        } catch (AlreadyExistsException _) {
+            UnaryOperator<Catalog> again = latest -> {
+                check.accept(latest);
+                return latest;
+            };
+            Failures.await(update(again, terms(request)));
+        }
     }
 
     CompletableFuture<Stored> store(Narrowing change, ChangeTerms terms) {

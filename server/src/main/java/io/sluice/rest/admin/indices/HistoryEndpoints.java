@@ -42,6 +42,7 @@ public final class HistoryEndpoints {
 
     private final Branches branches;
     private final IndexResolver resolver;
+    private final CatalogEditor editor;
     private final JobService jobs;
     private final BranchJob kind;
 
@@ -54,6 +55,7 @@ public final class HistoryEndpoints {
             JobService jobs) {
         this.branches = branches;
         this.resolver = resolver;
+        this.editor = editor;
         this.jobs = jobs;
         this.kind = new BranchJob(branches, resolver, editor, lifecycle, health);
         jobs.register(REWIND, kind);
@@ -162,7 +164,7 @@ public final class HistoryEndpoints {
         BranchOrder order = order(request, source, instant, body);
         JobRecord.Label repeated = waits || body.size() > 1 ? null : repeatedBy(order);
         if (repeated != null) return task(repeated);
-        kind.check(order, source, catalog);
+        editor.checkAhead(request, catalog, latest -> kind.check(order, source, latest));
         long earliest = earliest(
                 source,
                 BranchJob.await(branches.retrospects(source, new Retrospect.Span(0, 0, WriteSeries.MINUTE_MILLIS))));
@@ -180,7 +182,7 @@ public final class HistoryEndpoints {
         Catalog catalog = BranchJob.await(resolver.latest());
         IndexMetadata source = source(request, catalog);
         BranchOrder order = order(request, source, null, body);
-        kind.check(order, source, catalog);
+        editor.checkAhead(request, catalog, latest -> kind.check(order, source, latest));
         var _ = IndexLifecycle.neededCopies(request.param("wait_for_active_shards", "1"), order.shape(source));
         JobService.Started job = start(CLONE, order, request);
         if (!waits) return task(job.label());

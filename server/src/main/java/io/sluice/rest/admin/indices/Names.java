@@ -1,7 +1,7 @@
 package io.sluice.rest.admin.indices;
 
+import io.sluice.catalog.AlreadyExistsException;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import java.nio.charset.StandardCharsets;
@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules for the names of indices and aliases. They are OpenSearch's. No name is ever used in a key or a path. */
 final class Names {
-    static final String ALREADY_EXISTS = ChangeTerms.ALREADY_EXISTS;
-
     private static final String FORBIDDEN = "\\/*?\"<>| ,#:";
     private static final int MAX_BYTES = 255;
 
@@ -20,8 +18,7 @@ final class Names {
     static void checkNewIndex(Catalog catalog, String name) {
         IndexMetadata existing = catalog.indices().get(name);
         if (existing != null) {
-            throw new SluiceException(
-                    400, ALREADY_EXISTS, "index [" + name + "/" + existing.uuid() + "] already exists");
+            throw new AlreadyExistsException("resource_already_exists_exception", "index [" + name + "/" + existing.uuid() + "]");
         }
         String flaw = flaw(name);
         if (!name.equals(name.toLowerCase(Locale.ROOT))) flaw = "must be lowercase";

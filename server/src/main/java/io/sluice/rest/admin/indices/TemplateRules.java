@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import io.sluice.catalog.AlreadyExistsException;
 import io.sluice.catalog.StoredTemplates;
 import io.sluice.catalog.StoredTemplates.TemplateKind;
 import io.sluice.catalog.StoredTemplates.TemplateName;
@@ -49,7 +50,7 @@ final class TemplateRules {
     /** It compiles each template that the change affects, so that a mistake is not left for a first write to find. */
     static StoredTemplates put(StoredTemplates before, Template template, boolean onlyIfNew) {
         if (onlyIfNew && before.bodies().containsKey(template.key()))
-            throw SluiceException.illegalArgument("template [" + template.name() + "] already exists");
+            throw new AlreadyExistsException("illegal_argument_exception", "template [" + template.name() + "]");
         StoredTemplates after = before.with(template.key(), template.body().toString());
         if (template.key().kind() == TemplateKind.COMPOSABLE) {
             refuseRivals(template, before);

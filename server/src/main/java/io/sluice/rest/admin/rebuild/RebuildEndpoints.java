@@ -153,7 +153,9 @@ public final class RebuildEndpoints {
         Optional<JobRecord.Label> repeated = repeatedBy(order, catalog);
         if (repeated.isPresent()) return repeated.get();
         // A mistake leaves no task behind.
-        var _ = order.begin(catalog, 0, lifecycle);
+        editor.checkAhead(request, catalog, latest -> {
+ var _ = order.begin(latest, 0, lifecycle);
+});
         CompletableFuture<Void> begun = new CompletableFuture<>();
         JobService.Started job = jobs.start(
                 ACTION,
