@@ -1,6 +1,5 @@
 package io.sluice.snapshot;
 
-import io.sluice.catalog.AlreadyExistsException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
@@ -9,6 +8,7 @@ import io.sluice.blob.Deletions;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.blob.StoreHealth;
+import io.sluice.catalog.AlreadyExistsException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;

@@ -4,6 +4,7 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.id.Token;
 import io.sluice.launch.Script;
 import io.sluice.launch.TestCluster;
 import io.sluice.launch.TestCluster.Response;
@@ -196,6 +197,46 @@ class RebuildIT {
                         .findValuesAsText("id"))
                 .containsExactly("3");
         assertThat(contents("sized")).hasSize(10).isSubsetOf(contents("sized-1"));
+    }
+
+    @Test
+    void aDocumentThatIsLeftOutOfFewerShardsStopsOlderWritesAndCanBeSentAgain() {
+        load("left", 1);
+        String versioned = "/left/_doc/lamp?version_type=external&version=";
+        call("PUT", versioned + 9, "{'size':'large'}").ok();
+        awaitFollowing(start(
+                "left", "", "{'settings':{'number_of_shards':1},'mappings':{'properties':{'size':{'type':'long'}}}}"));
+        switchOver("left", "&accept_data_loss=true").ok();
+        assertThat(call("PUT", versioned + 8, "{'size':8}").status()).isEqualTo(409);
+        assertThat(call("PUT", versioned + 9, "{'size':44}").status()).isEqualTo(201);
+    }
+
+    /** A new version of the catalog fails the condition of any deletion that is still on its way to the store. */
+    @Test
+    void aRefusalSinceTheTargetExistsWritesTheCatalog() {
+        load("taken", 1);
+        call("PUT", "/_snapshot/bucket/taken?wait_for_completion=true", "{'indices':'taken-1'}")
+                .ok();
+        call("PUT", "/_template/taken", "{'index_patterns':'none'}").ok();
+        for (String path : List.of(
+                "/taken-1/_clone/taken-1",
+                "/taken-1/_rebuild/taken-1",
+                "/_snapshot/bucket/taken",
+                "/_template/taken?create=true")) {
+            long before = catalogVersion();
+            String body = path.startsWith("/_template") ? "{'index_patterns':'none'}" : "";
+            assertThat(call("POST", path, body).body()).contains("already exists");
+            assertThat(catalogVersion()).as(path).isGreaterThan(before);
+        }
+        call("DELETE", "/_snapshot/bucket/taken", "").ok();
+    }
+
+    private static long catalogVersion() {
+        return Token.parse(call("PUT", "/taken/_doc/probe?token=true", "{}")
+                        .ok()
+                        .required("token")
+                        .asText())
+                .catalogVersion();
     }
 
     @Test

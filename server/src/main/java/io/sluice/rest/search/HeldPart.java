@@ -19,12 +19,14 @@ import java.util.Set;
 record HeldPart(String name, boolean filtered) {
     List<ShardRef> of(FixedViews.PinnedShards pinned, Catalog present) {
         Set<String> aliased = Set.copyOf(Objects.requireNonNullElseGet(
-                pinned.aliased(), () -> present.byAlias(name).stream().map(IndexMetadata::uuid).toList()));
+                pinned.aliased(),
+                () -> present.byAlias(name).stream().map(IndexMetadata::uuid).toList()));
         List<ShardRef> part = new ArrayList<>();
         for (ShardRef shard : pinned.shards()) {
             IndexRef index = shard.index();
             if (!index.name().equals(name) && !aliased.contains(index.uuid())) continue;
-            if (!filtered) index = new IndexRef(index.name(), index.uuid(), index.mappingVersion(), null, index.amongOthers());
+            if (!filtered)
+                index = new IndexRef(index.name(), index.uuid(), index.mappingVersion(), null, index.amongOthers());
             part.add(new ShardRef(index, shard.number(), part.size(), shard.minSeqNo(), shard.pin()));
         }
         return part;

@@ -53,9 +53,11 @@ record LikedDocuments(
         body.putObject("pit").put("id", held.id());
         body.putObject("query").putObject("term").put("_id", liked.id());
         SearchParameters inner = parameters.inner(Map.of(), Json.toBytes(body));
-        Predicate<Map<String, RawJson>> wanted = hit -> liked.routing() == null || liked.routing().equals(routingOf(hit));
+        Predicate<Map<String, RawJson>> wanted =
+                hit -> liked.routing() == null || liked.routing().equals(routingOf(hit));
         // Of several with the id, one that the filter shows is meant.
-        return or(firstSource(inner.within(new HeldPart(index, true)), wanted),
+        return or(
+                firstSource(inner.within(new HeldPart(index, true)), wanted),
                 () -> firstSource(inner.within(new HeldPart(index, false)), wanted));
     }
 

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * @param fallback the operator's default for {@code max_staleness}, once the search has come to need it
  * @param heldPart null to search the whole of a point in time
  */
-record SearchParameters(RestRequest request, @Nullable Duration fallback, @Nullable HeldPart heldPart) {
+record SearchParameters(
+        RestRequest request,
+        @Nullable Duration fallback,
+        @Nullable HeldPart heldPart) {
     /** Those that an {@code _msearch} also takes for each of its searches. */
     static final List<String> PER_SEARCH = Stream.concat(
                     IndexExpression.PARAMS.stream(),
@@ -92,7 +95,8 @@ record SearchParameters(RestRequest request, @Nullable Duration fallback, @Nulla
         return new SearchParameters(
                 new RestRequest(
                         "POST", params, body, request.memory(), request.user(), request.arrival(), request.caller()),
-                fallback, null);
+                fallback,
+                null);
     }
 
     SearchParameters inner(String index, @Nullable String routing, byte[] body) {

@@ -219,7 +219,8 @@ record Searches(
                         pointInTime.id(),
                         SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()),
                         parameters.timeout(body.request()),
-                        SortTypes.of(body.request()), part == null ? null : part.name())
+                        SortTypes.of(body.request()),
+                        part == null ? null : part.name())
                 .thenApply(pinned -> {
                     try {
                         pinned.shards().stream()

@@ -1,6 +1,5 @@
 package io.sluice.search.view;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.capacity.Cancellable;
@@ -33,6 +32,7 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Opens fixed views on this node, and reaches those of any node. Any thread may call it, and no call blocks. */
 public final class FixedViews {
@@ -67,7 +67,11 @@ public final class FixedViews {
     public record Description(String id, String owner, long createdMillis, long keepAliveMillis) {}
 
     /** @param aliased the UUIDs of the indices that had the alias that was asked about. Null if none was, or the home is too old to say. */
-    public record PinnedShards(List<ShardRef> shards, Task.Lease lease, boolean mixedSort, @Nullable List<String> aliased) {}
+    public record PinnedShards(
+            List<ShardRef> shards,
+            Task.Lease lease,
+            boolean mixedSort,
+            @Nullable List<String> aliased) {}
 
     private final ClusterView cluster;
     private final Transport transport;
@@ -105,15 +109,13 @@ public final class FixedViews {
             Duration timeout = Duration.ofMillis(in.number());
             SortTypes sort = SortTypes.readFrom(in);
             String alias = in.remaining() > 0 ? in.string() : null;
-            return view.mappings
-                    .areMixed(sort, schemas)
-                    .thenApply(mixed -> {
- Encoder out = ShardRef.writeAll(view.shards, new Encoder())
-                            .number(view.beginSearch(keepAliveMillis, timeout).keepAliveMillis())
-                            .flag(mixed);
- if (alias != null) out.strings(view.aliases.uuidsOf(alias));
- return out.toBytes();
-});
+            return view.mappings.areMixed(sort, schemas).thenApply(mixed -> {
+                Encoder out = ShardRef.writeAll(view.shards, new Encoder())
+                        .number(view.beginSearch(keepAliveMillis, timeout).keepAliveMillis())
+                        .flag(mixed);
+                if (alias != null) out.strings(view.aliases.uuidsOf(alias));
+                return out.toBytes();
+            });
         });
         handleAtOnce(SEARCHED, (in, _) -> find(in.string(), Kind.POINT_IN_TIME).endSearch());
         handleAtOnce(CLOSE, (in, out) -> out.flag(closeHere(in.string(), in.choice(Kind.values()))));
@@ -166,7 +168,8 @@ public final class FixedViews {
             Kind kind, String owner, Search search, AnswerStyle style, long keepAliveMillis) {
         String id = ViewId.random(cluster.localNode()).toString();
         // Before the shards answer, since an alias may move meanwhile.
-        OpeningAliases aliases = kind == Kind.SCROLL ? OpeningAliases.NONE : OpeningAliases.of(search.shards(), catalog.current());
+        OpeningAliases aliases =
+                kind == Kind.SCROLL ? OpeningAliases.NONE : OpeningAliases.of(search.shards(), catalog.current());
         opening.add(id);
         if (opening.size() + open.size() > MAX_OPEN) {
             opening.remove(id);
@@ -254,7 +257,11 @@ public final class FixedViews {
         return callHome(pointInTime, Kind.POINT_IN_TIME, SHARDS, request, timeout)
                 .thenApply(reply -> {
                     Decoder in = new Decoder(reply);
-                    return new PinnedShards(ShardRef.readAll(in), new Task.Lease(pointInTime, in.number()), in.flag(), in.remaining() > 0 ? in.strings() : null);
+                    return new PinnedShards(
+                            ShardRef.readAll(in),
+                            new Task.Lease(pointInTime, in.number()),
+                            in.flag(),
+                            in.remaining() > 0 ? in.strings() : null);
                 });
     }
 

@@ -79,14 +79,22 @@ final class Copier {
                     Map<Integer, Map<String, Operation>> evictions = new TreeMap<>();
                     for (ChangeRun.Change change : run.changes()) {
                         Document refused = reasons.containsKey(change.id()) ? change.document() : null;
-                        // It spares the document itself, which a later try may have brought in before this arrives
-                        // again.
-                        if (refused != null)
-                            add(homeOf(refused), eviction(change.id(), WriteCondition.outdatedBy(refused)), evictions);
+                        if (refused != null) leaveOut(refused, evictions);
                     }
                     return deliver(evictions, run.asOfSeqNo(), reasons, FIRST_PAUSE_MILLIS);
                 })
                 .thenApply(_ -> reasons);
+    }
+
+    private void leaveOut(Document refused, Map<Integer, Map<String, Operation>> into) {
+        int home = homeOf(refused);
+        // It spares the document itself, which a later try may have brought in before this arrives again.
+        add(home, eviction(refused.id(), WriteCondition.outdatedBy(refused)), into);
+        // Older writes are stopped, and the document itself can be mended and sent again after the switch.
+        long older = refused.revision().version() - 1;
+        if (!carriesMarkers || older <= 0) return;
+        String name = Lineage.carriedName(sourceSpread, sourceShard, refused.id());
+        add(home, eviction(name, WriteCondition.copied(older)), into);
     }
 
     private void place(ChangeRun.Change change, Map<Integer, Map<String, Operation>> into) {

@@ -1,7 +1,6 @@
 package io.sluice.rest.admin.indices;
 
 import io.sluice.catalog.AlreadyExistsException;
-import java.util.function.Consumer;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
@@ -25,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Stores an operator's change to the catalog, and sees to it that indices which the change removes stop taking writes. */

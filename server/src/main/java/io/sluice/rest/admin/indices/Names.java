@@ -18,7 +18,8 @@ final class Names {
     static void checkNewIndex(Catalog catalog, String name) {
         IndexMetadata existing = catalog.indices().get(name);
         if (existing != null) {
-            throw new AlreadyExistsException("resource_already_exists_exception", "index [" + name + "/" + existing.uuid() + "]");
+            throw new AlreadyExistsException(
+                    "resource_already_exists_exception", "index [" + name + "/" + existing.uuid() + "]");
         }
         String flaw = flaw(name);
         if (!name.equals(name.toLowerCase(Locale.ROOT))) flaw = "must be lowercase";

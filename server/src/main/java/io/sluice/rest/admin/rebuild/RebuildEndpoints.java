@@ -154,8 +154,8 @@ public final class RebuildEndpoints {
         if (repeated.isPresent()) return repeated.get();
         // A mistake leaves no task behind.
         editor.checkAhead(request, catalog, latest -> {
- var _ = order.begin(latest, 0, lifecycle);
-});
+            var _ = order.begin(latest, 0, lifecycle);
+        });
         CompletableFuture<Void> begun = new CompletableFuture<>();
         JobService.Started job = jobs.start(
                 ACTION,
