@@ -66,7 +66,11 @@ public final class FixedViews {
 
     public record Description(String id, String owner, long createdMillis, long keepAliveMillis) {}
 
-    /** @param aliased the UUIDs of the indices that had the alias that was asked about. Null if none was, or the home is too old to say. */
+    /**
+     * What a point in time holds.
+     *
+     * @param aliased the UUIDs of the indices that had the alias that was asked about. Null if none was, or the home is too old to say.
+     */
     public record PinnedShards(
             List<ShardRef> shards,
             Task.Lease lease,
