@@ -1,6 +1,8 @@
 package io.sluice.script.library;
 
 import io.sluice.script.runtime.Casts;
+import io.sluice.script.runtime.Collisions;
+import io.sluice.script.runtime.Insertion;
 import io.sluice.script.runtime.Lambda;
 import io.sluice.script.runtime.Run;
 import io.sluice.script.runtime.Values;
@@ -14,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The methods of lists and sets. */
@@ -123,7 +126,9 @@ public final class Lists {
 
     public static boolean add(Collection<Object> elements, @Nullable Object element, Run run) {
         run.allocateElements(1);
-        return elements.add(elements instanceof Set<?> set ? Values.elementFor(set, element, run) : element);
+        if (elements instanceof Set<?> set)
+            return Insertion.into(set, element, run).ended(elements.add(element));
+        return elements.add(element);
     }
 
     public static void add(List<Object> list, int index, @Nullable Object element, Run run) {
@@ -182,15 +187,24 @@ public final class Lists {
     }
 
     public static boolean removeAll(Collection<?> elements, Collection<?> unwanted, Run run) {
-        return elements.removeIf(element -> contains(unwanted, element, run));
+        return removeEach(elements, element -> contains(unwanted, element, run), run);
     }
 
     public static boolean retainAll(Collection<?> elements, Collection<?> wanted, Run run) {
-        return elements.removeIf(element -> !contains(wanted, element, run));
+        return removeEach(elements, element -> !contains(wanted, element, run), run);
     }
 
     public static boolean removeIf(Collection<?> elements, Lambda.OfOne unwanted, Run run) {
-        return elements.removeIf(element -> unwanted.test(element, run));
+        return removeEach(elements, element -> unwanted.test(element, run), run);
+    }
+
+    private static boolean removeEach(Collection<?> elements, Predicate<Object> unwanted, Run run) {
+        if (!(elements instanceof Set)) return elements.removeIf(unwanted);
+        return elements.removeIf(element -> {
+            if (!unwanted.test(element)) return false;
+            Collisions.payForRemoval(element, run);
+            return true;
+        });
     }
 
     public static void replaceAll(List<Object> list, Lambda.OfOne replacement, Run run) {
@@ -209,7 +223,7 @@ public final class Lists {
 
     public static Iterator<?> iterator(Iterable<?> elements, Run run) {
         run.allocateElements(1);
-        return elements.iterator();
+        return elements instanceof Set<?> set ? new Cursor<>(set, element -> element, run) : elements.iterator();
     }
 
     public static void remove(Iterator<?> iterator, Run run) {

@@ -1,6 +1,7 @@
 package io.sluice.script.library;
 
 import io.sluice.script.runtime.Doc;
+import io.sluice.script.runtime.Insertion;
 import io.sluice.script.runtime.Lambda;
 import io.sluice.script.runtime.Run;
 import io.sluice.script.runtime.Values;
@@ -93,12 +94,12 @@ public final class Maps {
     }
 
     public static @Nullable Object put(Map<Object, Object> map, @Nullable Object key, @Nullable Object value, Run run) {
-        return map.put(newKey(map, key, run), value);
+        return insertion(map, key, run).ended(map.put(key, value));
     }
 
     public static @Nullable Object putIfAbsent(
             Map<Object, Object> map, @Nullable Object key, @Nullable Object value, Run run) {
-        return map.putIfAbsent(newKey(map, key, run), value);
+        return insertion(map, key, run).ended(map.putIfAbsent(key, value));
     }
 
     public static void putAll(Map<Object, Object> map, Map<Object, Object> more, Run run) {
@@ -129,21 +130,24 @@ public final class Maps {
 
     public static @Nullable Object computeIfAbsent(
             Map<Object, Object> map, @Nullable Object key, Lambda.OfOne value, Run run) {
-        return map.computeIfAbsent(newKey(map, key, run), absent -> value.call(absent, run));
+        Insertion insertion = insertion(map, key, run);
+        return insertion.ended(map.computeIfAbsent(key, absent -> insertion.resumed(value.call(absent, run))));
     }
 
     public static @Nullable Object compute(Map<Object, Object> map, @Nullable Object key, Lambda.OfTwo value, Run run) {
-        return map.compute(newKey(map, key, run), (same, old) -> value.call(same, old, run));
+        Insertion insertion = insertion(map, key, run);
+        return insertion.ended(map.compute(key, (same, old) -> insertion.resumed(value.call(same, old, run))));
     }
 
     public static @Nullable Object merge(
             Map<Object, Object> map, @Nullable Object key, Object value, Lambda.OfTwo both, Run run) {
-        return map.merge(newKey(map, key, run), value, (old, more) -> both.call(old, more, run));
+        Insertion insertion = insertion(map, key, run);
+        return insertion.ended(map.merge(key, value, (old, more) -> insertion.resumed(both.call(old, more, run))));
     }
 
-    private static @Nullable Object newKey(Map<?, ?> map, @Nullable Object key, Run run) {
+    private static Insertion insertion(Map<?, ?> map, @Nullable Object key, Run run) {
         run.allocateElements(1);
-        return Values.keyFor(map, key, run);
+        return Insertion.into(map, key, run);
     }
 
     public static @Nullable Object remove(Map<?, ?> map, @Nullable Object key, Run run) {
@@ -159,8 +163,8 @@ public final class Maps {
         return map.keySet();
     }
 
-    public static Collection<?> values(Map<?, ?> map) {
-        return map.values();
+    public static Collection<?> values(Map<?, ?> map, Run run) {
+        return new MapValues(map, run);
     }
 
     public static Set<?> entrySet(Map<?, ?> map) {

@@ -28,7 +28,7 @@ public final class Access {
     public static void setElement(@Nullable Object owner, @Nullable Object key, @Nullable Object value, Run run) {
         if (owner instanceof Map<?, ?> map) {
             run.allocateElements(1);
-            ((Map<Object, Object>) map).put(Values.keyFor(map, key, run), value);
+            Insertion.into(map, key, run).ended(((Map<Object, Object>) map).put(key, value));
         } else {
             List<Object> list = listOf(owner);
             list.set(index(Casts.asInt(key), list.size()), value);

@@ -90,11 +90,11 @@ public final class Casts {
     }
 
     public static int toInt(@Nullable Object value) {
-        return value instanceof Number number ? number.intValue() : asInt(value);
+        return value instanceof Number number && !(value instanceof BigInteger) ? number.intValue() : asInt(value);
     }
 
     public static long toLong(@Nullable Object value) {
-        return value instanceof Number number ? number.longValue() : asLong(value);
+        return value instanceof Number number && !(value instanceof BigInteger) ? number.longValue() : asLong(value);
     }
 
     public static float toFloat(@Nullable Object value) {

@@ -38,6 +38,10 @@ public final class Run {
     /** How many functions have been entered and not left. */
     public int depth;
 
+    /** Null until this document's script has made one. */
+    @Nullable
+    Collisions collisions;
+
     private final LongConsumer listener;
     private final long nowMillis;
     private long seed;
@@ -62,6 +66,7 @@ public final class Run {
     public void begin(long seed) {
         this.seed = seed;
         if (random != null) random = null;
+        if (collisions != null) collisions = null;
         firstStep = steps();
         bytes = 0;
         step();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class Values {
         private final Object key;
         private final int depth;
         private final Run run;
+        private Consumer<Object> onRival = _ -> {};
         private boolean found;
 
         Probe(Object key, int depth, Run run) {
@@ -40,6 +42,7 @@ public final class Values {
         @SuppressWarnings("ReferenceEquality")
         public boolean equals(@Nullable Object stored) {
             found = stored == key || same(key, stored, depth, run);
+            if (!found && stored != null && isContainer(stored)) onRival.accept(stored);
             return found;
         }
     }
@@ -55,10 +58,16 @@ public final class Values {
     }
 
     /** It pays for all that the JDK's collections would do, so its steps bound their work too. */
+    @SuppressWarnings("ReferenceEquality")
     private static boolean same(@Nullable Object a, @Nullable Object b, int depth, Run run) {
         requireShallow(depth);
         run.step();
         if (a == null || !isContainer(a)) return same(a, b, run);
+        // A table whose key has changed cannot find it, and yet equals itself.
+        return sameContents(a, b, depth, run) || a == b;
+    }
+
+    private static boolean sameContents(Object a, @Nullable Object b, int depth, Run run) {
         return switch (a) {
             case List<?> list -> b instanceof List<?> other && sameLists(list, other, depth + 1, run);
             case Set<?> set -> b instanceof Set<?> other && sameSets(set, other, depth + 1, run);
@@ -122,14 +131,18 @@ public final class Values {
         // A map's entries take no probe, and each does the comparing itself.
         walk(entry, depth, run);
         if (!isContainer(entry.getKey()) && !isContainer(entry.getValue())) return set.contains(entry);
-        boolean found = false;
         for (Object stored : set) {
             run.step();
-            found |= stored instanceof Map.Entry<?, ?> candidate
-                    && same(entry.getKey(), candidate.getKey(), depth, run)
-                    && same(candidate, entry, depth, run);
+            if (!(stored instanceof Map.Entry<?, ?> candidate)) continue;
+            // A sorted map takes two builders of one text for the same key.
+            if (entry.getKey() instanceof StringBuilder || same(entry.getKey(), candidate.getKey(), depth, run)) {
+                // Sets differ in which of the two they ask, and so does the work.
+                var _ = same(candidate.getKey(), entry.getKey(), depth + 1, run);
+                var _ = same(candidate.getValue(), entry.getValue(), depth + 1, run);
+                var _ = same(entry.getValue(), candidate.getValue(), depth + 1, run);
+            }
         }
-        return found;
+        return set.contains(entry);
     }
 
     private static @Nullable Object probe(@Nullable Object key, int depth, Run run) {
@@ -152,7 +165,15 @@ public final class Values {
         }
     }
 
-    /** The same for what is added to a set or removed from it. */
+    /** Pays for a look-up, and tells of each other collection that the table holds under the same hash. */
+    static void rehearse(Set<?> keys, Object key, Consumer<Object> onRival, Run run) {
+        walk(key, 0, run);
+        Probe probe = new Probe(key, 0, run);
+        probe.onRival = onRival;
+        var _ = keys.contains(probe);
+    }
+
+    /** As {@link #keyFor}, for a set. */
     public static @Nullable Object elementFor(Set<?> set, @Nullable Object element, Run run) {
         walk(element, 0, run);
         if (isContainer(element)) {

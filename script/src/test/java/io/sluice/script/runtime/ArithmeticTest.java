@@ -29,4 +29,12 @@ final class ArithmeticTest {
         assertThat(Arithmetic.subtract(large, 7L)).isEqualTo(1L << 32);
         assertThatThrownBy(() -> Arithmetic.subtract(large, 7)).hasMessageContaining("too large for [int]");
     }
+
+    @Test
+    void norDoesACast() {
+        BigInteger largest = new BigInteger("18446744073709551615");
+        assertThatThrownBy(() -> Casts.toLong(largest)).hasMessageContaining("too large for [long]");
+        assertThatThrownBy(() -> Casts.toInt(largest)).hasMessageContaining("too large for [int]");
+        assertThat(Casts.toLong(BigInteger.valueOf(Long.MAX_VALUE))).isEqualTo(Long.MAX_VALUE);
+    }
 }

@@ -12,9 +12,11 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the scripts of one batch, and keeps them within the node's memory and a fair share of the shard's turn. Thread-safe. */
@@ -22,26 +24,36 @@ final class ScriptAccount {
     /** About a second, in which the shard takes no other write. */
     private static final long MAX_STEPS = 10 * Run.MAX_STEPS;
 
+    /** For work that steps misjudge or leave out, such as compiling a script and parsing its parameters. */
+    private static final long MAX_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     /** How often a script's parameters are held while they are parsed, as a tree and as maps. */
     private static final int COPIES_OF_PARAMS = 2;
 
     private final MemoryClaim memory;
     private final AtomicLong steps;
+    private final ScriptTime time;
     private final LongFunction<SluiceException> refusal;
 
     ScriptAccount(MemoryClaim memory) {
-        this(memory, new AtomicLong(), memory::refusalOf);
+        this(memory, System::nanoTime);
     }
 
-    private ScriptAccount(MemoryClaim memory, AtomicLong steps, LongFunction<SluiceException> refusal) {
+    ScriptAccount(MemoryClaim memory, LongSupplier clock) {
+        this(memory, new AtomicLong(), new ScriptTime(clock), memory::refusalOf);
+    }
+
+    private ScriptAccount(
+            MemoryClaim memory, AtomicLong steps, ScriptTime time, LongFunction<SluiceException> refusal) {
         this.memory = memory;
         this.steps = steps;
+        this.time = time;
         this.refusal = refusal;
     }
 
     /** The same account, for a write that holds other memory too, and so has its own error for a script that needs so many bytes. */
     ScriptAccount refusingWith(LongFunction<SluiceException> ofTheWrite) {
-        return new ScriptAccount(memory, steps, ofTheWrite);
+        return new ScriptAccount(memory, steps, time, ofTheWrite);
     }
 
     /**
@@ -50,7 +62,7 @@ final class ScriptAccount {
      * @param current null if the source is the upsert
      */
     Rewrite run(Operation.Scripted scripted, String id, @Nullable Document current, byte[] source) {
-        if (steps.get() > MAX_STEPS) {
+        if (steps.get() > MAX_STEPS || time.nanos() > MAX_NANOS) {
             throw SluiceException.rejected(
                     "this request's scripts have taken the shard too long. This item was not applied; send it again");
         }
@@ -64,11 +76,13 @@ final class ScriptAccount {
         }
         long[] claimed = {0};
         LongConsumer claim = more -> {
+            time.onProgress();
             if (more == 0) return;
             if (!memory.tryAdd(more)) throw refusal.apply(claimed[0] + more);
             claimed[0] += more;
         };
         Run run = new Run(scripted.nowMillis(), claim);
+        time.onStart();
         try {
             claim.accept(COPIES_OF_PARAMS
                     * JsonSize.of(scripted.script().params().getBytes(StandardCharsets.UTF_8))
@@ -86,6 +100,7 @@ final class ScriptAccount {
         } catch (SluiceException e) {
             throw scripted.byQuery() ? e : ScriptErrors.inUpdate(e);
         } finally {
+            time.onEnd();
             steps.addAndGet(run.steps());
             memory.release(claimed[0]);
         }
