@@ -16,6 +16,7 @@ import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.MeteredPattern;
 import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.Mapped;
+import io.sluice.mapping.field.MappedCompletion;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.MappedObject;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a document's source into Lucene fields in one streaming pass. What the index writer would refuse is a 400. */
 public final class DocumentParser {
-    /** The most Lucene fields that one document may make. */
+    /** The most Lucene fields that one document may make, beside its completions' further forms. */
     public static final int MAX_VALUES = 100_000;
 
     /** A Lucene field as an object, and its value in the writer's buffer. */
@@ -64,6 +65,7 @@ public final class DocumentParser {
 
     private long addedCharacters;
     private int values;
+    private int roomForForms = MappedCompletion.ROOM_FOR_FURTHER_FORMS;
     private boolean copying;
     /** As in OpenSearch, a member that is null passes a {@code strict} that its object only inherits. */
     private boolean passesStrict;
@@ -274,6 +276,9 @@ public final class DocumentParser {
             if (token == JsonToken.START_ARRAY && field instanceof MappedVector vector) vector.index(json, fields);
             else field.index(token, text, fields);
             values += fields.size() - before;
+            // No suggester reads a nested completion, whose copies in its parent would count as values.
+            if (field instanceof MappedCompletion completion && fields.size() - before >= MappedCompletion.FIRST_FORMS && schema.levelOf(field.name()).isEmpty())
+                roomForForms = completion.indexFurtherForms(token, text, roomForForms, fields);
             for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {
             meter.addSteps(STEPS_FOR_A_FAILURE + text.length());

@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.miscellaneous.ConcatenateGraphFilter;
@@ -34,6 +36,13 @@ public final class MappedCompletion extends MappedOpaque {
     /** As in OpenSearch. Lucene leaves out further ones. */
     private static final int MAX_FORMS = ConcatenateGraphFilter.DEFAULT_MAX_GRAPH_EXPANSIONS;
 
+    /** Every input gets so many. Release 0.4.0 made no more, so further ones must never get a document refused. */
+    public static final int FIRST_FORMS = 256;
+
+    /** For the further forms of one document. It holds all those of an input of the default length. */
+    public static final int ROOM_FOR_FURTHER_FORMS = 4 << 20;
+
+    private static final int BYTES_FOR_A_FORM = 100;
     private static final int MAX_INPUT_LENGTH = 1_000;
 
     private final Analyzer analyzer;
@@ -112,24 +121,52 @@ public final class MappedCompletion extends MappedOpaque {
 
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
-        if (token != JsonToken.START_OBJECT) {
-            add(text, 1, out);
-            return;
+        for (Input input : inputs(token, text)) {
+            for (BytesRef form : forms(analyzer, input.text, FIRST_FORMS, Meter.current())) out.add(fieldOf(input, form));
         }
+    }
+
+    /** Adds the forms past each input's {@link #FIRST_FORMS} while there is room, and returns how many bytes of that are left. */
+    public int indexFurtherForms(JsonToken token, String text, int roomBytes, List<IndexableField> out) {
+        var room = new AtomicInteger(roomBytes);
+        for (Input input : inputs(token, text)) {
+            if (room.get() <= 0) break;
+            int besideForm = BYTES_FOR_A_FORM + new BytesRef(input.text).length;
+            var seen = new AtomicInteger();
+            visitForms(analyzer, input.text, MAX_FORMS, Meter.current(), form -> {
+                if (seen.incrementAndGet() <= FIRST_FORMS) return true;
+                try {
+                    out.add(fieldOf(input, form));
+                } catch (IllegalArgumentException _) {
+                    // No term can hold this form, which is no reason to refuse the document.
+                }
+                return room.addAndGet(-besideForm - form.length) > 0;
+            });
+        }
+        return room.get();
+    }
+
+    private record Input(String text, int weight) {}
+
+    private List<Input> inputs(JsonToken token, String text) {
+        if (token != JsonToken.START_OBJECT) return List.of(input(text, 1));
         var options = new JsonOptions(
                 Json.parse(text.getBytes(StandardCharsets.UTF_8)), toString(), SluiceException::mapping);
         int weight = options.integer("weight", 1, 0, Integer.MAX_VALUE);
         List<String> inputs = options.texts("input");
         options.finish();
-        for (String input : inputs) add(input, weight, out);
+        return inputs.stream().map(given -> input(given, weight)).toList();
     }
 
-    private void add(String input, int weight, List<IndexableField> out) {
-        String text = shortened(input, maxLength);
+    private Input input(String given, int weight) {
+        String text = shortened(given, maxLength);
         if (text.chars().anyMatch(c -> c == 0 || c == 0x1E || c == ConcatenateGraphFilter.SEP_LABEL))
             throw new IllegalArgumentException("the input has a reserved control character");
-        for (BytesRef form : forms(analyzer, text, Meter.current()))
-            out.add(new StringField(name(), new Completion(form, weight, text).term(), Field.Store.NO));
+        return new Input(text, weight);
+    }
+
+    private IndexableField fieldOf(Input input, BytesRef form) {
+        return new StringField(name(), new Completion(form, input.weight, input.text).term(), Field.Store.NO);
     }
 
     private static String shortened(String text, int length) {
@@ -140,19 +177,25 @@ public final class MappedCompletion extends MappedOpaque {
     /** What the analyzed texts that complete it begin with. Synonyms give it several. */
     public List<BytesRef> formsOfPrefix(String prefix, Meter meter) {
         if (prefix.length() > MAX_INPUT_LENGTH) return List.of();
-        return meter.run(() -> forms(searchAnalyzer, prefix, meter));
+        return meter.run(() -> forms(searchAnalyzer, prefix, MAX_FORMS, meter));
     }
 
-    private List<BytesRef> forms(Analyzer used, String text, Meter meter) {
-        meter.addText(used, text.length());
+    private List<BytesRef> forms(Analyzer used, String text, int most, Meter meter) {
         List<BytesRef> forms = new ArrayList<>(1);
+        visitForms(used, text, most, meter, form -> forms.add(BytesRef.deepCopyOf(form)));
+        return forms;
+    }
+
+    /** The visitor says whether to go on. It must copy a form to keep it. */
+    private void visitForms(Analyzer used, String text, int most, Meter meter, Predicate<BytesRef> visitor) {
+        meter.addText(used, text.length());
         try (TokenStream paths =
-                new ConcatenateGraphFilter(used.tokenStream(name(), text), keepsSeparators, keepsGaps, MAX_FORMS)) {
+                new ConcatenateGraphFilter(used.tokenStream(name(), text), keepsSeparators, keepsGaps, most)) {
             TermToBytesRefAttribute path = paths.getAttribute(TermToBytesRefAttribute.class);
             paths.reset();
             while (paths.incrementToken()) {
                 meter.addBytes(Meter.bytesOfKeptToken(path.getBytesRef().length));
-                if (path.getBytesRef().length > 0) forms.add(BytesRef.deepCopyOf(path.getBytesRef()));
+                if (path.getBytesRef().length > 0 && !visitor.test(path.getBytesRef())) break;
             }
             paths.end();
         } catch (TooComplexToDeterminizeException e) {
@@ -160,6 +203,5 @@ public final class MappedCompletion extends MappedOpaque {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return forms;
     }
 }
