@@ -277,7 +277,9 @@ public final class DocumentParser {
             else field.index(token, text, fields);
             values += fields.size() - before;
             // No suggester reads a nested completion, whose copies in its parent would count as values.
-            if (field instanceof MappedCompletion completion && fields.size() - before >= MappedCompletion.FIRST_FORMS && schema.levelOf(field.name()).isEmpty())
+            if (field instanceof MappedCompletion completion
+                    && fields.size() - before >= MappedCompletion.FIRST_FORMS
+                    && schema.levelOf(field.name()).isEmpty())
                 roomForForms = completion.indexFurtherForms(token, text, roomForForms, fields);
             for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {

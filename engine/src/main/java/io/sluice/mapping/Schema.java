@@ -70,6 +70,19 @@ public final class Schema {
                 metadataField("_seq_no", "long", Json.object().put("index", false)));
     }
 
+    private Schema(Schema same, SourceFilter shownSource) {
+        this.shownSource = shownSource;
+        rules = same.rules;
+        root = same.root;
+        fields = same.fields;
+        nested = same.nested;
+        similarity = same.similarity;
+        roomForFields = same.roomForFields;
+        copySources.putAll(same.copySources);
+        templates = same.templates;
+        metadataFields = same.metadataFields;
+    }
+
     /** The settings are a tree, without the leading {@code index}. */
     public static Schema of(ObjectNode settings, ObjectNode mappings) {
         return of(IndexRules.of(settings), mappings);
@@ -208,6 +221,11 @@ public final class Schema {
     /** The part of a source that answers show. All of it is stored, so that an update or a copy loses no field. */
     public SourceFilter shownSource() {
         return shownSource;
+    }
+
+    /** This schema for a reader that may see the whole source: a job, or a search with {@code hidden_source}. */
+    public Schema hidingNothing() {
+        return new Schema(this, SourceFilter.ALL);
     }
 
     public boolean routingRequired() {

@@ -96,4 +96,24 @@ final class HiddenSourceTest {
             assertThat(answerTo(Role.READ, lookup.replace("@", path))).contains("security_exception");
         assertThat(answerTo(Role.READ, lookup.replace("@", "o.name"))).doesNotContain("security_exception");
     }
+
+    @Test
+    void everyRouteWithAQueryRefusesAReadersLookupOfAHiddenField() {
+        String lookup = "{'query':{'terms':{'title':{'index':'items','id':'0','path':'secret'}}}}";
+        for (String route : List.of("count", "explain", "validate_query")) {
+            JsonNode answer =
+                    RigNode.leave(rig.node("client").send(new User("u", Role.READ), route, "index=items&id=0", lookup));
+            assertThat(answer.toString()).as(route).contains("needs the write role");
+        }
+    }
+
+    @Test
+    void scriptsSeeTheWholeSourceOnlyWithHiddenSource() {
+        String scripts =
+                "'query':{'script':{'script':'params._source.secret != null'}},'script_fields':{'s':{'script':'params._source.secret'}}}";
+        JsonNode whole = search("{'hidden_source':true," + scripts);
+        assertThat(ids(whole)).containsExactlyInAnyOrder("0", "1");
+        assertThat(whole.toString()).contains("oak mill");
+        assertThat(ids(search("{" + scripts))).isEmpty();
+    }
 }

@@ -122,7 +122,8 @@ public final class MappedCompletion extends MappedOpaque {
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
         for (Input input : inputs(token, text)) {
-            for (BytesRef form : forms(analyzer, input.text, FIRST_FORMS, Meter.current())) out.add(fieldOf(input, form));
+            for (BytesRef form : forms(analyzer, input.text, FIRST_FORMS, Meter.current()))
+                out.add(fieldOf(input, form));
         }
     }
 

@@ -65,7 +65,7 @@ final class HitRenderer {
         this.schema = schema;
         this.contents = request.contents();
         this.asked = contents.source().compiled();
-        this.shown = (contents.hiddenSource() ? SourceFilter.ALL : schema.shownSource()).compiled();
+        this.shown = schema.shownSource().compiled();
         this.indexName = new SerializedString(index.name());
         this.fields = new HitFields(contents, schema, collapse);
         this.neededTexts = fields.needsSource() || !contents.highlights().isEmpty() ? MemberChoice.ALL : asked;

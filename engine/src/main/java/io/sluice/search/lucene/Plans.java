@@ -36,7 +36,9 @@ final class Plans {
     /** The index carries the schema's own mapping version. */
     Plan of(Task task, IndexRef index, Schema schema) {
         Plan plan = task.body().repeats() ? cache.getIfPresent(new Key(task.body(), index)) : null;
-        return plan != null ? plan : new Plan(task.body().request(), index, schema, task.nowMillis());
+        if (plan != null) return plan;
+        boolean whole = task.body().request().contents().hiddenSource();
+        return new Plan(task.body().request(), index, whole ? schema.hidingNothing() : schema, task.nowMillis());
     }
 
     /**

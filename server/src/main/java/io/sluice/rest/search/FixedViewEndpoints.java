@@ -80,7 +80,7 @@ final class FixedViewEndpoints {
     }
 
     CompletableFuture<RestResponse> openScroll(SearchParameters parameters) {
-        SearchBody body = new HiddenFields(searches, parameters.request()).allowed(searches.body(parameters, true));
+        SearchBody body = searches.body(parameters, true);
         SearchRequest request = body.request();
         if (request.from() > 0) throw SluiceException.invalid("using [from] is not allowed in a scroll context");
         if (request.size() == 0) throw SluiceException.invalid("[size] cannot be [0] in a scroll context");

@@ -56,7 +56,7 @@ final class MultiSearchLines {
     private static CompletableFuture<RetriedSearch> search(Searches searches, SearchParameters parameters) {
         SearchBody body;
         try {
-            body = new HiddenFields(searches, parameters.request()).allowed(searches.body(parameters, false));
+            body = searches.body(parameters, false);
         } catch (SluiceException e) {
             if (e.status() != 400 || e.type().equals(SYNTAX_ERROR)) throw e;
             return CompletableFuture.failedFuture(e);

@@ -13,7 +13,6 @@ import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.hit.Hit;
-import io.sluice.search.message.SearchBody;
 import io.sluice.security.Role;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +42,7 @@ record QueryEndpoints(Searches searches) {
 
     private RetriedSearch search(RestRequest request, ObjectNode body) {
         body.put("track_total_hits", false).put("_source", false);
-        return searches.of(new SearchParameters(request), new SearchBody(Json.toBytes(body)), false);
+        return searches.of(new SearchParameters(request), searches.body(request, Json.toBytes(body)), false);
     }
 
     private CompletableFuture<RestResponse> explain(RestRequest request) {

@@ -88,15 +88,11 @@ public final class SearchEndpoints {
     private CompletableFuture<RestResponse> search(RestRequest request) {
         SearchParameters parameters = new SearchParameters(request);
         if (request.has("scroll")) return fixedViews.openScroll(parameters);
-        return searches.of(
-                        parameters,
-                        new HiddenFields(searches, parameters.request()).allowed(searches.body(parameters, false)),
-                        false)
-                .respond();
+        return searches.of(parameters, searches.body(parameters, false), false).respond();
     }
 
     private CompletableFuture<RestResponse> count(RestRequest request) {
-        SearchBody body = searches.service().bodies().parse(BodyParameters.forCount(request));
+        SearchBody body = searches.body(request, BodyParameters.forCount(request));
         return searches.of(new SearchParameters(request), body, true).respond();
     }
 }

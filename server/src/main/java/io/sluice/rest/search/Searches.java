@@ -74,10 +74,16 @@ record Searches(
     }
 
     SearchBody body(SearchParameters parameters, boolean countAll) {
-        SearchBody body = service.bodies()
-                .parse(BodyParameters.forSearch(parameters.request(), countAll || parameters.totalAsInt()));
-        if (body.automatonBytes() > 0) parameters.request().memory().add(body.automatonBytes());
-        return body;
+        return body(
+                parameters.request(),
+                BodyParameters.forSearch(parameters.request(), countAll || parameters.totalAsInt()));
+    }
+
+    /** Every body that holds a user's query is read here, so that none reaches what a mapping hides from that user. */
+    SearchBody body(RestRequest request, byte[] json) {
+        SearchBody body = service.bodies().parse(json);
+        if (body.automatonBytes() > 0) request.memory().add(body.automatonBytes());
+        return new HiddenFields(this, request).allowed(body);
     }
 
     RetriedSearch of(SearchParameters parameters, SearchBody body, boolean countOnly) {

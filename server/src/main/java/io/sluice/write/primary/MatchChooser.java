@@ -110,7 +110,7 @@ final class MatchChooser {
     private Query compile(String text, PublishedMatches.OfQuery matches, Schema schema) {
         byte[] json = text.getBytes(StandardCharsets.UTF_8);
         hold(JsonSize.of(json).treeBytes());
-        return QueryCompiler.compile(schema, Json.parse(json), matches.nowMillis())
+        return QueryCompiler.compile(schema.hidingNothing(), Json.parse(json), matches.nowMillis())
                 .query();
     }
 

@@ -118,4 +118,15 @@ class MatchChooserTest {
                     .isEqualTo(413);
         }
     }
+
+    @Test
+    void aScriptSeesWhatTheMappingHides(@TempDir Path folder) throws IOException {
+        rig.close();
+        rig = new ShardRig(folder, "{'_source':{'excludes':['n']},'properties':{'n':{'type':'long'}}}", 1 << 30);
+        rig.write(index("with", "{'n':41}"), index("without", "{}"));
+        rig.publish();
+        var chosen = (ShardReply.Chosen)
+                find(query("{'script':{'script':'params._source.n == null'}}"), MemoryClaim.uncounted());
+        assertThat(chosen.matches().toArray()).containsExactly(1L);
+    }
 }
