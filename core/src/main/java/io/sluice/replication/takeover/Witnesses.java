@@ -45,7 +45,7 @@ public final class Witnesses {
     private static final long PATIENCE_MILLIS = 500;
 
     /** A witness that is silent for this long counts as gone, or one cut link would hold up a failover for good. */
-    private static final long LONGEST_WAIT_MILLIS = 10_000;
+    private static final long LONGEST_WAIT_MILLIS = 8_000;
 
     private final NodeContext node;
     private final Signal changed;
