@@ -163,6 +163,14 @@ class Cluster:
     def pause(self, name):
         self.signal(name, signal.SIGSTOP)
 
+    def resume(self, name):
+        self.signal(name, signal.SIGCONT)
+
+    def log(self, name):
+        path = os.path.join(self.dir, "logs", name + ".log")
+        with open(path, errors="replace") as file:
+            return file.read()
+
     def wipe(self, name):
         shutil.rmtree(self.process(name)["dataDir"], ignore_errors=True)
 

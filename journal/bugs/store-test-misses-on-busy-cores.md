@@ -11,7 +11,7 @@
 - MinIO's source shows that an upload in parts picks its pool when it starts. A PUT to the same new key picks again. On completion the pools are tried in order, and each checks `If-None-Match` only against itself. So an upload in an earlier pool replaces an object in a later one, in one trial of four with equal pools. A start makes 40 trials, and the controller 12 each minute. The verdict needs an object that was really replaced.
 - Three racers stop just before the end of their bodies for 250 ms. A store that tests conditions only on arrival has then passed them all.
 
-Sluice completes no upload on a condition, so it must not refuse a store that lacks them. A first trial puts the object there before the upload. The others run only if the store then answers 412 although the part is missing, as MinIO does. We did not go by the `Server` header, which a proxy replaces.
+Sluice completes no upload on a condition, so it must not refuse a store that lacks them. A first trial puts the object there before the upload. The others run only if the store then answers 412 although the part is missing, as MinIO does. We did not go by the `Server` header, which a proxy replaces. An independent test of this fix showed that one 503 in the first trial skipped the rest, so that trial now gets five tries.
 
 **What remains.** MinIO weighs pools by free space. If one has a twentieth of it, a trial finds the flaw once in 21 times, and a start's 40 miss it once in seven, by arithmetic. The controller's trials go on. Real races are rarer there by the same factor.
 

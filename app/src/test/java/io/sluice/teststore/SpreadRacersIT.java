@@ -3,6 +3,7 @@ package io.sluice.teststore;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.s3.S3BlobStore;
@@ -15,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,8 +48,11 @@ final class SpreadRacersIT {
     }
 
     private void check(BlobStore client) {
+        AtomicBoolean throttles = new AtomicBoolean(true);
         BlobStore spread = (BlobStore) Proxy.newProxyInstance(
                 BlobStore.class.getClassLoader(), new Class<?>[] {BlobStore.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("completeUploadIfAbsent") && throttles.getAndSet(false))
+                        return CompletableFuture.failedFuture(new BlobException(BlobException.Kind.THROTTLED, "503", null));
                     if (method.getName().equals("put")
                             && arguments[1] instanceof BlobStore.Body body
                             && body.length() < SMALL_BYTES

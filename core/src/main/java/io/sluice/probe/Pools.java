@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pools {
     private static final int AT_ONCE = 4;
+    private static final int FIRST_TRIES = 5;
     private static final Body FILLER = Body.of(new byte[1]);
 
     private enum Outcome {
@@ -44,7 +45,7 @@ final class Pools {
     @Nullable
     String test(int trials, Supplier<String> newKey) {
         // Sluice itself completes no upload on a condition, so a store that never honours one is not unfit.
-        if (inOnePool == Outcome.UNKNOWN) inOnePool = trial(newKey.get(), true);
+        for (int tries = 0; inOnePool == Outcome.UNKNOWN && tries < FIRST_TRIES; tries++) inOnePool = trial(newKey.get(), true);
         for (int done = 0; inOnePool == Outcome.OBJECT_SEEN && done < trials; done += AT_ONCE) {
             Moment start = Moment.now(fibers);
             List<Outcome> outcomes =
