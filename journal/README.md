@@ -189,6 +189,15 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Writes and bulks
 
+- [A change in place garbled a source with a vector](bugs/update-garbles-vector-source.md)
+- [A saved write got a 503, and clients ran its script again](bugs/saved-write-gets-503.md)
+- [A bulk that met a rollover did not wait for its first items](bugs/rollover-skips-refresh.md)
+- [Repeated changes of a wide document held its shard](bugs/repeated-edits-hold-shard.md)
+- [A refused nested object failed its primary](bugs/refused-nested-object-fails-primary.md)
+- [A refreshed write could be missed through a new alias or index](bugs/refresh-ahead-of-names.md)
+- [A key that grew could still run for ever](bugs/grown-keys-outrun-their-steps.md)
+- [A write that was given up overwrote newer ones](bugs/given-up-writes-land-late.md)
+- [A write that got a 403 had created its index](bugs/blocked-write-creates-index.md)
 - [A bulk that updated many large documents twice each never got far](bugs/twice-updated-documents-refused.md)
 - [Reading a document with a vector failed its primary](bugs/get-of-a-vector-fails-primary.md)
 - [A refused bulk item spoiled a later one](bugs/bad-item-spoils-next.md)
@@ -216,6 +225,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Jobs by query
 
+- [A rebuild's switch stranded a job halfway](bugs/switch-strands-job.md)
+- [A job's script query took hidden fields for missing](bugs/job-query-misses-hidden-field.md)
+- [A job brought a deleted index back, or created one after its end](bugs/job-brings-index-back.md)
+- [A `_delete_by_query` that waited out a short pause was dated from its end](bugs/deletion-dated-from-waking.md)
+- [One damaged record hid every job, and its own job never ended](bugs/damaged-job-record.md)
 - [A split never ended on a slow cluster that took writes](bugs/split-never-ends.md)
 - [`_delete_by_query` answers 409 after it has deleted documents](bugs/delete-by-query-409.md)
 - [A `_delete_by_query` that was held up deleted documents written since it began](bugs/delete-by-query-chose-late.md)
@@ -236,6 +250,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### The log, merges and failover
 
+- [A lost last slot went unnoticed if its witnesses were slow](bugs/slow-witnesses-hide-lost-slot.md)
+- [A forced merge left out the last documents of a load](bugs/forced-merge-skips-drafts.md)
 - [The manual understated how long changes made during a merge delay a checkpoint](bugs/carry-over-delays-checkpoint.md)
 - [A failover onto a node that could not claim shards freed one every 8 s](bugs/claims-wait-for-a-trial-each.md)
 - [One full replica node made primaries rewrite their shards without end](bugs/full-replica-merges-without-end.md)
@@ -264,6 +280,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### The blob store and its cap
 
+- [On busy cores, the test of the store passed stores whose conditions are not atomic](bugs/store-test-misses-on-busy-cores.md)
 - [A store request waited for ever for its credentials](bugs/credentials-hang.md)
 - [A request that got 500s and 503s in turn never counted as failing](bugs/errors-amid-refusals-unseen.md)
 - [A key that failed for all nodes moved a healthy node's primaries](bugs/failing-key-deposes-node.md)
@@ -287,6 +304,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Damage and local disks
 
+- [A replica on a disk that failed its reads was never built elsewhere](bugs/unreadable-disk-kept-its-replica.md)
 - [Two searches could spoil each other's look-up of an id](bugs/checked-ids-race.md)
 - [A damaged owner record or head outlived its deleted index](bugs/damage-outlives-its-index.md)
 - [The only way past a damaged log slot deleted the whole index](bugs/damaged-slot-no-way-out.md)
@@ -302,6 +320,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Snapshots and restores
 
+- [A snapshot that spanned a switch had the alias on no index](bugs/snapshot-loses-moved-alias.md)
+- [Schedules stopped at 500 snapshots, while health stayed green](bugs/schedules-stop-at-limit.md)
+- [Scheduled snapshots were deleted within their retention](bugs/scheduled-snapshots-are-deleted.md)
+- [Two indices had the same names for their scheduled snapshots](bugs/scheduled-snapshot-names-collide.md)
+- [A raised retention was forgotten if the schedule was removed at once](bugs/raised-retention-goes-with-schedule.md)
+- [One snapshot or restore held up the cleanup of every index](bugs/job-holds-all-cleanup.md)
 - [One stuck snapshot or restore stopped every schedule](bugs/stuck-snapshot-stops-schedules.md)
 - [A rebuild's target was snapshotted and rewound while half built](bugs/half-built-index-was-kept.md)
 - [A backup bucket took no copy once a cluster had started on it, and had no limit](bugs/backup-refuses-after-a-look.md)
@@ -318,8 +342,48 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Deleting `*,-monthly-*` also deleted the snapshots that it excluded](bugs/snapshot-exclusion-ignored.md)
 - [A restore brought back no template](bugs/snapshot-loses-global-state.md)
 
+### Scripts
+
+- [A bulk of slow scripts held its shard](bugs/slow-scripts-hold-shard.md)
+- [Scripts gave other values than Painless, in silence](bugs/scripts-differ-from-painless.md)
+- [A script's objects were printed and hashed after its meters had stopped](bugs/script-objects-outlive-their-meters.md)
+- [One call of the script library could run for ever](bugs/script-library-outruns-its-steps.md)
+- [A script on a large document got 429 for ever](bugs/script-429-never-clears.md)
+- [A cast dropped the high bits of an `unsigned_long`](bugs/cast-of-unsigned-long-drops-bits.md)
+
+### History
+
+- [A rewind asked for a definition that cleanup had rightly deleted](bugs/rewind-needs-deleted-definition.md)
+- [A rewind lacked a mapping that no write had used yet](bugs/rewind-misses-mapping-change.md)
+- [An outdated list made the next primary delete the whole history](bugs/outdated-list-deletes-history.md)
+- [A lost log slot cost all rewinds for up to ten minutes](bugs/lost-slot-costs-rewinds.md)
+- [A history that began under a fast clock refused every rewind](bugs/history-begins-tomorrow.md)
+- [One bad bit deleted a shard's whole history, and a refused list stopped its failover](bugs/damaged-history-is-deleted.md)
+
+### Rebuilds
+
+- [A wildcard found each document twice during a rebuild](bugs/wildcard-finds-rebuild-twice.md)
+- [A template overrode a rebuild's source](bugs/template-overrides-rebuild.md)
+- [A switch undid settings, and lifted a block](bugs/switch-undoes-settings.md)
+- [At a switch, a bulk's delete removed what its later item had created](bugs/switch-reorders-bulk.md)
+- [A split waited for ever for a document that no longer fitted](bugs/split-waits-for-refused-document.md)
+- [A split was shown as running when its target no longer got writes](bugs/split-shown-running-after-its-end.md)
+- [A split read an old index's analysis by new rules](bugs/split-changes-old-analysis.md)
+- [A rebuild stopped for good, and said "following"](bugs/rebuild-stalls-silently.md)
+- [A rebuild's target forgot deletes](bugs/rebuild-forgets-deletes.md)
+- [A document that a rebuild left out forgot its version](bugs/left-out-document-forgets-version.md)
+- [A job reported success though its alias had moved under it](bugs/job-ends-well-half-done.md)
+- [A target's history began after the switch had answered](bugs/history-begins-after-switch.md)
+- [A half-copied index answered as if it were whole](bugs/half-copied-index-answers.md)
+- [Deleting a rebuild's source left half an index to answer searches](bugs/deleted-source-leaves-half-index.md)
+
 ### The catalog and aliases
 
+- [A deletion that had timed out took the next index of its name](bugs/timed-out-change-lands-late.md)
+- [An answer through an old alias was reported as fresh](bugs/staleness-hides-old-alias.md)
+- [A new primary answered a get through an alias that had moved](bugs/new-primary-skips-alias-of-get.md)
+- [A failed alias swap undid its acknowledged rollback](bugs/late-swap-undoes-rollback.md)
+- [A failed deletion took away what "already exists"](bugs/already-exists-leaves-delete-in-doubt.md)
 - [A search through an alias got a 404 when it had no time left to start again](bugs/alias-404-with-no-time-left.md)
 - [An alias or pattern got a 404 when one index behind it was deleted](bugs/alias-loses-index-404.md)
 - [An aggregation's answer compiled synonyms on a network thread](bugs/answer-compiles-on-network-thread.md)
@@ -344,6 +408,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Membership and the controller
 
+- [A node whose machine was suspended carried out requests that had been given up](bugs/suspended-machine-saw-no-pause.md)
+- [A node that returned at a new address took its old entry for a running node](bugs/node-takes-its-old-entry-for-another.md)
+- [A controller that could not call out counted every node out, and kept its office](bugs/mute-controller-keeps-office.md)
 - [A node that knew it was absent acknowledged changes](bugs/absent-node-acknowledges.md)
 - [A process that got its name back did not wait for a twin that was absent](bugs/absent-twin-misses-refresh.md)
 - [A node that had not joined acknowledged changes that it told to nobody](bugs/acknowledged-before-joining.md)
@@ -415,6 +482,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Mappings
 
+- [A later template made a nested field a plain object](bugs/template-turns-nested-into-object.md)
+- [A template's dotted field won over the request's](bugs/template-dotted-name-beats-request.md)
+- [Odd values that OpenSearch takes were refused or dropped](bugs/odd-values-refused-or-dropped.md)
+- [Readers could see what `_source.excludes` hides](bugs/hidden-source-shows.md)
+- [A reader could look up a hidden field through `_count`](bugs/count-shows-hidden-field.md)
 - [A rebuild guessed the types of fields that its source had mapped](bugs/rebuild-forgets-fields.md)
 - [A number for a date was read as milliseconds, whatever the field's format](bugs/date-number-read-as-millis.md)
 - [`YYYY-MM-DD` read 5 March as 5 January, and `yyyy-QQ` every quarter as the first](bugs/date-pattern-slips.md)
@@ -464,6 +536,15 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Queries
 
+- [A completion that 0.4.0 took could not be replayed](bugs/old-completion-stops-shard.md)
+- [A nested `knn` returned hits that its filter excludes](bugs/nested-knn-filter-on-wrong-level.md)
+- [A score function failed on documents that no search can find](bugs/min-score-fails-on-dead-documents.md)
+- [`more_like_this` found nothing in a field that `copy_to` fills](bugs/like-this-misses-copied-text.md)
+- [The pages of one vector query repeated hits](bugs/knn-pages-repeat-hits.md)
+- [`max_distance` had the other sign than in OpenSearch's engine `lucene`](bugs/inner-product-distance-sign.md)
+- [A `knn` two levels deep matched one middle object of each document](bugs/deep-nested-knn-loses-hits.md)
+- [A completion was not suggested for its own first word](bugs/completion-misses-own-prefix.md)
+- [A lookup in `collate` was read before its parameters were filled in](bugs/collate-lookup-ignores-params.md)
 - [`>5` on a query string's default field was taken for a word](bugs/bare-comparison-was-a-word.md)
 - [Booleans were scored without the index's default similarity](bugs/booleans-ignore-default-similarity.md)
 - [A boosted `min_score` had hits, but a total of 0 and empty facets](bugs/boost-dropped-from-min-score.md)
@@ -482,6 +563,15 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Searching
 
+- [A token did not cover the alias or the new index that its write went to](bugs/token-without-catalog.md)
+- [A token got a 503 on a healthy index that refreshes seldom](bugs/token-with-a-distant-refresh.md)
+- [Clearing the default staleness was acknowledged without a cut-off node](bugs/staleness-cleared-without-absent-node.md)
+- [`more_like_this` of a missing document failed while the store was down](bugs/missing-liked-document-in-outage.md)
+- [`more_like_this` read its document from another state than the search](bugs/liked-document-of-another-state.md)
+- [A kept plan collated by the time of an earlier search](bugs/kept-plan-old-clock.md)
+- [Every inner hit was explained as a deleted document](bugs/inner-hit-explained-as-deleted.md)
+- [Highlighting many sentences outlived its timeout](bugs/highlight-of-sentences-never-stops.md)
+- [A collapsed hit's group came from a later checkpoint](bugs/groups-of-a-later-checkpoint.md)
 - [A warming copy was never asked, while the last warm one refused](bugs/warming-copy-never-asked.md)
 - [A phrase that began with a stop word got a 503](bugs/phrase-after-a-stop-word.md)
 - [An exclusion dropped empty elements that it did not touch](bugs/exclusion-drops-empty-elements.md)
@@ -503,6 +593,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Aggregations
 
+- [`top_hits` ignored the search's `rescore`](bugs/top-hits-ignores-rescore.md)
+- [A composite page of ten buckets was refused for too many buckets](bugs/composite-page-too-many-buckets.md)
+- [After a price changed in place, a composite counted documents in others' buckets](bugs/composite-miscounts-after-price-change.md)
+- [Pages of a `composite` repeated a bucket for ever](bugs/composite-formatted-key-repeats.md)
 - [A node with an older mapping showed buckets as those of an unmapped field](bugs/buckets-shown-by-old-mapping.md)
 - [`extended_stats` drifted over many values](bugs/extended-stats-drifts.md)
 - [A filter aggregation on `now` kept its first answer](bugs/filter-aggregation-froze-now.md)
@@ -511,6 +605,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Scrolls, points in time and paging
 
+- [Scrolls and points in time outlived a close or a deletion](bugs/scroll-outlives-close.md)
+- [A point in time liked a live document](bugs/point-in-time-likes-live-document.md)
 - [A boolean's sort value was refused as text](bugs/boolean-search-after-text.md)
 - [A scroll or point in time went on reading a closed index](bugs/closed-index-read-by-view.md)
 - [A point in time that had ended stopped cleanup for its whole keep-alive](bugs/ended-view-stops-cleanup.md)
@@ -530,6 +626,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Memory
 
+- [Searches through large aliases, or many, ended a node](bugs/searches-through-aliases-end-node.md)
+- [A rewind of many shards ran nodes out of heap](bugs/rewind-ends-nodes.md)
+- [Replaying changes of nested offers ended every node](bugs/replay-of-edits-fills-heap.md)
+- [Kept counts outlived their dictionary, and gave wrong facets or ended the node](bugs/kept-count-outlives-dictionary.md)
+- [Seventy throttled jobs ended a node](bugs/jobs-end-node.md)
 - [Aggregations were built anew for each shard, uncounted, and ended a node](bugs/aggregations-bound-uncounted.md)
 - [Aliases within their limit, and small writes, ended a node](bugs/alias-copies-end-node.md)
 - [The filters of aliases filled the heap](bugs/alias-filters-end-nodes.md)
@@ -592,6 +693,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Commands
 
+- [`verify` missed a lost log slot that only a history needed](bugs/verify-misses-unarchived-slot.md)
+- [`verify` passed a history whose definition was damaged](bugs/verify-misses-history-definition.md)
+- [A load kept an earlier hit in place of the last one](bugs/load-earlier-hit-wins.md)
+- [An export lost its versions when it was loaded](bugs/export-load-drops-versions.md)
+- [Two commands misjudged what they had done](bugs/command-misreads-its-repeat.md)
 - [A client gave up while some nodes were running](bugs/client-gives-up-on-dead-nodes.md)
 - [`export` and `load` waited for ever on a connection that fell silent inside an answer](bugs/command-waits-for-half-an-answer.md)
 - [`status` and the other commands failed or stood with one node hung](bugs/commands-and-a-hung-node.md)

@@ -52,7 +52,8 @@ final class SpreadRacersIT {
         BlobStore spread = (BlobStore) Proxy.newProxyInstance(
                 BlobStore.class.getClassLoader(), new Class<?>[] {BlobStore.class}, (_, method, arguments) -> {
                     if (method.getName().equals("completeUploadIfAbsent") && throttles.getAndSet(false))
-                        return CompletableFuture.failedFuture(new BlobException(BlobException.Kind.THROTTLED, "503", null));
+                        return CompletableFuture.failedFuture(
+                                new BlobException(BlobException.Kind.THROTTLED, "503", null));
                     if (method.getName().equals("put")
                             && arguments[1] instanceof BlobStore.Body body
                             && body.length() < SMALL_BYTES

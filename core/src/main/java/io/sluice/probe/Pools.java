@@ -45,7 +45,8 @@ final class Pools {
     @Nullable
     String test(int trials, Supplier<String> newKey) {
         // Sluice itself completes no upload on a condition, so a store that never honours one is not unfit.
-        for (int tries = 0; inOnePool == Outcome.UNKNOWN && tries < FIRST_TRIES; tries++) inOnePool = trial(newKey.get(), true);
+        for (int tries = 0; inOnePool == Outcome.UNKNOWN && tries < FIRST_TRIES; tries++)
+            inOnePool = trial(newKey.get(), true);
         for (int done = 0; inOnePool == Outcome.OBJECT_SEEN && done < trials; done += AT_ONCE) {
             Moment start = Moment.now(fibers);
             List<Outcome> outcomes =

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class StandstillsTest {
     private long now;
     private long wallAhead;
+    private long tickMillis = 500;
     private Executor loop = Runnable::run;
     private Runnable tick = () -> {};
 
@@ -27,7 +28,7 @@ class StandstillsTest {
             task -> loop.execute(task));
 
     private void runFor(long millis) {
-        for (long end = now + millis; now < end; tick.run()) now += 50;
+        for (long end = now + millis; now < end; tick.run()) now += tickMillis;
     }
 
     @Test
@@ -84,6 +85,7 @@ class StandstillsTest {
     @Test
     void aLoopIsBehindAfterShortPausesUntilItHasHadTimeToCatchUp() {
         standstills.addConnections(1);
+        tickMillis = 50;
         runFor(1_000);
         assertThat(standstills.behindMillis()).isZero();
         now += 300;
