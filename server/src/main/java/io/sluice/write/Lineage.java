@@ -31,19 +31,36 @@ public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
     /** Unicode reserves U+FFFF for a program's own use, so no text that it is sent has one. */
     private static final String CARRIED = "\uFFFF\0";
 
+    /** Before the source's uuid, which has no such character, in the target of a split or shrink. */
+    private static final String BRANCH = "+";
+
     public static Lineage of(IndexMetadata index) {
         if (!index.settings().has(SETTING)) return NONE;
         List<String> words = List.of(index.settings().get(SETTING).asText().split(" ", -1));
         return new Lineage(
-                words.getFirst(),
+                words.getFirst().replace(BRANCH, ""),
                 words.stream().skip(1).map(Routing.Spread::parse).toList());
+    }
+
+    /** The uuid of the index whose aliases this one takes at its switch, or empty if it has no switch. */
+    public static String replacedBy(IndexMetadata index) {
+        return index.settings().path(SETTING).asText().startsWith(BRANCH) ? "" : of(index).sourceUuid;
     }
 
     /** A new index, as the target of a rebuild of another. */
     public static IndexMetadata descend(IndexMetadata source, IndexMetadata target) {
+        return descend(source, target, "");
+    }
+
+    /** The same for a split or shrink, whose source keeps its aliases and goes on taking writes that the target does not get. */
+    public static IndexMetadata branch(IndexMetadata source, IndexMetadata target) {
+        return descend(source, target, BRANCH);
+    }
+
+    private static IndexMetadata descend(IndexMetadata source, IndexMetadata target, String mark) {
         Set<Routing.Spread> merged = new LinkedHashSet<>(of(source).merged);
         if (Routing.bringsShardsTogether(source, target)) merged.add(Routing.Spread.of(source));
-        StringJoiner words = new StringJoiner(" ").add(source.uuid());
+        StringJoiner words = new StringJoiner(" ").add(mark + source.uuid());
         merged.forEach(spread -> words.add(spread.text()));
         ObjectNode settings = target.settings().deepCopy().put(SETTING, words.toString());
         return target.with(new Definition(target.mappingVersion(), settings, target.mappings()));

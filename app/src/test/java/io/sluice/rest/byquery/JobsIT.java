@@ -171,6 +171,33 @@ class JobsIT {
     }
 
     @Test
+    void jobsOnAPatternGoOverWithTheAliasThatItMatches() {
+        loadBehindAlias("wild");
+        String copy = hold("/_reindex" + HELD, "{'source':{'index':'wild*'},'dest':{'index':'copy-of-wild'}}");
+        String update = hold("/wild*/_update_by_query" + HELD, ADD_ONE);
+        post("/wild-1/_rebuild/wild-2", "").ok();
+        post("/wild-1/_rebuild/wild-2/_switch?timeout=50s&max_wait=10s", "").ok();
+        assertThat(counts(release(update).path("response"))).isEqualTo("total 1200, updated 1200");
+        assertThat(count("wild", "stock:1")).isEqualTo(1_200);
+        assertThat(counts(release(copy).path("response"))).isEqualTo("total 1200, created 1200");
+        assertThat(count("copy-of-wild", "stock:1")).isEqualTo(200);
+    }
+
+    @Test
+    void aJobDoesNotGoOverToASplitsTarget() {
+        loadBehindAlias("forked");
+        JsonNode split = post("/forked-1/_split/forked-2", "{'settings':{'number_of_shards':4}}")
+                .ok();
+        assertThat(ended(split.path("task").asText()).has("error")).isFalse();
+        String copy = hold("/_reindex" + HELD, "{'source':{'index':'forked'},'dest':{'index':'forked-copy'}}");
+        post(
+                        "/_aliases",
+                        "{'actions':[{'remove':{'index':'forked-1','alias':'forked'}},{'add':{'index':'forked-2','alias':'forked'}}]}")
+                .ok();
+        assertThat(release(copy).at("/error/type").asText()).isEqualTo("alias_changed_exception");
+    }
+
+    @Test
     void jobsFailIfTheirAliasIsMovedToAnotherIndex() {
         loadBehindAlias("swapped");
         load("swapped-2", 10);

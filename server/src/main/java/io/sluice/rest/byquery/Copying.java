@@ -132,7 +132,7 @@ final class Copying implements Treatment {
                         .toList(),
                 memory);
         // An index that an alias has left no longer gets its writes.
-        List<IndexTarget> targets = JobMeans.await(means.resolver().lookUp(order.indices()::targets));
+        List<IndexTarget> targets = JobMeans.await(means.resolver().lookUp(places::targetsIn));
         matches.stream()
                 .map(ListedMatch::source)
                 .distinct()

@@ -27,7 +27,7 @@ record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements 
     @Override
     public WriteRound prepare(List<ListedMatch> matches, long firstPosition) {
         Catalog catalog = means.resolver().cached();
-        List<IndexTarget> targets = order.indices().targets(catalog);
+        List<IndexTarget> targets = places.targetsIn(catalog);
         Map<Integer, Optional<Way>> ways = new HashMap<>();
         List<PlacedWrite> writes = new ArrayList<>(matches.size());
         for (int i = 0; i < matches.size(); i++) {
@@ -54,9 +54,10 @@ record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements 
             return Optional.empty();
         }
         IndexTarget now = places.among(targets, source);
+        Stream<String> aliases = now.aliases().isEmpty() ? places.namedAliasesOf(now.index()) : now.aliases().stream();
         return Optional.of(new Way(
                 now.index(),
-                Stream.concat(now.aliases().stream(), order.indices().excludingPatterns())
+                Stream.concat(aliases, order.indices().excludingPatterns())
                         .map(alias -> Addressing.View.of(now.index(), alias))
                         .toList()));
     }

@@ -8,6 +8,7 @@ import io.sluice.id.ShardId;
 import io.sluice.write.JobCounts;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -62,8 +63,19 @@ final class JobProgress {
      */
     JobCounts counts() {
         JobCounts sum = shards.values().stream().reduce(unwritten, JobCounts::plus);
-        long excess = sum.written() + sum.conflicts() + sum.noops() - total;
+        long excess = handled(sum) - total;
         return excess > 0 ? sum.plus(JobCounts.ofNoops(-Math.min(excess, sum.noops()))) : sum;
+    }
+
+    static long handled(JobCounts counts) {
+        return counts.written() + counts.conflicts() + counts.noops();
+    }
+
+    /** A shard forgets a tally that an earlier runner closed long ago, and then answers with an empty one. */
+    void noteClosed(Map<ShardId, JobCounts> closed) {
+        closed.forEach((shard, counts) -> {
+            if (!counts.equals(JobCounts.NONE)) shards.put(shard, counts);
+        });
     }
 
     /** Only the first failure of the job itself is kept, since the others follow from it. */

@@ -116,7 +116,7 @@ final class QueryJob {
             progress.phase = Phase.CLOSING;
             run.save(snapshot());
         }
-        progress.shards.putAll(writes.close(progress.shards.keySet()));
+        progress.noteClosed(writes.close(progress.shards.keySet()));
         if (order.copy() != null) run.fence().settle();
         try {
             while (attempt(() -> means.conclude(order, progress)).isEmpty()) run.requireLease();

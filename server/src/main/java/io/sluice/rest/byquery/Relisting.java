@@ -74,13 +74,21 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
         Document chosen = match.document();
         if (handled) {
             // The alias was moved by hand to a target that had stopped following, and that lacks this write.
-            if (hasVersionOf(chosen, now) && !hasVersionOf(chosen, old)) throw before.changed(before.sourceOf(match));
+            if (lacksWrite(chosen, old, now)) throw before.changed(before.sourceOf(match));
             return match.asDone();
         }
         if (old == null || now == null || !old.revision().equals(chosen.revision()) || !areAlike(old, now))
             return match;
         return new ListedMatch(
                 match.source(), new Document(chosen.id(), now.revision(), chosen.routing(), chosen.source()));
+    }
+
+    /** Whether the target still has the match as it was chosen, or older, and the old index does not. Another key's document is not it. */
+    static boolean lacksWrite(Document chosen, @Nullable Document old, @Nullable Document now) {
+        return now != null
+                && Objects.equals(now.routing(), chosen.routing())
+                && now.revision().version() <= chosen.revision().version()
+                && !hasVersionOf(now, old);
     }
 
     private static boolean hasVersionOf(Document one, @Nullable Document other) {

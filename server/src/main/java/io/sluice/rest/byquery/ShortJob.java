@@ -88,7 +88,7 @@ final class ShortJob {
         return astray;
     }
 
-    /** Takes the matches at those positions over to a rebuild's target, or throws unless they are gone. */
+    /** Sends the matches at those positions again, perhaps to a rebuild's target. Throws if the names no longer show them. */
     private void finish(Whereabouts places, List<ListedMatch> matches, BitSet astray) {
         if (astray.isEmpty()) return;
         Catalog catalog = JobMeans.await(means.resolver().latest());
@@ -98,17 +98,6 @@ final class ShortJob {
                     503, Addressing.ALIAS_CHANGED, "an alias that the copies were sent to has changed");
         }
         Map<String, String> newHeirs = places.newHeirsIn(catalog);
-        if (newHeirs.isEmpty()) {
-            astray.stream()
-                    .mapToObj(matches::get)
-                    .map(places::sourceOf)
-                    .distinct()
-                    .forEach(source -> {
-                        if (catalog.byUuid(places.uuidOf(source)) != null) throw places.changed(source);
-                        places.requireGone(source, catalog);
-                    });
-            return;
-        }
         List<ListedMatch> moved = new Relisting(means, places, newHeirs).of(matches, i -> !astray.get(i));
         List<ListedMatch> left = IntStream.range(0, moved.size())
                 .mapToObj(i -> astray.get(i) ? moved.get(i) : moved.get(i).asDone())

@@ -53,7 +53,10 @@ final class SwitchFollower {
         if (places.order().copy() == null) {
             // A closed tally looks as if it had everything, so no runner may go back to it, even if the alias does.
             save.run();
-            if (!relist(closeOldTallies())) return;
+            Map<ShardId, Long> handled = closeOldTallies();
+            // Relisting may outlast the closed tallies.
+            save.run();
+            if (!relist(handled)) return;
         }
         progress.heirs.putAll(progress.newHeirs);
         progress.newHeirs.clear();
@@ -63,12 +66,11 @@ final class SwitchFollower {
     /** Gives how many matches each shard has handled. They are its first, since it takes them in order. */
     private Map<ShardId, Long> closeOldTallies() {
         Set<String> left = indicesToLeave(places, progress.newHeirs);
-        progress.shards.putAll(writes.close(progress.shards.keySet().stream()
+        progress.noteClosed(writes.close(progress.shards.keySet().stream()
                 .filter(shard -> left.contains(shard.indexUuid()))
                 .collect(Collectors.toSet())));
         Map<ShardId, Long> handled = new HashMap<>();
-        progress.shards.forEach(
-                (shard, counts) -> handled.put(shard, counts.written() + counts.conflicts() + counts.noops()));
+        progress.shards.forEach((shard, counts) -> handled.put(shard, JobProgress.handled(counts)));
         return handled;
     }
 

@@ -4,6 +4,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.rest.IndexTarget;
+import io.sluice.source.Wildcards;
 import io.sluice.write.FirstSeqNo;
 import io.sluice.write.Lineage;
 import io.sluice.write.Operation;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The indices that hold a job's matches: those in which they were chosen, or the targets that rebuilds have since switched to.
@@ -80,12 +82,14 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
         Map<String, String> found = new TreeMap<>();
         try {
             List<IndexTarget> targets = order.indices().targets(catalog);
-            Set<String> reached =
-                    targets.stream().map(now -> now.index().uuid()).collect(Collectors.toSet());
+            Map<String, IndexMetadata> reached =
+                    targets.stream().collect(Collectors.toMap(now -> now.index().uuid(), IndexTarget::index));
             for (IndexTarget now : targets) {
-                String parent = Lineage.of(now.index()).sourceUuid();
+                String parent = Lineage.replacedBy(now.index());
                 String uuid = now.index().uuid();
-                if (parent.isEmpty() || reached.contains(parent) || catalog.rebuildInto(uuid) != null) continue;
+                if (parent.isEmpty() || catalog.rebuildInto(uuid) != null) continue;
+                IndexMetadata old = reached.get(parent);
+                if (old != null && !aliasesWentOver(old, now.index())) continue;
                 if (sources.stream().map(this::uuidOf).anyMatch(uuid::equals)) continue;
                 for (MatchSource source : sources) {
                     if (uuidOf(source).equals(parent) && source.isSeenAlikeIn(now, order))
@@ -97,6 +101,31 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
             // Its names lead nowhere, which its next round reports.
             return Map.of();
         }
+    }
+
+    /** A pattern that matches an alias goes with it, though it still matches the old index too. That index's own name stays. */
+    private boolean aliasesWentOver(IndexMetadata old, IndexMetadata target) {
+        return !order.indices().parts().contains(old.name())
+                && namedAliasesOf(old).findAny().isEmpty()
+                && namedAliasesOf(target).findAny().isPresent();
+    }
+
+    /** Those that the job's names match, even if they match the index itself too. */
+    Stream<String> namedAliasesOf(IndexMetadata index) {
+        List<String> parts = order.indices().parts();
+        return index.aliases().properties().stream()
+                .map(Map.Entry::getKey)
+                .filter(alias -> parts.stream().anyMatch(part -> Wildcards.matches(part, alias))
+                        && !parts.contains("-" + alias));
+    }
+
+    /** What the job's names lead to. Throws if it has a switch to follow first. */
+    List<IndexTarget> targetsIn(Catalog catalog) {
+        Map<String, String> newHeirs = newHeirsIn(catalog);
+        for (MatchSource source : sources) {
+            if (newHeirs.containsKey(source.shard().indexUuid())) throw changed(source);
+        }
+        return order.indices().targets(catalog);
     }
 
     SluiceException changed(MatchSource source) {

@@ -68,7 +68,8 @@ public record RebuildOrder(
         IndexMetadata from = fitSource(catalog);
         Blueprint asked = asked();
         IndexMetadata index = FirstSeqNo.beyond(from, successorOf(from, asked));
-        if (Formats.atLevelTwo()) index = Lineage.descend(from, index);
+        if (Formats.atLevelTwo())
+            index = kind == Kind.REBUILD ? Lineage.descend(from, index) : Lineage.branch(from, index);
         checkShards(from.shards(), index.shards());
         if (kind != Kind.REBUILD) index = index.withClosed(true);
         Catalog next = lifecycle
