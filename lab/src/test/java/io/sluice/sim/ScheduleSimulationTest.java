@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,8 +90,7 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
         recreate();
         rig.world.runFor(3 * INTERVAL_MILLIS);
         retentions.put(uuid, 600_000L);
-        awaitNoSnapshot();
-        rig.change(catalog -> {
+        changeBetweenSnapshots(catalog -> {
             IndexMetadata raised = scheduled(catalog.byUuid(uuid), 600_000);
             return catalog.with(raised).without(raised);
         });
@@ -104,8 +105,7 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
         rig.bucket.observe(this);
         recreate();
         rig.world.runFor(3 * INTERVAL_MILLIS);
-        awaitNoSnapshot();
-        rig.change(catalog -> {
+        changeBetweenSnapshots(catalog -> {
             IndexMetadata raised = scheduled(catalog.byUuid(uuid), 600_000);
             return catalog.with(raised).with(BackupRig.withSettings(raised, "{}"));
         });
@@ -146,16 +146,23 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
         retentions.put(uuid, 100_000L);
         IndexMetadata index =
                 scheduled(CatalogClients.index("items", 1, 5_000, "{}").copy("items", uuid, 0), 100_000);
-        awaitNoSnapshot();
-        rig.change(catalog -> {
+        changeBetweenSnapshots(catalog -> {
             IndexMetadata old = catalog.indices().get("items");
             return (old == null ? catalog : catalog.without(old)).with(index);
         });
     }
 
-    /** An index cannot be deleted while one of it is being taken. */
-    private void awaitNoSnapshot() {
-        rig.await("the end of a snapshot", () -> rig.catalog().holds().jobs().isEmpty());
+    /** An index cannot be deleted while one of it is being taken, and one may begin while the change waits for its turn. */
+    private void changeBetweenSnapshots(UnaryOperator<Catalog> change) {
+        AtomicBoolean applied = new AtomicBoolean();
+        for (int tries = 0; !applied.get(); tries++) {
+            assertThat(tries).as("snapshots that began just ahead of a change").isLessThan(3);
+            rig.await("the end of a snapshot", () -> rig.catalog().holds().jobs().isEmpty());
+            rig.change(catalog -> {
+                applied.set(catalog.holds().jobs().isEmpty());
+                return applied.get() ? change.apply(catalog) : catalog;
+            });
+        }
     }
 
     private void retain(long millis) {
