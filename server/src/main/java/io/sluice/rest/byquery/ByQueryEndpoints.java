@@ -92,7 +92,7 @@ public final class ByQueryEndpoints {
                         throw SluiceException.rejected(
                                 "this node has " + MAX_REQUESTS + " requests by query under way");
                     CompletableFuture<RestResponse> answer =
-                            JobService.aside(() -> answer(verb, request, () -> age.plus(read.ageMillis())));
+                            JobService.aside(() -> answer(verb, request, () -> age.plusTimeSince(read)));
                     // It goes on without its client, and so must its claim.
                     request.memory().holdUntil(answer.whenComplete((_, _) -> room.release()));
                     return answer.copy();

@@ -6,12 +6,8 @@ import io.sluice.runtime.Moment;
 public record Age(long leastMillis, long mostMillis) {
     public static final Age NONE = new Age(0, 0);
 
-    public Age plus(long millis) {
-        return new Age(leastMillis + millis, mostMillis + millis);
-    }
-
     /** Only the wall clock shows a suspension, and only it can jump ahead. */
-    Age plusTimeSince(Moment then) {
+    public Age plusTimeSince(Moment then) {
         return new Age(leastMillis + then.clock().millis() - then.millis(), mostMillis + then.ageMillis());
     }
 }
