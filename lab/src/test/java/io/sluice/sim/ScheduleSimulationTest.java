@@ -157,7 +157,8 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
         AtomicBoolean applied = new AtomicBoolean();
         for (int tries = 0; !applied.get(); tries++) {
             assertThat(tries).as("snapshots that began just ahead of a change").isLessThan(3);
-            rig.await("the end of a snapshot", () -> rig.catalog().holds().jobs().isEmpty());
+            rig.await(
+                    "the end of a snapshot", () -> rig.catalog().holds().jobs().isEmpty());
             rig.change(catalog -> {
                 applied.set(catalog.holds().jobs().isEmpty());
                 return applied.get() ? change.apply(catalog) : catalog;

@@ -5,6 +5,7 @@ import io.sluice.check.history.Event.ServerError;
 import io.sluice.error.SluiceException;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Which failures a valid request may get. docs/use/documents.md and docs/internals/edge-cases.md list them. */
 record FailureJudge(Verdict verdict) {
@@ -25,8 +26,10 @@ record FailureJudge(Verdict verdict) {
             NODE_NOT_CONNECTED,
             "node_closed_exception");
     private static final List<String> FATES_OF_A_WRITE = List.of("was not saved", "may have been saved");
+    private static final Pattern WRITE =
+            Pattern.compile("(PUT|POST|DELETE) (/[^/?]+)?/(_doc|_create|_update|_bulk)([/?].*)?");
 
-    /** No other 4xx is right, such as that the index does not exist, and no 500 but that for a saved write. */
+    /** No other 4xx is right, such as that the index does not exist, and no 500. */
     void judge(Call call) {
         verdict.check(Rule.DOCUMENTED_STATUS, isDocumented(call), call);
     }
@@ -36,20 +39,25 @@ record FailureJudge(Verdict verdict) {
         boolean tellsItsFate = call.error().startsWith(UNAVAILABLE_SHARDS)
                 ? FATES_OF_A_WRITE.stream().anyMatch(call.error()::contains)
                 : !call.error().startsWith(NODE_NOT_CONNECTED);
-        verdict.check(Rule.DOCUMENTED_STATUS, isDocumented(call) && tellsItsFate, call);
+        verdict.check(Rule.DOCUMENTED_STATUS, failedAfterSaving(call) || (isDocumented(call) && tellsItsFate), call);
     }
 
     /** A pause may refuse a deletion by query or an admin's change, and no get, search or write of a document. */
     void judge(ServerError error) {
         Call call = error.call();
         boolean paused = call.status() == 503 && call.error().startsWith(NODE_PAUSED);
-        verdict.check(Rule.DOCUMENTED_STATUS, paused || isDocumented(call), error);
+        boolean saved =
+                failedAfterSaving(call) && WRITE.matcher(error.request()).matches();
+        verdict.check(Rule.DOCUMENTED_STATUS, paused || saved || isDocumented(call), error);
+    }
+
+    private static boolean failedAfterSaving(Call call) {
+        return call.status() == 500 && call.error().startsWith(SluiceException.AFTER_SAVING);
     }
 
     private static boolean isDocumented(Call call) {
         return call.status() <= 0
                 || call.status() == 429
-                || (call.status() == 500 && call.error().startsWith(SluiceException.AFTER_SAVING))
                 || (call.status() == 503 && TYPES_OF_503.contains(call.error().split(":", 2)[0]));
     }
 }

@@ -368,6 +368,23 @@ final class JudgeTest {
     }
 
     @Test
+    void onlyAWriteMayFailAfterSaving() {
+        String saved = "saved_write_exception: the write was saved";
+        Function<String, Set<Rule>> failing = request -> new Story()
+                .add(new Event.ServerError(call(5, 500, saved), request))
+                .broken();
+        assertThat(new Story().fail(5, SECOND, 500, saved).broken()).isEmpty();
+        for (String write : List.of(
+                "POST /_bulk?refresh=true",
+                "POST /a/_bulk",
+                "DELETE /a/_doc/1",
+                "PUT /a/_create/1",
+                "POST /a/_update/1")) assertThat(failing.apply(write)).as(write).isEmpty();
+        for (String other : List.of("GET /a/_doc/1", "POST /a/_search", "PUT /a", "POST /a/_refresh"))
+            assertThat(failing.apply(other)).as(other).containsExactly(Rule.DOCUMENTED_STATUS);
+    }
+
+    @Test
     void aScrollThatMovesOnWhenItIsAskedAgain() {
         Function<String, Set<Rule>> repeating = id -> new Story()
                 .add(new Event.PageAgain(call(5, 200, ""), List.of("a"), List.of(id)))
