@@ -225,6 +225,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Jobs by query
 
+- [A job followed a switch wrongly in four ways](bugs/job-follows-switch-wrongly.md)
 - [A rebuild's switch stranded a job halfway](bugs/switch-strands-job.md)
 - [A job's script query took hidden fields for missing](bugs/job-query-misses-hidden-field.md)
 - [A job brought a deleted index back, or created one after its end](bugs/job-brings-index-back.md)

@@ -17,6 +17,8 @@
 
 The last three were found by reading. Expiry and cleanup stay on the monotonic clock, where a suspension only delays them.
 
-**Cost.** A wall clock that steps forward cannot be told from a suspension. After a step of over 2 s the node refuses new jobs and orders for 3 s, and after one of over 30 s writes too, each with a 503.
+Our first version took every forward step of the wall clock for a suspension, and so refused a change of settings in a script about wrong clocks. On Linux the time since boot now tells them apart. A hypervisor that stops that clock too, and has the wall clock set later, is not noticed.
+
+**Cost.** On other systems, after a step of over 2 s the node refuses new jobs and orders for 3 s, and after one of over 30 s writes too, each with a 503.
 
 **Test.** `StandstillsTest.aSuspensionCountsThoughTheMonotonicClockStoodStillToo`, `DeliveryTest.aWriteIsNotSentAgainOnceASuspensionHasUsedUpItsTime` and `WriteTimesTest.aQueryThatWaitedOutASuspensionOfThePrimaryIsDueWhatWasPublishedBeforeIt`.

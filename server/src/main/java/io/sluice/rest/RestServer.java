@@ -227,7 +227,7 @@ public final class RestServer implements AutoCloseable {
     private Future<?> listen(Context context, HttpServerOptions options, SocketAddress address) {
         Executor loop = task -> context.runOnContext(_ -> task.run());
         LoopBacklog backlog = new LoopBacklog(loop, System::nanoTime);
-        Standstills standstills = new Standstills(Scheduler.system(), loop);
+        Standstills standstills = new Standstills(Scheduler.system(), loop, BootClock::millis);
         HttpServer server = context.owner()
                 .createHttpServer(options)
                 .connectionHandler(connection -> {

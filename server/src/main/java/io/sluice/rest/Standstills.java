@@ -4,9 +4,11 @@ import io.sluice.runtime.Moment;
 import io.sluice.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Notices when a network thread has stood still, alone or with its process. A request that it finds on waking may have lain in a socket all that time, while
@@ -38,6 +40,8 @@ final class Standstills {
     private final Executor loop;
     private final Deque<Standstill> recent = new ArrayDeque<>();
     private final Deque<Gap> gaps = new ArrayDeque<>();
+    private final Supplier<OptionalLong> bootClock;
+    private OptionalLong bootLead;
     private Moment runningAt;
     private int connections;
     private long tickMillis;
@@ -46,10 +50,12 @@ final class Standstills {
     private long stoodMillis;
 
     /** It watches for as long as the loop takes tasks. */
-    Standstills(Scheduler scheduler, Executor loop) {
+    Standstills(Scheduler scheduler, Executor loop, Supplier<OptionalLong> bootClock) {
+        this.bootClock = bootClock;
         this.loop = loop;
         this.scheduler = scheduler;
         this.runningAt = Moment.now(scheduler);
+        this.bootLead = bootLead();
         scheduleTick();
     }
 
@@ -67,13 +73,14 @@ final class Standstills {
 
     /** Other threads ask too, which shows nothing of the loop. */
     private synchronized long stoodMillis() {
-        long gap = runningAt.ageMillis();
+        long gap = gapUntil(Moment.now(scheduler));
         return stoodMillis + (gap > LEAST_MILLIS ? gap : 0);
     }
 
     private synchronized void onRunning() {
         Moment now = Moment.now(scheduler);
         long gap = gapUntil(now);
+        if (gap > now.millis() - runningAt.millis()) bootLead = bootLead();
         runningAt = now;
         noteGap(gap);
         if (gap > LEAST_MILLIS) {
@@ -89,7 +96,20 @@ final class Standstills {
     /** The clocks round at different instants, so always taking the larger step would make time run fast. */
     private long gapUntil(Moment now) {
         long byWall = now.wallMillis() - runningAt.wallMillis();
-        return Math.max(now.millis() - runningAt.millis(), byWall > tickMillis + LATE_MILLIS ? byWall : 0);
+        long awake = now.millis() - runningAt.millis();
+        return byWall > Math.max(awake, tickMillis + LATE_MILLIS) && mayHaveSlept() ? byWall : awake;
+    }
+
+    /** If not, a wall clock that has run ahead was only set. */
+    private boolean mayHaveSlept() {
+        OptionalLong lead = bootLead();
+        return lead.isEmpty() || bootLead.isEmpty() || lead.getAsLong() - bootLead.getAsLong() > LATE_MILLIS;
+    }
+
+    /** Over the monotonic clock. It grows only while the machine is suspended. */
+    private OptionalLong bootLead() {
+        OptionalLong sinceBoot = bootClock.get();
+        return sinceBoot.isEmpty() ? sinceBoot : OptionalLong.of(sinceBoot.getAsLong() - scheduler.millis());
     }
 
     /** The loop gets as long to catch up as it was away. */

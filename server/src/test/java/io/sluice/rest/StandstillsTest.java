@@ -6,6 +6,7 @@ import io.sluice.runtime.Scheduler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class StandstillsTest {
     private long now;
     private long wallAhead;
+    private long setAhead;
     private long tickMillis = 500;
     private Executor loop = Runnable::run;
     private Runnable tick = () -> {};
@@ -25,7 +27,8 @@ class StandstillsTest {
                         tick = (Runnable) arguments[1];
                         return null;
                     }),
-            task -> loop.execute(task));
+            task -> loop.execute(task),
+            () -> OptionalLong.of(now + wallAhead - setAhead));
 
     private void runFor(long millis) {
         for (long end = now + millis; now < end; tick.run()) now += tickMillis;
@@ -80,6 +83,15 @@ class StandstillsTest {
         wallAhead += 45_000;
         assertThat(underWay.getAsLong()).isEqualTo(45_000);
         assertThat(standstills.onRequest().getAsLong()).isEqualTo(45_000);
+    }
+
+    @Test
+    void aWallClockThatIsSetAheadIsNoStandstill() {
+        LongSupplier underWay = standstills.onRequest();
+        wallAhead += 45_000;
+        setAhead += 45_000;
+        assertThat(underWay.getAsLong()).isZero();
+        assertThat(standstills.onRequest().getAsLong()).isZero();
     }
 
     @Test
