@@ -137,7 +137,7 @@ public final class JobService implements AutoCloseable {
         if (running.size() >= MAX_STARTED)
             throw SluiceException.rejected("this node runs " + MAX_STARTED + " jobs already");
         deadline.requireTimeLeft();
-        JobStore patient = store.onlyWhile(() -> !deadline.hasPassed());
+        JobStore patient = until(deadline);
         while (true) {
             long id = System.currentTimeMillis() * JobRecord.Label.IDS_PER_MILLI
                     + ThreadLocalRandom.current().nextInt(JobRecord.Label.IDS_PER_MILLI);
@@ -242,8 +242,11 @@ public final class JobService implements AutoCloseable {
     }
 
     private JobStore within(Duration patience) {
-        Moment start = Moment.now(Clock.SYSTEM);
-        return store.onlyWhile(() -> start.ageMillis() < patience.toMillis());
+        return until(Deadline.after(Moment.now(Clock.SYSTEM), patience));
+    }
+
+    private JobStore until(Deadline deadline) {
+        return store.onlyWhile(() -> !deadline.hasPassed());
     }
 
     /** Like the next three, it throws {@link CancellationException} if the store does not answer in time. */
@@ -304,9 +307,10 @@ public final class JobService implements AutoCloseable {
         }
     }
 
-    /** Gives the changed job, unless it has ended. */
-    public Optional<JobRecord> wish(long id, UnaryOperator<JobRecord.Wishes> change) {
-        JobStore patient = within(WRITE_PATIENCE);
+    /** Gives the changed job, unless it has ended. Throws {@link CancellationException} if the store has not confirmed it by the deadline. */
+    public Optional<JobRecord> wish(long id, Deadline deadline, UnaryOperator<JobRecord.Wishes> change) {
+        deadline.requireTimeLeft();
+        JobStore patient = until(deadline);
         Optional<JobRecord> changed = patient.record(id)
                 .map(stored -> patient.update(stored, _ -> true, job -> job.with(change.apply(job.wishes())))
                         .value())

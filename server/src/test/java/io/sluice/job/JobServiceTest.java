@@ -83,6 +83,20 @@ class JobServiceTest {
     }
 
     @Test
+    void aJobIsNotCancelledOnceThatRequestsTimeHasRunOut() {
+        CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
+        long id = start(first, (_, _) -> paused.join()).label().id();
+        AtomicLong left = new AtomicLong(1);
+        Deadline onceBegun = left::getAndDecrement;
+
+        assertThatThrownBy(() -> second.wish(id, onceBegun, old -> new JobRecord.Wishes(old.rate(), true)))
+                .isInstanceOf(CancellationException.class);
+
+        assertThat(second.find(id).orElseThrow().wishes().cancelled()).isFalse();
+        paused.complete(Json.object());
+    }
+
+    @Test
     void aSuccessorGoesOnFromWhatWasSavedAndItsPredecessorCanSaveNoMore() {
         CompletableFuture<JobRun> saved = new CompletableFuture<>();
         CompletableFuture<ObjectNode> paused = new CompletableFuture<>();

@@ -34,6 +34,8 @@ final class FuzzyPrefix {
                     options.integer("min_length", 3, 0, Integer.MAX_VALUE),
                     options.integer("prefix_length", 1, 0, Integer.MAX_VALUE),
                     options.flag("unicode_aware", false));
+            // A prefix that needs more than Lucene's default is refused, whatever this allows.
+            options.integer("max_determinized_states", 1, 1, Integer.MAX_VALUE);
             options.finish();
             return rules;
         }

@@ -69,10 +69,11 @@ final class OrderParser {
         ObjectNode json = request.json();
         BodyParameters.addSoleQueryString(request, json);
         JsonOptions body = new JsonOptions(json, "[_" + verb.label + "]", SluiceException::parsing);
-        // The high-level Java client sends the search that OpenSearch would run, whose size is only that of a page. One
-        // that comes alone is refused: whoever wrote it may mean max_docs.
-        int batch =
-                body.get("_source") == null ? DEFAULT_BATCH : body.integer("size", DEFAULT_BATCH, 1, Integer.MAX_VALUE);
+        // The high-level Java client sends the search that OpenSearch would run, whose size is only that of a page. In
+        // a
+        // deletion it adds _source, so there a size that comes alone is refused: whoever wrote it may mean max_docs.
+        boolean takesSize = body.get("_source") != null || verb == Verb.UPDATE;
+        int batch = takesSize ? body.integer("size", DEFAULT_BATCH, 1, Integer.MAX_VALUE) : DEFAULT_BATCH;
         JsonNode query = body.get("query");
         QueryOrder order = order(
                 verb,

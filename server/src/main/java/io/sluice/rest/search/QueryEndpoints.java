@@ -98,9 +98,16 @@ record QueryEndpoints(Searches searches) {
             SluiceException cause = Errors.explain(failure);
             if (cause.status() != 400 || cause.type().equals("index_closed_exception"))
                 return CompletableFuture.failedFuture(failure);
-            ObjectNode reply = Json.object().put("valid", false);
-            return CompletableFuture.completedFuture(
-                    RestResponse.ok(explains ? reply.put("error", cause.reason()) : reply));
+            ObjectNode reply = verdict(false, 0);
+            // Clients look for the reason in either place.
+            if (explains)
+                reply.put("error", cause.reason())
+                        .putArray("explanations")
+                        .addObject()
+                        .put("index", request.param("index", "_all"))
+                        .put("valid", false)
+                        .put("error", cause.reason());
+            return CompletableFuture.completedFuture(RestResponse.ok(reply));
         });
     }
 
@@ -109,17 +116,22 @@ record QueryEndpoints(Searches searches) {
                 .map(shard -> shard.index().name())
                 .distinct()
                 .toList();
-        ObjectNode reply = Json.object();
-        reply.putObject("_shards")
-                .put("total", indices.size())
-                .put("successful", indices.size())
-                .put("failed", 0);
-        reply.put("valid", true);
+        ObjectNode reply = verdict(true, indices.size());
         if (explains)
             indices.forEach(index -> reply.withArrayProperty("explanations")
                     .addObject()
                     .put("index", index)
                     .put("valid", true));
         return RestResponse.ok(reply);
+    }
+
+    /** The high-level Java client cannot read a verdict without {@code _shards}. */
+    private static ObjectNode verdict(boolean isValid, int shards) {
+        ObjectNode reply = Json.object();
+        reply.putObject("_shards")
+                .put("total", shards)
+                .put("successful", shards)
+                .put("failed", 0);
+        return reply.put("valid", isValid);
     }
 }

@@ -65,7 +65,8 @@ public final class SearchEndpoints {
                 .params(SearchParameters.PER_SEARCH)
                 .params(SearchParameters.TURNED_OFF)
                 .params(BodyParameters.QUERY_STRING)
-                .params("min_score")
+                // A count shows no hits, so the second changes nothing.
+                .params("min_score", "include_named_queries_score")
                 .body()
                 .shedUnless(searches::hasRoomFor)
                 .to(this::count));

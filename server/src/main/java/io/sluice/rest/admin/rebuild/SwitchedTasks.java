@@ -9,6 +9,7 @@ import io.sluice.rest.admin.indices.RebuildOrder;
 import io.sluice.rest.admin.task.TaskFilter;
 import io.sluice.rest.admin.task.TaskSource;
 import io.sluice.rest.admin.task.TaskState;
+import io.sluice.runtime.Deadline;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -52,12 +53,12 @@ public record SwitchedTasks(TaskSource jobs, IndexResolver resolver) implements 
     }
 
     @Override
-    public CompletableFuture<Found> cancel(TaskFilter filter) {
-        return jobs.cancel(filter);
+    public CompletableFuture<Found> cancel(TaskFilter filter, Deadline deadline) {
+        return jobs.cancel(filter, deadline);
     }
 
     @Override
-    public CompletableFuture<Found> rethrottle(TaskFilter filter, double rate) {
-        return jobs.rethrottle(filter, rate);
+    public CompletableFuture<Found> rethrottle(TaskFilter filter, double rate, Deadline deadline) {
+        return jobs.rethrottle(filter, rate, deadline);
     }
 }

@@ -5,6 +5,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobService;
 import io.sluice.rest.RestRequest;
+import io.sluice.runtime.Deadline;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -24,13 +25,16 @@ public record JobTasks(JobService jobs) implements TaskSource {
     }
 
     @Override
-    public CompletableFuture<Found> cancel(TaskFilter filter) {
-        return each(filter, job -> jobs.wish(job.label().id(), old -> new JobRecord.Wishes(old.rate(), true)));
+    public CompletableFuture<Found> cancel(TaskFilter filter, Deadline deadline) {
+        return each(
+                filter, job -> jobs.wish(job.label().id(), deadline, old -> new JobRecord.Wishes(old.rate(), true)));
     }
 
     @Override
-    public CompletableFuture<Found> rethrottle(TaskFilter filter, double rate) {
-        return each(filter, job -> jobs.wish(job.label().id(), old -> new JobRecord.Wishes(rate, old.cancelled())));
+    public CompletableFuture<Found> rethrottle(TaskFilter filter, double rate, Deadline deadline) {
+        return each(
+                filter,
+                job -> jobs.wish(job.label().id(), deadline, old -> new JobRecord.Wishes(rate, old.cancelled())));
     }
 
     /** Reads {@code requests_per_second}. */

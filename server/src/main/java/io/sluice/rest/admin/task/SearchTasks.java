@@ -5,6 +5,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.load.Caller;
+import io.sluice.runtime.Deadline;
 import io.sluice.search.gather.Search;
 import io.sluice.search.insight.Excerpts;
 import io.sluice.search.insight.RunningSearches;
@@ -47,7 +48,7 @@ public final class SearchTasks implements TaskSource {
     }
 
     @Override
-    public CompletableFuture<TaskSource.Found> cancel(TaskFilter filter) {
+    public CompletableFuture<TaskSource.Found> cancel(TaskFilter filter, Deadline deadline) {
         return ask(CANCEL, filter);
     }
 

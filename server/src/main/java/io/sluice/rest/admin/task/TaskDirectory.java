@@ -25,12 +25,13 @@ public record TaskDirectory(ClusterView cluster, List<TaskSource> sources) {
 
     CompletableFuture<TaskSource.Found> cancel(RestRequest request) {
         TaskFilter filter = filterOf(request);
-        return fromAll(source -> source.cancel(filter), filter::matches);
+        return fromAll(source -> source.cancel(filter, request.arrival().deadline()), filter::matches);
     }
 
     CompletableFuture<TaskSource.Found> rethrottle(RestRequest request, double rate) {
         TaskFilter filter = filterOf(request);
-        return fromAll(source -> source.rethrottle(filter, rate), filter::matches);
+        return fromAll(
+                source -> source.rethrottle(filter, rate, request.arrival().deadline()), filter::matches);
     }
 
     private CompletableFuture<TaskSource.Found> fromAll(

@@ -41,7 +41,7 @@ public record TaskEndpoints(TaskDirectory tasks) {
                 Route.named("tasks.cancel", Role.READ)
                         .on("POST", "/_tasks/_cancel", "/_tasks/{task_id}/_cancel")
                         .params(TaskDirectory.PARAMS)
-                        .params("wait_for_completion")
+                        .params("task_id", "wait_for_completion", "timeout")
                         .changes()
                         .to(this::cancel),
                 Route.named("tasks.rethrottle", Role.WRITE)
@@ -51,14 +51,14 @@ public record TaskEndpoints(TaskDirectory tasks) {
                                 "/_delete_by_query/{task_id}/_rethrottle",
                                 "/_rebuild/{task_id}/_rethrottle",
                                 "/_reindex/{task_id}/_rethrottle")
-                        .params("requests_per_second")
+                        .params("requests_per_second", "group_by")
                         .changes()
                         .to(this::rethrottle));
     }
 
     private CompletableFuture<RestResponse> list(RestRequest request) {
         boolean detailed = request.flag("detailed", false);
-        String grouping = request.choice("group_by", List.of("nodes", "parents", "none"));
+        String grouping = grouping(request);
         return Cancellable.map(awaited(request, tasks::find), found -> describe(found, grouping, detailed));
     }
 
@@ -82,10 +82,15 @@ public record TaskEndpoints(TaskDirectory tasks) {
     private CompletableFuture<RestResponse> rethrottle(RestRequest request) {
         if (!request.has("requests_per_second"))
             throw SluiceException.illegalArgument("requests_per_second is a required parameter");
+        String grouping = grouping(request);
         return Cancellable.map(tasks.rethrottle(request, JobTasks.rate(request)), found -> {
             named(request, found);
-            return describe(found, "nodes", true);
+            return describe(found, grouping, true);
         });
+    }
+
+    private static String grouping(RestRequest request) {
+        return request.choice("group_by", List.of("nodes", "parents", "none"));
     }
 
     private static TaskState named(RestRequest request, TaskSource.Found found) {

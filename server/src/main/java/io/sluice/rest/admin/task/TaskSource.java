@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.task;
 
+import io.sluice.runtime.Deadline;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -12,10 +13,10 @@ public interface TaskSource {
     CompletableFuture<Found> find(TaskFilter filter);
 
     /** Cancels the running tasks that match, and gives those. It must leave the others alone, since the filter carries the user's rights. */
-    CompletableFuture<Found> cancel(TaskFilter filter);
+    CompletableFuture<Found> cancel(TaskFilter filter, Deadline deadline);
 
     /** The same for a new rate, if its tasks have one. */
-    default CompletableFuture<Found> rethrottle(TaskFilter filter, double rate) {
+    default CompletableFuture<Found> rethrottle(TaskFilter filter, double rate, Deadline deadline) {
         return CompletableFuture.completedFuture(new Found(List.of(), List.of()));
     }
 }

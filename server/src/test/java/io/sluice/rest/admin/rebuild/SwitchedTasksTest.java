@@ -9,6 +9,7 @@ import io.sluice.rest.admin.indices.RebuildOrder;
 import io.sluice.rest.admin.task.TaskFilter;
 import io.sluice.rest.admin.task.TaskSource;
 import io.sluice.rest.admin.task.TaskState;
+import io.sluice.runtime.Deadline;
 import io.sluice.write.FakeCatalog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -62,7 +63,7 @@ final class SwitchedTasksTest implements TaskSource {
     }
 
     @Override
-    public CompletableFuture<Found> cancel(TaskFilter filter) {
+    public CompletableFuture<Found> cancel(TaskFilter filter, Deadline deadline) {
         throw new UnsupportedOperationException();
     }
 }

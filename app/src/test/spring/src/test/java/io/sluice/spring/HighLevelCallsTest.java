@@ -25,6 +25,7 @@ import org.opensearch.action.admin.indices.open.OpenIndexRequest;
 import org.opensearch.action.admin.indices.refresh.RefreshRequest;
 import org.opensearch.action.admin.indices.settings.get.GetSettingsRequest;
 import org.opensearch.action.admin.indices.settings.put.UpdateSettingsRequest;
+import org.opensearch.action.admin.indices.validate.query.ValidateQueryRequest;
 import org.opensearch.action.bulk.BulkRequest;
 import org.opensearch.action.delete.DeleteRequest;
 import org.opensearch.action.get.GetRequest;
@@ -39,6 +40,7 @@ import org.opensearch.action.search.SearchScrollRequest;
 import org.opensearch.action.support.WriteRequest.RefreshPolicy;
 import org.opensearch.action.update.UpdateRequest;
 import org.opensearch.client.RestHighLevelClient;
+import org.opensearch.client.RethrottleRequest;
 import org.opensearch.client.core.CountRequest;
 import org.opensearch.client.core.GetSourceRequest;
 import org.opensearch.client.indices.AnalyzeRequest;
@@ -47,11 +49,17 @@ import org.opensearch.client.indices.CreateIndexRequest;
 import org.opensearch.client.indices.GetIndexRequest;
 import org.opensearch.client.indices.GetMappingsRequest;
 import org.opensearch.client.indices.PutMappingRequest;
+import org.opensearch.client.tasks.CancelTasksRequest;
+import org.opensearch.client.tasks.TaskId;
+import org.opensearch.common.unit.Fuzziness;
 import org.opensearch.common.unit.TimeValue;
 import org.opensearch.data.client.orhlc.ClientConfiguration;
 import org.opensearch.data.client.orhlc.RestClients;
 import org.opensearch.index.query.QueryBuilders;
 import org.opensearch.index.reindex.DeleteByQueryRequest;
+import org.opensearch.index.reindex.UpdateByQueryRequest;
+import org.opensearch.search.suggest.SuggestBuilder;
+import org.opensearch.search.suggest.SuggestBuilders;
 
 /** Every documented endpoint that the high-level client has a call for. It writes out its own stand-ins for "not set". */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -109,6 +117,43 @@ class HighLevelCallsTest {
                 .detectNoop(false);
         assertThat(client.update(upsert, DEFAULT).getVersion()).isOne();
         assertThat(client.update(upsert, DEFAULT).getVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void updatesByQueryAndSteersTheJob() throws IOException {
+        String name = "calls-jobs";
+        var three = new BulkRequest().add(put(name, "a"), put(name, "b"), put(name, "c"));
+        client.bulk(three.setRefreshPolicy(RefreshPolicy.IMMEDIATE), DEFAULT);
+        var update = new UpdateByQueryRequest(name).setBatchSize(1).setRefresh(true);
+        assertThat(client.updateByQuery(update, DEFAULT).getUpdated()).isEqualTo(3);
+
+        String task = client.submitUpdateByQueryTask(update.setRequestsPerSecond(0.001f), DEFAULT)
+                .getTask();
+        var slower = new RethrottleRequest(new org.opensearch.core.tasks.TaskId(task), 0.0001f);
+        assertThat(client.updateByQueryRethrottle(slower, DEFAULT).getTasks()).hasSize(1);
+        var cancel = new CancelTasksRequest.Builder().withTaskId(new TaskId(task));
+        assertThat(client.tasks().cancel(cancel.build(), DEFAULT).getTasks()).hasSize(1);
+    }
+
+    @Test
+    void completesAMisspelledWord() throws IOException {
+        String name = "calls-completed";
+        var fields = Map.of("properties", Map.of("name", Map.of("type", "completion")));
+        client.indices().create(new CreateIndexRequest(name).mapping(fields), DEFAULT);
+        client.index(new IndexRequest(name).source("name", "oak").setRefreshPolicy(RefreshPolicy.IMMEDIATE), DEFAULT);
+        var fuzzy = SuggestBuilders.completionSuggestion("name").prefix("oek", Fuzziness.AUTO);
+        var search = new SearchRequest(name);
+        search.source().suggest(new SuggestBuilder().addSuggestion("words", fuzzy));
+        assertThat(client.search(search, DEFAULT).getSuggest().toString()).contains("oak");
+    }
+
+    @Test
+    void readsWhyAQueryIsInvalid() throws IOException {
+        var request = new ValidateQueryRequest(INDEX).query(QueryBuilders.termQuery("n", "few"));
+        request.explain(true);
+        var verdict = client.indices().validateQuery(request, DEFAULT);
+        assertThat(verdict.isValid()).isFalse();
+        assertThat(verdict.getQueryExplanation().get(0).getError()).contains("few");
     }
 
     @Test
