@@ -1,5 +1,6 @@
 package io.sluice.format;
 
+import java.util.Comparator;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
@@ -97,13 +98,24 @@ public record Head(
         }
     }
 
+    /** Every shard's entry is looked up in every head, and a writer may have thousands. */
+    public Head {
+        entries = entries.stream().sorted(Comparator.comparing(Entry::shard)).toList();
+    }
+
     public static Head empty(String writer) {
         return new Head(writer, 0, false, 0, LOG_OPEN, List.of(), List.of(), List.of());
     }
 
     public @Nullable Entry entry(ShardId shard) {
-        for (Entry entry : entries) {
-            if (entry.shard().equals(shard)) return entry;
+        int low = 0;
+        int high = entries.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            int order = entries.get(middle).shard().compareTo(shard);
+            if (order == 0) return entries.get(middle);
+            if (order < 0) low = middle + 1;
+            else high = middle;
         }
         return null;
     }

@@ -46,6 +46,9 @@ final class NodeState {
     /** The shards whose goal names it. */
     final Set<ShardState> intended = new LinkedHashSet<>();
 
+    /** The shards that are being handed over to it, and some that were. */
+    final Set<ShardState> arriving = new LinkedHashSet<>();
+
     NodeStatus status = StatusDelta.NOTHING;
     Map<ShardId, CopyStatus> copies = Map.of();
     Map<ShardId, PrimaryStatus> primaries = Map.of();

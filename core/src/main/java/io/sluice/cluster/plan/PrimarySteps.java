@@ -18,6 +18,9 @@ final class PrimarySteps {
     /** Under a heavy load no moment is good. A copy that has served throughout this long is not resting on one old proof. */
     private static final long HAND_OVER_PATIENCE_MILLIS = Freshness.LIMIT_MILLIS + 2_000;
 
+    /** A node takes over so many in about a second. More would stop their writes only to wait in line. */
+    private static final int HAND_OVERS_PER_NODE = 64;
+
     private PrimarySteps() {}
 
     static void advance(ShardState shard, long nowMillis) {
@@ -85,6 +88,9 @@ final class PrimarySteps {
         PrimaryStatus status = shard.statusOn(primary);
         boolean brief = next.keepsUpWith(shard) && status != null && !status.backlog();
         if (!brief && nowMillis - shard.handOverDueAtMillis < HAND_OVER_PATIENCE_MILLIS) return;
+        next.arriving.removeIf(other -> other.releasing == null || !next.equals(other.primary));
+        if (next.arriving.size() >= HAND_OVERS_PER_NODE) return;
+        next.arriving.add(shard);
         order(shard, next, nowMillis);
         shard.handOver = true;
         shard.releasing = primary;

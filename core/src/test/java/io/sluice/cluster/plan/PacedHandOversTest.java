@@ -1,0 +1,53 @@
+package io.sluice.cluster.plan;
+
+import io.sluice.id.ShardId;
+import java.util.Objects;
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.Layout.Assignment;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** A shard takes no writes while it is handed over, so it must not wait in a long line at its successor. */
+class PacedHandOversTest {
+    private static final int SHARDS = 600;
+
+    private final PlannedCluster cluster = new PlannedCluster(4, 0).index("a", SHARDS, 1);
+    private final String writer = cluster.writers().iterator().next();
+    private Map<ShardId, Assignment> before = cluster.layout().shards();
+    private long mostAtOnce;
+
+    @Test
+    void aWriterThatReturnsGetsItsPrimariesInBatches() {
+        cluster.kill(writer);
+        cluster.run(Duration.ofSeconds(5));
+        cluster.invariant = this::countHandOvers;
+        cluster.start(writer);
+        cluster.settle().assertHealthy();
+
+        assertThat(cluster.writers()).hasSize(1);
+        assertThat(mostAtOnce).isBetween(32L, 100L);
+    }
+
+    @Test
+    void aWriterThatStopsGivesThemAwayInBatches() {
+        cluster.invariant = this::countHandOvers;
+        cluster.terminate(writer);
+
+        assertThat(cluster.primariesOn(writer)).isEmpty();
+        assertThat(mostAtOnce).isBetween(32L, 100L);
+    }
+
+    private void countHandOvers() {
+        Map<ShardId, Assignment> earlier = before;
+        before = cluster.layout().shards();
+        before.entrySet().stream()
+                .filter(shard -> !Objects.equals(shard.getValue().primary(), earlier.get(shard.getKey()).primary()))
+                .map(Map.Entry::getValue)
+                .filter(Assignment::handOver)
+                .collect(Collectors.groupingBy(Assignment::primary, Collectors.counting()))
+                .forEach((_, count) -> mostAtOnce = Math.max(mostAtOnce, count));
+    }
+}
