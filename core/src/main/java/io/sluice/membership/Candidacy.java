@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * two sides of a partition from taking the office in turns.
  *
  * <ul>
- *   <li>A node bids at once if the controller invites it and it can call other nodes, or if most members miss the controller too.
+ *   <li>A node bids at once if the controller invites it and it can call half the live members.
+ *   <li>It also does if more members miss the controller than may still follow it. Those that it has counted out do not follow it.
  *   <li>With less support it bids if the roll still counts it as alive, when any controller would have counted it out.
  *   <li>Otherwise it marks the roll, and bids if no controller removes the mark.
  * </ul>
@@ -94,7 +95,7 @@ final class Candidacy implements Poller.Caller {
         if (!node.settings().worksAt(roll.office().level())) return null;
         if (roll.epoch() < subordinate.highestEpoch()
                 && seen.endedAt() - seen.tookMillis() <= subordinate.epochLearnedAt()) return null;
-        if (invited) return reachesAnother(roll) ? bid(seen, roll) : null;
+        if (invited) return reachesEnough(roll) ? bid(seen, roll) : null;
         // Nodes that the roll does not name may be a thousand, and do not know of each other.
         boolean named = roll.entry(node.name()) != null;
         if (named) canvass(roll);
@@ -111,9 +112,9 @@ final class Candidacy implements Poller.Caller {
         long silence = processes == 2 && subordinate.wasProbedLate() ? Verdicts.PAIR_PATIENCE : Timing.SILENCE;
         long dueAt = quietSince() + (isDead(roll) ? 0 : silence);
         if (processes == 0) return drawsLot(roll) ? bid(seen, roll) : null;
-        if (2 * support > processes) {
+        if (outnumbers(roll, misses)) {
             // Rounds of Paxos that overlap undo each other, so each node backs only one candidate.
-            boolean backed = 2 * count(roll, misses.and(Response::backs)) > processes;
+            boolean backed = outnumbers(roll, misses.and(Response::backs));
             return (backed && node.now() >= dueAt) || hasWaited(dueAt, MARK_MILLIS) ? bid(seen, roll) : null;
         }
         if (count(roll, Response::led) > 0) {
@@ -132,9 +133,16 @@ final class Candidacy implements Poller.Caller {
     }
 
     /** An heir that can be called but cannot call would count every other node out. */
-    private boolean reachesAnother(Roll roll) {
+    private boolean reachesEnough(Roll roll) {
         canvass(roll);
-        return count(roll, response -> !response.process().name().equals(node.name())) > 0;
+        long others = count(roll, response -> !response.process().name().equals(node.name()));
+        return others > 0 && 2 * (others + 1) >= roll.liveEntries().size();
+    }
+
+    /** Whether the members that answer so are more than the live ones that do not. */
+    private boolean outnumbers(Roll roll, Predicate<Response> answer) {
+        return count(roll, answer)
+                > roll.liveEntries().stream().filter(entry -> !says(entry, answer)).count();
     }
 
     private long quietSince() {
@@ -193,12 +201,12 @@ final class Candidacy implements Poller.Caller {
     }
 
     private long count(Roll roll, Predicate<Response> answer) {
-        Poller current = poller;
-        if (current == null) return 0;
-        return roll.processes().stream()
-                .map(entry -> current.contact(entry.name()))
-                .filter(contact -> contact != null && says(contact, answer))
-                .count();
+        return roll.processes().stream().filter(entry -> says(entry, answer)).count();
+    }
+
+    private boolean says(Roll.Entry entry, Predicate<Response> answer) {
+        Contact contact = poller == null ? null : poller.contact(entry.name());
+        return contact != null && says(contact, answer);
     }
 
     private static boolean says(Contact contact, Predicate<Response> answer) {
@@ -241,6 +249,11 @@ final class Candidacy implements Poller.Caller {
         long epoch = Math.max(roll.epoch(), subordinate.highestEpoch()) + 1;
         Entries entries = new Entries(roll);
         entries.admit(node.self(), node.settings().highestLevel());
+        // Or the side that it has outnumbered would outnumber it in turn, until its first write.
+        for (Roll.Entry entry : roll.processes()) {
+            if (says(entry, response -> response.process().incarnation() == entry.incarnation()))
+                entries.setAlive(entry.name(), true);
+        }
         // A roll that has been lost says nothing of the controller that this node knows of.
         Roll before = roll.epoch() < subordinate.highestEpoch() ? roll.rivalled() : roll;
         Roll.Office office = new Roll.Office(node.name(), true, roll.office().level());

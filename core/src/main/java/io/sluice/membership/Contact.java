@@ -34,6 +34,7 @@ final class Contact {
     long waitingSince = NEVER;
 
     long heardAt = NEVER;
+    long nudgedAt = NEVER;
     long answeredProbeSentAt = NEVER;
 
     /** The last wait for an answer that was long enough to count, and when it ended. */

@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.transport.FailureTimers;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks a controller's successors, and decides when it should invite one. Losing a controller takes longer than losing a writer, so one
- * that holds primaries passes the office on. So does one that is stopping, or that cannot keep the roll.
+ * that holds primaries passes the office on. So does one that is stopping, cannot keep the roll, or cannot be called.
  */
 final class Heirs {
     private static final long RANK_EVERY_MILLIS = 1_000;
@@ -25,12 +26,14 @@ final class Heirs {
     private List<Contact> ranked = List.of();
     private long rankedAt = Contact.NEVER;
     private long outageSeenAt = Contact.NEVER;
+    private long callableAt;
     private long invitingSince = Long.MAX_VALUE;
     private @Nullable Contact invited;
 
     Heirs(MemberContext node, Poller poller) {
         this.node = node;
         this.poller = poller;
+        this.callableAt = poller.now();
     }
 
     boolean isInvited(Contact contact) {
@@ -48,11 +51,21 @@ final class Heirs {
         boolean failing = Math.min(rollFailingMillis, now - outageSeenAt) >= patience;
         Contact own = poller.contact(node.name());
         boolean writes = settled && own != null && own.holdsPrimaries();
-        List<Contact> heirs = leaving || failing
-                ? fit
-                : writes ? fit.stream().filter(heir -> !heir.holdsPrimaries()).toList() : List.of();
+        List<Contact> unheard = fit.stream().filter(heir -> cannotCall(heir, now)).toList();
+        // One broken link may be the caller's fault.
+        if (unheard.size() < 2) callableAt = now;
+        List<Contact> heirs;
+        if (leaving || failing) heirs = fit;
+        else if (now - callableAt >= FailureTimers.COMPLAINT_LAG) heirs = unheard;
+        else heirs = fit.stream().filter(heir -> writes && !heir.holdsPrimaries()).toList();
         invitingSince = heirs.isEmpty() ? Long.MAX_VALUE : Math.min(invitingSince, now);
         invited = heirs.isEmpty() ? null : heirs.get((int) ((now - invitingSince) / TURN_MILLIS % heirs.size()));
+    }
+
+    private boolean cannotCall(Contact contact, long now) {
+        return contact.response != null
+                && contact.response.unreachable().contains(node.name())
+                && now - contact.nudgedAt >= Timing.SILENCE;
     }
 
     private static boolean isFit(Contact contact) {

@@ -94,7 +94,9 @@ final class Presidency implements Poller.Caller {
 
     void onNudge(String name) {
         Contact contact = poller.contact(name);
-        if (contact != null) poller.probeNow(contact);
+        if (contact == null) return;
+        contact.nudgedAt = poller.now();
+        poller.probeNow(contact);
     }
 
     /** A name that is in use stays with its process. */

@@ -22,6 +22,7 @@ final class Subordinate {
 
     private final MemberContext node;
     private final Leases leases;
+    private final CallBack callBack;
     private final List<Consumer<Layout>> listeners = new CopyOnWriteArrayList<>();
     private final AtomicBoolean nudged = new AtomicBoolean();
     private volatile Layout layout = Layout.NONE;
@@ -42,6 +43,7 @@ final class Subordinate {
     Subordinate(MemberContext node, Leases leases) {
         this.node = node;
         this.leases = leases;
+        this.callBack = new CallBack(node);
         this.responses = node.self().incarnation();
         this.answeredAt = Moment.now(node.fibers());
     }
@@ -147,6 +149,7 @@ final class Subordinate {
             if (gap > Timing.MISSED && gap < Verdicts.PAIR_PATIENCE) probeLateAt = node.now();
             ledAt = node.now();
             if (summons.vouch() != null) leases.onVouch(summons.vouch(), answeredAt, layout);
+            if (layout.epoch() == summons.epoch()) callBack.onProbe(from, rank);
         }
         nudged.set(false);
         answeredAt = Moment.now(node.fibers());
@@ -186,7 +189,7 @@ final class Subordinate {
                 isRivalAtWork() && rival.equals(to),
                 leases.isOutside(),
                 leaving,
-                node.addresses().unreachable(),
+                callBack.complaints(),
                 status);
     }
 

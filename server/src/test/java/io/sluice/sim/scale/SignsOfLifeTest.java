@@ -53,6 +53,64 @@ final class SignsOfLifeTest {
         assertStayInService(others(mute));
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void nodesThatAreDownDoNotKeepSuchAControllerInOffice(int seed) {
+        start(4 + seed % 4, seed);
+        while (cluster.nodes().size() > 3) {
+            ElectedNode lost = others(cluster.controller()).getLast();
+            if (seed % 3 == 0) cluster.cutPower(lost);
+            else cluster.kill(lost);
+            cluster.world.runFor(10_000);
+        }
+        ElectedNode mute = cluster.controller();
+        cluster.wires.losesCall = (from, _) -> from.equals(mute.address());
+        cluster.world.runFor(8_000);
+        assertStayInService(others(mute));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theSidesOfAPartitionDoNotTakeTurnsWhileNodesAreDown(int seed) {
+        start(7, seed);
+        others(cluster.controller()).stream().limit(2).forEach(cluster::kill);
+        cluster.world.runFor(10_000);
+        List<ElectedNode> larger = others(cluster.controller()).subList(0, 3);
+        cluster.isolate(larger, seed % 2 == 0 ? Wires.Fault.SILENT : Wires.Fault.REFUSED);
+        cluster.world.runFor(8_000);
+        assertStayInService(larger);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aControllerThatNobodyCanCallPassesItsOfficeOn(int seed) {
+        start(3 + seed % 5, seed);
+        cluster.sellers.setWriting(seed % 2 == 0);
+        ElectedNode deaf = cluster.controller();
+        cluster.wires.losesCall = (_, to) -> to.equals(deaf.address());
+        ElectedNode newcomer = cluster.start(ElectedCluster.name(9), ElectedCluster.name(9));
+        cluster.await("a new node has joined", 15_000, newcomer.participant::isMember);
+        cluster.world.runFor(4_000);
+        cluster.world.every(100, () -> assertThat(deaf.participant.isController()).isFalse());
+        assertStayInService(others(deaf));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void twoNodesThatCanCallOnlyEachOtherChangeNoController(int seed) {
+        start(5, seed);
+        ElectedNode controller = cluster.controller();
+        List<String> pair = others(controller).stream()
+                .filter(node -> !node.equals(cluster.writer()))
+                .map(ElectedNode::address)
+                .skip(seed % 2)
+                .limit(2)
+                .toList();
+        cluster.wires.losesCall = (from, to) -> pair.contains(from) && !pair.contains(to);
+        cluster.world.every(100, () -> assertThat(controller.participant.isController()).isTrue());
+        cluster.world.runFor(30_000);
+    }
+
     /** It would count the others out, until they had replaced it. */
     @ParameterizedTest
     @MethodSource("seeds")
