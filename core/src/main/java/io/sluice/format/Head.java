@@ -1,9 +1,9 @@
 package io.sluice.format;
 
-import java.util.Comparator;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;

@@ -142,7 +142,9 @@ final class Candidacy implements Poller.Caller {
     /** Whether the members that answer so are more than the live ones that do not. */
     private boolean outnumbers(Roll roll, Predicate<Response> answer) {
         return count(roll, answer)
-                > roll.liveEntries().stream().filter(entry -> !says(entry, answer)).count();
+                > roll.liveEntries().stream()
+                        .filter(entry -> !says(entry, answer))
+                        .count();
     }
 
     private long quietSince() {

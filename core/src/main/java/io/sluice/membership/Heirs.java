@@ -51,13 +51,17 @@ final class Heirs {
         boolean failing = Math.min(rollFailingMillis, now - outageSeenAt) >= patience;
         Contact own = poller.contact(node.name());
         boolean writes = settled && own != null && own.holdsPrimaries();
-        List<Contact> unheard = fit.stream().filter(heir -> cannotCall(heir, now)).toList();
+        List<Contact> unheard =
+                fit.stream().filter(heir -> cannotCall(heir, now)).toList();
         // One broken link may be the caller's fault.
         if (unheard.size() < 2) callableAt = now;
         List<Contact> heirs;
         if (leaving || failing) heirs = fit;
         else if (now - callableAt >= FailureTimers.COMPLAINT_LAG) heirs = unheard;
-        else heirs = fit.stream().filter(heir -> writes && !heir.holdsPrimaries()).toList();
+        else
+            heirs = fit.stream()
+                    .filter(heir -> writes && !heir.holdsPrimaries())
+                    .toList();
         invitingSince = heirs.isEmpty() ? Long.MAX_VALUE : Math.min(invitingSince, now);
         invited = heirs.isEmpty() ? null : heirs.get((int) ((now - invitingSince) / TURN_MILLIS % heirs.size()));
     }

@@ -1,12 +1,12 @@
 package io.sluice.cluster.plan;
 
-import io.sluice.id.ShardId;
-import java.util.Objects;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.Layout.Assignment;
+import io.sluice.id.ShardId;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +44,8 @@ class PacedHandOversTest {
         Map<ShardId, Assignment> earlier = before;
         before = cluster.layout().shards();
         before.entrySet().stream()
-                .filter(shard -> !Objects.equals(shard.getValue().primary(), earlier.get(shard.getKey()).primary()))
+                .filter(shard -> !Objects.equals(
+                        shard.getValue().primary(), earlier.get(shard.getKey()).primary()))
                 .map(Map.Entry::getValue)
                 .filter(Assignment::handOver)
                 .collect(Collectors.groupingBy(Assignment::primary, Collectors.counting()))

@@ -91,7 +91,8 @@ final class SignsOfLifeTest {
         ElectedNode newcomer = cluster.start(ElectedCluster.name(9), ElectedCluster.name(9));
         cluster.await("a new node has joined", 15_000, newcomer.participant::isMember);
         cluster.world.runFor(4_000);
-        cluster.world.every(100, () -> assertThat(deaf.participant.isController()).isFalse());
+        cluster.world.every(
+                100, () -> assertThat(deaf.participant.isController()).isFalse());
         assertStayInService(others(deaf));
     }
 
@@ -107,7 +108,8 @@ final class SignsOfLifeTest {
                 .limit(2)
                 .toList();
         cluster.wires.losesCall = (from, to) -> pair.contains(from) && !pair.contains(to);
-        cluster.world.every(100, () -> assertThat(controller.participant.isController()).isTrue());
+        cluster.world.every(
+                100, () -> assertThat(controller.participant.isController()).isTrue());
         cluster.world.runFor(30_000);
     }
 
