@@ -9,8 +9,8 @@ fields, so the router leaves the outcome open. In a move the reply comes a momen
 
 **Fix.** A late reply still decides no outcome. If it has no open outcome, it clears its own attempt of having left fields. Twenty moves then gave no 503.
 
-**What remains.** The 503 stays if the old primary never answers, or if it was itself storing new fields of that batch when it stopped. Its reply does not say whose they were, and a reply that does was not tried: `known-issues/run move-with-new-fields`.
+**What remains.** The 503 stays if the old primary never answers, and is then true. One that stops while it stores a batch's new fields now says whose they were, so the other items keep their 4xx. That reply needs feature level 2.
 
 **Cost.** None.
 
-**Test.** `DeliveryTest.anOldPrimarysLateReplyTellsWhetherItLeftFields` and `aLateReplyDoesNotSpeakForAnotherAttempt`.
+**Test.** `DeliveryTest.anOldPrimarysLateReplyTellsWhetherItLeftFields`, `aPrimaryThatStoppedWhileItStoredFieldsSaysWhoseTheyWere` and `aLateReplyDoesNotSpeakForAnotherAttempt`.

@@ -402,7 +402,7 @@ final class PrimaryShard implements Primary {
         // Whatever the link's failure is, a batch may be in the log by now.
         return proof.handle((_, failure) -> failure == null
                 ? done
-                : new ShardReply.Unknown(String.valueOf(Failures.unwrap(failure).getMessage())));
+                : new ShardReply.Unknown(String.valueOf(Failures.unwrap(failure).getMessage()), List.of()));
     }
 
     long now() {

@@ -1,5 +1,8 @@
 package io.sluice.write.route;
 
+import java.util.function.IntPredicate;
+import java.util.HashMap;
+import java.util.Map;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Clock;
@@ -48,8 +51,8 @@ final class Delivery {
     private final CompletableFuture<ShardReply> reply = new CompletableFuture<>();
 
     private final Set<String> lostBy = new LinkedHashSet<>();
-    /** The numbers of the attempts that caused doubt, less those whose late replies rule out stray fields. */
-    private final Set<Integer> unaccounted = new HashSet<>();
+    /** By the number of each attempt that caused doubt, the positions of the writes whose new fields it may have stored. */
+private final Map<Integer, IntPredicate> unaccounted = new HashMap<>();
 
     private @Nullable Attempt latest;
     private boolean awaitingReply;
@@ -111,9 +114,9 @@ final class Delivery {
         return reply;
     }
 
-    /** Whether an earlier attempt may have added the new fields of a write that it did not save. */
-    synchronized boolean mayHaveLeftFields() {
-        return !unaccounted.isEmpty();
+    /** Whether an earlier attempt may have added the new fields of the write at that position, without saving it. */
+synchronized boolean mayHaveLeftFields(int position) {
+return !unaccounted.isEmpty() && unaccounted.values().stream().anyMatch(positions -> positions.test(position));
     }
 
     /** For how long an answer is still awaited. */
@@ -144,7 +147,7 @@ final class Delivery {
             if (!moved && (awaitingReply || !due)) return null;
             if (awaitingReply && latest != null && latest.node() != null) {
                 inDoubt = true;
-                unaccounted.add(latest.number());
+                unaccounted.put(latest.number(), _ -> true);
                 lastProblem = "node [" + latest.node() + "] lost it before it answered";
             }
             if (node != null && !lostBy.contains(node) && mayEndNodes()) {
@@ -197,7 +200,7 @@ final class Delivery {
     /** Takes an attempt's reply, and says whether to try again. */
     boolean settle(Attempt attempt, ShardReply answer) {
         synchronized (this) {
-            if (leftNoFields(answer)) unaccounted.remove(attempt.number());
+            unaccounted.replace(attempt.number(), fieldsLeftBy(answer));
             if (!isLatest(attempt)) return false;
             awaitingReply = false;
             switch (answer) {
@@ -219,7 +222,7 @@ final class Delivery {
                 }
                 case ShardReply.Unknown unknown -> {
                     inDoubt = true;
-                    unaccounted.add(attempt.number());
+                    unaccounted.put(attempt.number(), fieldsLeftBy(answer));
                     lastProblem = unknown.reason();
                 }
             }
@@ -232,11 +235,12 @@ final class Delivery {
     }
 
     /** A primary that has stored a write's fields without saving it leaves the outcome open, of that write or of the whole batch. */
-    private static boolean leftNoFields(ShardReply answer) {
-        if (!(answer instanceof ShardReply.Done done)) return !(answer instanceof ShardReply.Unknown);
-        return done.outcomes().stream()
-                .noneMatch(
-                        outcome -> outcome instanceof Outcome.Failed(SluiceException cause) && cause.status() >= 500);
+    private static IntPredicate fieldsLeftBy(ShardReply answer) {
+if (answer instanceof ShardReply.Done done)
+return position -> position < done.outcomes().size() && done.outcomes().get(position) instanceof Outcome.Failed(SluiceException cause) && cause.status() >= 500;
+if (!(answer instanceof ShardReply.Unknown unknown)) return _ -> false;
+List<Integer> positions = unknown.withNewFields();
+return positions == null ? _ -> true : Set.copyOf(positions)::contains;
     }
 
     /** A 404 tells the client that nothing was applied, so a write that may have been gets a 503. */

@@ -12,9 +12,9 @@ import java.util.stream.Stream;
  * that write, as for a conflict that arose in between, a 4xx would wrongly say that nothing was changed.
  */
 record DoubtfulRefusals(Schemas schemas) {
-    /** The outcome to report for a write that had such an attempt. */
+    /** The outcome to report for an unsaved write that had such an attempt. */
     Outcome amend(WriteRouter.Item item, Outcome outcome) {
-        if (outcome instanceof Outcome.Written || !bringsFields(item)) return outcome;
+        if (!bringsFields(item)) return outcome;
         return new Outcome.Failed(
                 Delivery.unavailable("the write was not saved, but an attempt at it that got no answer"
                         + " may have added its new fields to the mapping. Send it again"));

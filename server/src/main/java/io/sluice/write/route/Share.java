@@ -1,5 +1,6 @@
 package io.sluice.write.route;
 
+import java.util.function.IntPredicate;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryClaim;
@@ -85,7 +86,7 @@ final class Share {
         CompletableFuture<Void> settled = delivery.reply().<Void>handle((reply, failure) -> {
             if (stamp != null) router.stamps().finish(first.shard(), stamp);
             if (reply instanceof ShardReply.Done done) {
-                take(done, stamp != null, delivery.mayHaveLeftFields());
+                take(done, stamp != null, delivery::mayHaveLeftFields);
             } else {
                 failRest(batch.size(), (SluiceException) failure);
             }
@@ -97,7 +98,7 @@ final class Share {
                 : send(next -> router.courier().deliver(List.of(next))));
     }
 
-    private void take(ShardReply.Done done, boolean wrote, boolean mayHaveLeftFields) {
+    private void take(ShardReply.Done done, boolean wrote, IntPredicate mayHaveLeftFields) {
         // A batch that is turned away has no number.
         maxSeqNo = Math.max(maxSeqNo, done.maxSeqNo());
         long bytes = done.outcomes().stream().mapToLong(Outcome::contentBytes).sum();
@@ -106,10 +107,11 @@ final class Share {
         if (!room && wrote) memory.force((1 + ANSWER_COPIES) * bytes);
         if (room || wrote) {
             outcomeBytes += bytes;
-            for (Outcome outcome : done.outcomes()) {
-                int position = positions.get(answered++);
+            for (int i = 0; i < done.outcomes().size(); i++) {
+Outcome outcome = done.outcomes().get(i);
+int position = positions.get(answered++);
                 outcomes[position] =
-                        mayHaveLeftFields ? router.doubtful().amend(items.get(position), outcome) : outcome;
+                        !(outcome instanceof Outcome.Written) && mayHaveLeftFields.test(i) ? router.doubtful().amend(items.get(position), outcome) : outcome;
             }
         }
         SluiceException stop = room ? interruption(done.outcomes()) : memory.refusal();

@@ -1,5 +1,7 @@
 package io.sluice.write.route;
 
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,7 +74,16 @@ class DeliveryTest {
     }
 
     @Test
-    void aLateReplyDoesNotSpeakForAnotherAttempt() {
+void aPrimaryThatStoppedWhileItStoredFieldsSaysWhoseTheyWere() {
+for (int position : List.of(0, 1)) {
+Encoder out = new Encoder();
+new ShardReply.Unknown("moved", List.of(position)).writeTo(out);
+ShardReply late = ShardReply.readFrom(new Decoder(out.toBytes()));
+assertThat(mayHaveLeftFieldsAfterAMove(ofOneWrite(), late)).isEqualTo(position == 0);
+}
+}
+
+@Test void aLateReplyDoesNotSpeakForAnotherAttempt() {
         Delivery delivery = ofOneWrite();
         assertThat(delivery.next(() -> "silent", true)).isNotNull();
         assertThat(mayHaveLeftFieldsAfterAMove(delivery, new ShardReply.NotHere()))
@@ -85,7 +96,7 @@ class DeliveryTest {
         delivery.settle(old, late);
         assertThat(delivery.reply()).isNotDone();
         delivery.settle(next, CONFLICT);
-        return delivery.mayHaveLeftFields();
+        return delivery.mayHaveLeftFields(0);
     }
 
     /** No order of the two threads may change the outcome. The rounds give a wrong one its chance to show. */
