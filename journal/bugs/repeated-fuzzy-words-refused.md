@@ -8,6 +8,6 @@
 
 **Fix.** They are merged like terms. To count what is left, each stands for the one term that it spells.
 
-**What remains.** OpenSearch counts after expansion, so a word that is near no term is free there. Here it counts, since finding that out is the costly part.
+**What remains.** OpenSearch counts after expansion, so a word that is near no term is free there. A match's fuzzy words now count in that way here too. But finding out is the costly part, so a query may have only 4,096 of them, and the terms of those beyond 1,024 claim their memory.
 
 **Test.** `RepeatedClausesTest`.
