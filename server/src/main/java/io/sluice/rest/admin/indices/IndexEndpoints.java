@@ -207,7 +207,8 @@ public final class IndexEndpoints {
         ObjectNode body = request.json();
         IndexSettings changes =
                 IndexSettings.parse(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
-        if (changes.values().isEmpty()) throw SluiceException.invalid("no settings to update");
+        HintMistakes.refuse(changes);
+if (changes.values().isEmpty()) throw SluiceException.invalid("no settings to update");
         IndexExpression expression = IndexExpression.openOrClosed(request);
         boolean preserveExisting = request.flag("preserve_existing", false);
         boolean setsBlock = changes.values().containsKey(Setting.READ_ONLY);
