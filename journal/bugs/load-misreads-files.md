@@ -6,7 +6,7 @@
 
 **Cause.** The command looked for another kind of file only on line 1. And of all the ways in which a guessed type misreads a value, it knew [only cut fractions](load-cuts-fractions.md).
 
-**Fix.** `InputKind` looks for bulk actions and whole answers on every line, and for arrays and indented JSON until the first document. It also knows one object around a list. That first went by 13 names for paging, and an independent test loaded Stripe's, Google's and OData's pages, GeoJSON and pandas' columns as one document each. So ten or more records in a lone object now suffice. A file of a single order with `status` and `total` is refused too, and a real date in 1265 exits with 3: both are loud, and cannot be told from the mistakes. `Misreadings` notes how each path's values are spelled, and compares that with the types that the fields got.
+**Fix.** `InputKind` looks for bulk actions and whole answers on every line, and for arrays and indented JSON until the first document. It also knows one object around a list. That first went by 13 names for paging, and an independent test loaded Stripe's, Google's and OData's pages, GeoJSON and pandas' columns as one document each. So ten or more records in a lone object now suffice. A file of a single order was refused too at first. It is told from a page by a `total` with a fraction, or a `status` that does not mean success. A real date in 1265 exits with 3, which is loud, and cannot be told from the mistake. `Misreadings` notes how each path's values are spelled, and compares that with the types that the fields got.
 
 The hard part is to raise no false alarm, since exit code 3 stops a script.
 

@@ -1,5 +1,6 @@
 package io.sluice.tool.export;
 
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.client.Client;
@@ -19,7 +20,7 @@ final class Scroll implements AutoCloseable {
     private static final String KEEP_ALIVE = "10m";
     private static final int MAX_REFUSALS = 120;
 
-    /** The cluster cannot hold so many of these documents in one answer. */
+    /** The cluster cannot hold so many of these documents in one answer, or their index allows fewer. */
     static final class PageTooLarge extends IOException {
         private static final long serialVersionUID = 1;
 
@@ -60,7 +61,7 @@ final class Scroll implements AutoCloseable {
         Reply reply = id == null ? client.callPatiently(opening) : nextPage(id);
         if (!reply.ok()) {
             String reason = Connection.explain(reply);
-            boolean tooLarge = reply.status() == 413 || reason.contains("smaller [size]");
+            boolean tooLarge = reply.status() == 413 || reason.contains("smaller [size]") || exceedsWindow(reply);
             throw tooLarge ? new PageTooLarge(reason) : new IOException(reason);
         }
         Map<String, RawJson> answer = RawJson.of(reply.body()).members(Json.AROUND_DOCUMENTS);
@@ -106,4 +107,9 @@ final class Scroll implements AutoCloseable {
                     "/_search/scroll",
                     Json.object().put("scroll_id", id).toString()));
     }
+
+/** OpenSearch names the setting only among the causes. */
+private static boolean exceedsWindow(Reply reply) {
+return reply.status() == 400 && new String(reply.body(), StandardCharsets.UTF_8).contains("[index.max_result_window]");
+}
 }

@@ -28,6 +28,7 @@ class InputKindTest {
             {'took': 1, 'hits': {'hits': [{'_id': '1', '_source': {}}]}}; whole answer
             {'docs': [{'_id': '1', '_source': {}}]}; whole answer
             {'products': [{'a': 1}, {'a': 2}], 'total': 2}|; the list [products]
+            {'status': 'OK', 'total': 40, 'rows': [{'a': 1}, {'a': 2}]}; the list [rows]
             {'data': {'items': [{'a': 1}, {'a': 2}]}}; the list [data.items]
             """)
     void jsonOfAnotherKindIsRefused(String input, String complaint) {
@@ -38,6 +39,8 @@ class InputKindTest {
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             {'update': {'by': 'ann'}}|{'index': 4}; [1, 2]
             {'_id': '1', '_source': {'index': {}}}; [1]
+            {'status': 'paid', 'total': 40, 'lines': [{'a': 1}, {'a': 2}]}; [1]
+            {'total': 39.9, 'lines': [{'a': 1}, {'a': 2}]}; [1]
             {'title': 'mug', 'offers': [{'a': 1}, {'a': 2}]}; [1]
             {'offers': [{'a': 1}, {'a': 2}]}|{'offers': []}; [1, 2]
             [INFO] exporting|{'a': 1}|[|{|{'a': 2}; [2, 5]
