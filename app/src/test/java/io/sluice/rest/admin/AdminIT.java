@@ -139,7 +139,14 @@ class AdminIT {
     }
 
     @Test
-    void aSwapMayAddBeforeItRemovesFromEveryIndex() {
+void aTableShowsControlCharactersAsEscapes() {
+CLUSTER.createIndex("keyed", "{\"aliases\": {\"odd-key\": {\"index_routing\": \"a\\nb\\u001b\"}}}");
+String table = CLUSTER.get("/_cat/aliases/odd-key?h=routing.index").body();
+CLUSTER.call("DELETE", "/keyed", "").ok();
+assertThat(table).isEqualTo("a\\u000ab\\u001b\n");
+}
+
+@Test void aSwapMayAddBeforeItRemovesFromEveryIndex() {
         CLUSTER.createIndex("stock-1", "{\"aliases\": {\"stock\": {}}}");
         CLUSTER.createIndex("stock-2", "{}");
         CLUSTER.call("POST", "/_aliases", """

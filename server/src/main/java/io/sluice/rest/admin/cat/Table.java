@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.cat;
 
+import java.util.HexFormat;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -129,7 +130,7 @@ record Table<R>(List<Column<R>> columns) {
             for (R row : rows) {
                 Object cell = headings.get(position).column().value().apply(row);
                 numeric |= Cells.isNumeric(cell);
-                texts.add(Objects.toString(cells.text(cell), ""));
+                texts.add(printable(Objects.toString(cells.text(cell), "")));
             }
             int width = texts.stream().mapToInt(String::length).max().orElse(0);
             boolean last = position == headings.size() - 1;
@@ -145,7 +146,17 @@ record Table<R>(List<Column<R>> columns) {
         return RestResponse.text(lines.stream().map(line -> line + "\n").collect(Collectors.joining()));
     }
 
-    private RestResponse help() {
+    /** A routing key or a description is a user's text, which must not forge a row or steer a terminal. */
+private static String printable(String text) {
+StringBuilder shown = new StringBuilder(text.length());
+text.chars().forEach(unit -> {
+if (Character.isISOControl(unit)) shown.append("\\u").append(HexFormat.of().toHexDigits((char) unit));
+else shown.append((char) unit);
+});
+return shown.toString();
+}
+
+private RestResponse help() {
         return RestResponse.text(columns.stream()
                 .map(column -> String.format(
                         Locale.ROOT,
