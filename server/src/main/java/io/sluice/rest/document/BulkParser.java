@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * trusted to be an action; any other mistake fails one item.
  */
 final class BulkParser {
-    static final int MAX_ITEMS = 100_000;
+    /** Clients cut their bulks at 5 MiB by default, and that many bytes hold fewer of the shortest items. */
+static final int MAX_ITEMS = 400_000;
     private static final RawJson EMPTY = RawJson.of(new byte[0]);
 
     private final byte[] body;
