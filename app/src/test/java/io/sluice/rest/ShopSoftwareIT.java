@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.TestCluster;
 import io.sluice.launch.TestCluster.Response;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,36 @@ class ShopSoftwareIT {
         assertThat(search("goods,other", "{'query': {'bool': {'must_not': {'prefix': {'_index': 'go'}}}}}")
                         .findValuesAsText("_id"))
                 .containsExactly("x");
+    }
+
+    @Test
+    void soDoTextQueriesAliasesAndJobs() {
+        for (String name : List.of("north", "south")) {
+            call("PUT", "/wing-" + name, "{'settings': {'number_of_replicas': 0}, 'aliases': {'" + name + "': {}}}")
+                    .ok();
+            call("PUT", "/wing-" + name + "/_doc/" + name + "?refresh=true", "{}")
+                    .ok();
+        }
+        byte[] term = "{\"term\": {\"_index\": \"north\"}}".getBytes(StandardCharsets.UTF_8);
+        for (String query : List.of(
+                "{'match': {'_index': 'north'}}",
+                "{'query_string': {'query': '_index:wing* AND NOT _index:south'}}",
+                "{'simple_query_string': {'query': 'nor*', 'fields': ['_index']}}",
+                "{'multi_match': {'query': 'north', 'fields': ['_index^2']}}",
+                "{'wrapper': {'query': '" + Base64.getEncoder().encodeToString(term) + "'}}")) {
+            assertThat(search("wing-*", "{'query': " + query + "}").findValuesAsText("_id"))
+                    .as(query)
+                    .containsExactly("north");
+            call("PUT", "/wing-*/_alias/chosen", "{'filter': " + query + "}").ok();
+            assertThat(search("chosen", "").findValuesAsText("_id")).as(query).containsExactly("north");
+            assertThat(call("POST", "/wing-*/_update_by_query?refresh", "{'query': " + query + "}")
+                            .ok()
+                            .path("updated")
+                            .asInt())
+                    .as(query)
+                    .isOne();
+        }
+        call("DELETE", "/wing-north,wing-south", "").ok();
     }
 
     @Test

@@ -99,15 +99,16 @@ class MigrationIT {
     }
 
     @Test
-void anExportKeepsToASmallResultWindow() throws IOException {
-CLUSTER.createIndex("narrow", "{\"settings\": {\"max_result_window\": 5}}");
-send("narrow", "{\"index\": {}}\n{}\n".repeat(12));
-Path file = folder.resolve("out");
-Script.run("export", "narrow", file.toString(), "--url", CLUSTER.url()).succeeded();
-assertThat(Files.readAllLines(file)).hasSize(12).doesNotHaveDuplicates();
-}
+    void anExportKeepsToASmallResultWindow() throws IOException {
+        CLUSTER.createIndex("narrow", "{\"settings\": {\"max_result_window\": 5}}");
+        send("narrow", "{\"index\": {}}\n{}\n".repeat(12));
+        Path file = folder.resolve("out");
+        Script.run("export", "narrow", file.toString(), "--url", CLUSTER.url()).succeeded();
+        assertThat(Files.readAllLines(file)).hasSize(12).doesNotHaveDuplicates();
+    }
 
-@Test void anExportHasTheFieldsThatAMappingHides() throws IOException {
+    @Test
+    void anExportHasTheFieldsThatAMappingHides() throws IOException {
         CLUSTER.createIndex("hiding", "{\"mappings\": {\"_source\": {\"excludes\": [\"cost\"]}}}");
         String source = "{\"price\": 9.90, \"cost\": 4.50}";
         send("hiding", ("{\"index\": {}}\n" + source + "\n").repeat(3));

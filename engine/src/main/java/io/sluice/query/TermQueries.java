@@ -10,13 +10,11 @@ import io.sluice.query.limit.QueryScope;
 import io.sluice.query.pattern.Fuzziness;
 import io.sluice.query.pattern.Patterns;
 import io.sluice.query.pattern.Regexps;
-import io.sluice.source.Wildcards;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.apache.lucene.search.ConstantScoreQuery;
-import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +31,6 @@ record TermQueries(QueryScope scope) {
     Query term(String name, JsonOptions options) {
         String value = options.requireText("value");
         boolean ignoreCase = options.flag("case_insensitive", false);
-        if (isIndex(name) && !ignoreCase) return inIndices(List.of(value));
         return on(
                 name,
                 field -> ignoreCase && !field.type().equals("boolean")
@@ -79,7 +76,6 @@ record TermQueries(QueryScope scope) {
         String value = options.requireText("value");
         boolean ignoreCase = options.flag("case_insensitive", false);
         options.onlyDefault("rewrite", "constant_score");
-        if (isIndex(name) && !ignoreCase) return inIndices(List.of(value + "*"));
         return on(
                 name,
                 field -> ignoreCase
@@ -91,7 +87,6 @@ record TermQueries(QueryScope scope) {
         String pattern = options.requireText(options.get("wildcard") == null ? "value" : "wildcard");
         boolean ignoreCase = options.flag("case_insensitive", false);
         options.onlyDefault("rewrite", "constant_score");
-        if (isIndex(name) && !ignoreCase) return inIndices(List.of(pattern));
         return on(name, field -> Patterns.wildcard(field, pattern, ignoreCase));
     }
 
@@ -131,19 +126,7 @@ record TermQueries(QueryScope scope) {
                     + "] used in the Terms Query request has exceeded the allowed maximum of [" + limit
                     + "]. This maximum can be set by changing the [index.max_terms_count] index level setting.");
         }
-        if (isIndex(name)) return inIndices(values);
         return on(name, field -> values.isEmpty() ? MatchNoDocsQuery.INSTANCE : field.termsQuery(values, scope::now));
-    }
-
-    private boolean isIndex(String name) {
-        return name.equals("_index") && !scope.indexNames().isEmpty();
-    }
-
-    private Query inIndices(List<String> patterns) {
-        scope.countClause();
-        return scope.indexNames().stream().anyMatch(name -> Wildcards.matchesAny(patterns, name))
-                ? MatchAllDocsQuery.INSTANCE
-                : MatchNoDocsQuery.INSTANCE;
     }
 
     private Query on(String name, Function<MappedField, Query> builder) {

@@ -1,7 +1,5 @@
 package io.sluice.query;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static io.sluice.compare.Dice.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.Schema;
 import java.io.IOException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -45,18 +45,21 @@ class RepeatedClausesTest {
     }
 
     @Test
-void aFuzzyWordThatIsNearNoTermDoesNotCount() throws IOException {
-var index = titles("lowercase", "lowercase", "oak table", "brass lamp");
-assertThat(index.search(inBothFields("tible " + codes(600), "'fuzziness': 1"))).containsOnlyKeys("d0");
-var full = titles("lowercase", "lowercase", codes(600));
-assertThatThrownBy(() -> full.search(inBothFields(codes(600), "'fuzziness': 1"))).hasMessageContaining("1024");
-}
+    void aFuzzyWordThatIsNearNoTermDoesNotCount() throws IOException {
+        var index = titles("lowercase", "lowercase", "oak table", "brass lamp");
+        assertThat(index.search(inBothFields("tible " + codes(600), "'fuzziness': 1")))
+                .containsOnlyKeys("d0");
+        var full = titles("lowercase", "lowercase", codes(600));
+        assertThatThrownBy(() -> full.search(inBothFields(codes(600), "'fuzziness': 1")))
+                .hasMessageContaining("1024");
+    }
 
-private static String codes(int count) {
-return IntStream.range(0, count).mapToObj(n -> "code" + n).collect(Collectors.joining(" "));
-}
+    private static String codes(int count) {
+        return IntStream.range(0, count).mapToObj(n -> "code" + n).collect(Collectors.joining(" "));
+    }
 
-@Test void aSloppyPhraseWithRepeatedPathsMayUseBothCopiesOfAWord() throws IOException {
+    @Test
+    void aSloppyPhraseWithRepeatedPathsMayUseBothCopiesOfAWord() throws IOException {
         var index = titles("keyword_repeat", "same keyword_repeat", "red oak wall map of bora", "red oak wall map");
         assertThat(index.search(inBothFields("red oak wall map of atoll", "'type': 'phrase', 'slop': 3")))
                 .containsOnlyKeys("d0");

@@ -29,7 +29,9 @@ final class Unreadable {
             case TooLongHttpLineException _ -> new SluiceException(414, "too_long_http_line_exception", reason);
             case TooLongHttpHeaderException _ -> new SluiceException(431, "too_long_http_header_exception", reason);
             // After a colon the decoder quotes what it could not read, which may be a password.
-default -> SluiceException.illegalArgument("the request is not valid HTTP: " + reason.replaceFirst("(?s)(, such as )?: .*", ""));
+            default ->
+                SluiceException.illegalArgument(
+                        "the request is not valid HTTP: " + reason.replaceFirst("(?s)(, such as )?: .*", ""));
         };
     }
 }

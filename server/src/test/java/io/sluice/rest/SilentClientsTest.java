@@ -155,9 +155,11 @@ class SilentClientsTest {
         assertThat(ask(open(""), "GET /" + text)).contains(" 414 ", "root_cause", "16384");
         assertThat(ask(open(""), "GET / HTTP/1.1\r\nA: " + text)).contains(" 431 ", "root_cause", "16384");
         assertThat(ask(open(""), "nonsense\r\n")).contains(" 400 ", "root_cause");
-for (String header : List.of("Authorization: Basic c2VjcmV0\1", "Authorization Basic c2VjcmV0:"))
-assertThat(ask(open(""), "GET / HTTP/1.1\r\n" + header + "\r\n\r\n")).contains(" 400 ", "prohibited character").doesNotContain("c2VjcmV0");
-}
+        for (String header : List.of("Authorization: Basic c2VjcmV0\1", "Authorization Basic c2VjcmV0:"))
+            assertThat(ask(open(""), "GET / HTTP/1.1\r\n" + header + "\r\n\r\n"))
+                    .contains(" 400 ", "prohibited character")
+                    .doesNotContain("c2VjcmV0");
+    }
 
     private static String headWith(int moreHeaders) {
         return "POST /work HTTP/1.1\r\nHost: x\r\n" + "a:\r\n".repeat(moreHeaders);

@@ -139,14 +139,15 @@ class AdminIT {
     }
 
     @Test
-void aTableShowsControlCharactersAsEscapes() {
-CLUSTER.createIndex("keyed", "{\"aliases\": {\"odd-key\": {\"index_routing\": \"a\\nb\\u001b\"}}}");
-String table = CLUSTER.get("/_cat/aliases/odd-key?h=routing.index").body();
-CLUSTER.call("DELETE", "/keyed", "").ok();
-assertThat(table).isEqualTo("a\\u000ab\\u001b\n");
-}
+    void aTableShowsControlCharactersAsEscapes() {
+        CLUSTER.createIndex("keyed", "{\"aliases\": {\"odd-key\": {\"index_routing\": \"a\\nb\\u001b\"}}}");
+        String table = CLUSTER.get("/_cat/aliases/odd-key?h=routing.index").body();
+        CLUSTER.call("DELETE", "/keyed", "").ok();
+        assertThat(table).isEqualTo("a\\u000ab\\u001b\n");
+    }
 
-@Test void aSwapMayAddBeforeItRemovesFromEveryIndex() {
+    @Test
+    void aSwapMayAddBeforeItRemovesFromEveryIndex() {
         CLUSTER.createIndex("stock-1", "{\"aliases\": {\"stock\": {}}}");
         CLUSTER.createIndex("stock-2", "{}");
         CLUSTER.call("POST", "/_aliases", """

@@ -71,7 +71,7 @@ class BucketCheckTest {
     @Test
     void aStrayObjectIsListedButIsNoDamage() throws Exception {
         bucket.objects().put("notes.txt", new byte[1]);
-bucket.objects().put(Keys.nonce(7), new byte[1]);
+        bucket.objects().put(Keys.nonce(7), new byte[1]);
         BucketCheck.Report report = check();
         assertThat(report.findings().damage).isEmpty();
         assertThat(report.unreferenced()).contains("notes.txt").doesNotContain(Keys.nonce(7));

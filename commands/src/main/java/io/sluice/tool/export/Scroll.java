@@ -1,6 +1,5 @@
 package io.sluice.tool.export;
 
-import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.client.Client;
@@ -10,6 +9,7 @@ import io.sluice.json.Json;
 import io.sluice.json.RawJson;
 import io.sluice.tool.Connection;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -108,8 +108,9 @@ final class Scroll implements AutoCloseable {
                     Json.object().put("scroll_id", id).toString()));
     }
 
-/** OpenSearch names the setting only among the causes. */
-private static boolean exceedsWindow(Reply reply) {
-return reply.status() == 400 && new String(reply.body(), StandardCharsets.UTF_8).contains("[index.max_result_window]");
-}
+    /** OpenSearch names the setting only among the causes. */
+    private static boolean exceedsWindow(Reply reply) {
+        return reply.status() == 400
+                && new String(reply.body(), StandardCharsets.UTF_8).contains("[index.max_result_window]");
+    }
 }

@@ -111,7 +111,7 @@ final class InputKind {
 
     /** The name of a list of objects that has nothing but paging beside it. */
     private static @Nullable String wrappedList(JsonNode document) {
-if (isOrder(document)) return null;
+        if (isOrder(document)) return null;
         var members = document.propertyStream()
                 .filter(member -> !PAGING.contains(member.getKey()))
                 .toList();
@@ -122,10 +122,13 @@ if (isOrder(document)) return null;
         return value.size() > 1 && value.path(0).isObject() ? members.getFirst().getKey() : null;
     }
 
-/** A page's total is a count, and its status says that the call succeeded. An order's are a price and a word such as "paid". */
-private static boolean isOrder(JsonNode document) {
-JsonNode total = document.path("total");
-JsonNode status = document.path("status");
-return total.asText().contains(".") || (total.isValueNode() && status.isTextual() && !status.asText().matches("(?i)ok|succe.*|true|\\d+"));
-}
+    /** A page's total is a count, and its status says that the call succeeded. An order's are a price and a word such as "paid". */
+    private static boolean isOrder(JsonNode document) {
+        JsonNode total = document.path("total");
+        JsonNode status = document.path("status");
+        return total.asText().contains(".")
+                || (total.isValueNode()
+                        && status.isTextual()
+                        && !status.asText().matches("(?i)ok|succe.*|true|\\d+"));
+    }
 }

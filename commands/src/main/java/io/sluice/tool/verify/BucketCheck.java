@@ -98,8 +98,8 @@ final class BucketCheck {
                         ? List.of()
                         : listed.stream()
                                 .filter(key -> !findings.referenced.contains(key) && !isPermanent(key))
-// The nodes use those to test the store, and remove them by themselves.
-.filter(key -> !key.startsWith(Keys.PROBES))
+                                // The nodes use those to test the store, and remove them by themselves.
+                                .filter(key -> !key.startsWith(Keys.PROBES))
                                 .toList());
     }
 

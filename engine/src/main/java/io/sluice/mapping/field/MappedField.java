@@ -144,7 +144,7 @@ public abstract non-sealed class MappedField implements Mapped {
 
     public abstract Query rangeQuery(Bounds bounds, LongSupplier nowMillis);
 
-    public final Query existsQuery() {
+    public Query existsQuery() {
         return showsExistence()
                 ? new FieldExistsQuery(name)
                 : new ConstantScoreQuery(new TermQuery(new Term(FIELD_NAMES, name)));

@@ -6,6 +6,7 @@ import io.sluice.json.JsonOptions;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedIndexName;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
@@ -24,14 +25,19 @@ public final class QueryScope {
     /** Each is built, and across fields looked up, before it is merged with its equal. */
     private static final int MAX_REPEATED_CLAUSES = 16_384;
 
+    /** Finding the terms near a word is costly even if there are none. */
+    private static final int MAX_WITH_FUZZY_WORDS = 4_096;
+
     private static final int BYTES_FOR_A_REPEATED_CLAUSE = 1 << 10;
 
     private final Schema schema;
     private final List<String> indexNames;
     private final long nowMillis;
     private final Meter meter = Meter.forTexts(RequestWork::claim);
+    private @Nullable MappedIndexName indexField;
     private boolean usedNow;
     private int clauses;
+    private int fuzzyWords;
     private int furtherClauses;
     private int repeatedClauses;
     private int unclaimedFurtherLists;
@@ -71,10 +77,11 @@ public final class QueryScope {
         return schema;
     }
 
-    /** The index's name and aliases, or none if they are not known. Aliases move, so the query then counts as one that reads the clock. */
-    public List<String> indexNames() {
+    /** Aliases move, so the query then counts as one that reads the clock. */
+    private MappedField indexField() {
         usedNow = true;
-        return indexNames;
+        if (indexField == null) indexField = new MappedIndexName(schema.rules(), indexNames);
+        return indexField;
     }
 
     /** For all the texts that the query analyzes. */
@@ -95,6 +102,7 @@ public final class QueryScope {
     @Nullable
     public MappedField field(String name) {
         MappedField field = schema.field(name);
+        if (field == null && name.equals(MappedIndexName.NAME) && !indexNames.isEmpty()) return indexField();
         if (field == null && Schema.isReserved(name)) throw failure("queries on [" + name + "] are not supported");
         return field;
     }
@@ -107,9 +115,21 @@ public final class QueryScope {
     public void countClause() {
         if (inFurtherReading) furtherClauses++;
         else clauses++;
+        requireFewClauses();
+    }
+
+    /** It becomes a clause for each term that is near it, and perhaps none. Lucene counts those once a shard has found them. */
+    public void countFuzzyWord() {
+        if (inFurtherReading) furtherClauses++;
+        else fuzzyWords++;
+        requireFewClauses();
+    }
+
+    private void requireFewClauses() {
         int most = IndexSearcher.getMaxClauseCount();
-        if (clauses > most || furtherClauses > (spelledOut ? most : MAX_FURTHER_CLAUSES))
-            throw new IndexSearcher.TooManyClauses();
+        if (clauses > most
+                || clauses + fuzzyWords > (spelledOut ? most : MAX_WITH_FUZZY_WORDS)
+                || furtherClauses > (spelledOut ? most : MAX_FURTHER_CLAUSES)) throw new IndexSearcher.TooManyClauses();
         claimFurtherLists();
     }
 
@@ -135,7 +155,7 @@ public final class QueryScope {
 
     /** They are free only while the limit on clauses would have had room for them. */
     private void claimFurtherLists() {
-        if (clauses + furtherClauses <= IndexSearcher.getMaxClauseCount()) return;
+        if (clauses + fuzzyWords + furtherClauses <= IndexSearcher.getMaxClauseCount()) return;
         phrases.onFurtherTerms(unclaimedFurtherLists);
         unclaimedFurtherLists = 0;
     }
@@ -155,7 +175,7 @@ public final class QueryScope {
 
     /** About how many lists of documents the query reads at once, apart from those of long phrases. */
     public int lists() {
-        return clauses + furtherClauses + phrases.freeTerms();
+        return clauses + fuzzyWords + furtherClauses + phrases.freeTerms();
     }
 
     public PhraseMemory phrases() {

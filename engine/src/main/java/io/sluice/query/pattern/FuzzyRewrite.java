@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Lucene's usual expansion of a fuzzy word, into {@link BlendedTerm}s. */
 final class FuzzyRewrite extends MultiTermQuery.RewriteMethod {
     /** For a term, and again for its place in each segment. */
-private static final long TERM_BYTES = 128;
+    private static final long TERM_BYTES = 128;
 
-private final int maxExpansions;
+    private final int maxExpansions;
 
     FuzzyRewrite(int maxExpansions) {
         this.maxExpansions = maxExpansions;
@@ -46,11 +46,12 @@ private final int maxExpansions;
                         .rewrite(searcher, word)
                         .rewrite(searcher));
         // Only a text with very many fuzzy words gets this far.
-if (known.size() >= IndexSearcher.getMaxClauseCount()) {
-int found = expanded instanceof BooleanQuery any ? any.clauses().size() : 1;
-RequestWork.claim(TERM_BYTES * found * (1 + searcher.getLeafContexts().size()));
-}
-known.put(word, expanded);
+        if (known.size() >= IndexSearcher.getMaxClauseCount()) {
+            int found = expanded instanceof BooleanQuery any ? any.clauses().size() : 1;
+            RequestWork.claim(
+                    TERM_BYTES * found * (1 + searcher.getLeafContexts().size()));
+        }
+        known.put(word, expanded);
         return expanded;
     }
 

@@ -1,12 +1,14 @@
 package io.sluice.query.pattern;
 
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.MappedIndexName;
 import io.sluice.mapping.field.MappedTerms;
 import io.sluice.query.limit.Automatons;
 import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,6 +36,7 @@ public final class Patterns {
     private Patterns() {}
 
     public static Query prefix(MappedField field, String prefix) {
+        if (field instanceof MappedIndexName index) return index.matching(List.of(prefix + "*"));
         MappedTerms terms = terms(field, "prefix");
         return new PrefixQuery(term(terms, prefix), terms.rewriteMethod()) {
             @Override
@@ -44,6 +47,8 @@ public final class Patterns {
     }
 
     public static Query wildcard(MappedField field, String pattern, boolean ignoreCase) {
+        if (field instanceof MappedIndexName index)
+            return index.matching(List.of(ignoreCase ? pattern.toLowerCase(Locale.ROOT) : pattern));
         MappedTerms terms = terms(field, "wildcard");
         String normalized = mapLiterals(pattern, literal -> terms.term(literal).utf8ToString());
         Term term = limited(new Term(field.name(), normalized));

@@ -63,7 +63,8 @@ final class TextClauses {
     /** False if the reading has such a leaf already. */
     boolean add(Query leaf) {
         if (distinct.add(leaf)) {
-if (leaf instanceof FuzzyQuery) scope.countFuzzyWord(); else scope.countClause();
+            if (leaf instanceof FuzzyQuery) scope.countFuzzyWord();
+            else scope.countClause();
             return true;
         }
         hasRepeats = true;

@@ -3,6 +3,7 @@ package io.sluice.search.message;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.query.IndexFieldTexts;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,7 @@ final class Mentions {
                     case "_index" -> namesIndexField = true;
                     default -> {}
                 }
+                namesIndexField |= IndexFieldTexts.areIn(member.getKey(), member.getValue());
                 visit(member.getValue());
             }
         }

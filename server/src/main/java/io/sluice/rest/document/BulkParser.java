@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class BulkParser {
     /** Clients cut their bulks at 5 MiB by default, and that many bytes hold fewer of the shortest items. */
-static final int MAX_ITEMS = 400_000;
+    static final int MAX_ITEMS = 400_000;
+
     private static final RawJson EMPTY = RawJson.of(new byte[0]);
 
     private final byte[] body;

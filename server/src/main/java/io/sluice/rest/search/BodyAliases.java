@@ -8,6 +8,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonSize;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.query.IndexFieldTexts;
 import io.sluice.rest.IndexExpression;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchBody;
@@ -29,10 +30,16 @@ final class BodyAliases {
     /** Under a second of comparing names with patterns. */
     private static final long MAX_COMPARISONS = 5_000_000;
 
+    /** What a name takes in a tree, besides its characters. */
+    private static final int NAME_BYTES = 32;
+
     private final Catalog catalog;
     private final List<IndexRef> searched;
     private final List<IndexMetadata> indices;
     private long comparisons;
+
+    /** Only a shard parses a query string, so it may ask for any alias. */
+    private boolean needsEveryAlias;
 
     private BodyAliases(List<ShardRef> shards, Catalog catalog) {
         this.catalog = catalog;
@@ -45,10 +52,11 @@ final class BodyAliases {
 
     static SearchBody resolved(SearchBody body, List<ShardRef> shards, Catalog catalog, MemoryClaim memory) {
         List<Refinements.IndexBoost> boosts = body.request().refinements().indexBoosts();
-        if (!body.namesIndexField() && boosts.isEmpty()) return body;
+        boolean namesIndexField = body.namesIndexField() || filtersByIndexField(shards);
+        if (!namesIndexField && boosts.isEmpty()) return body;
         BodyAliases aliases = new BodyAliases(shards, catalog);
-        ObjectNode json = (ObjectNode) Json.parse(body.bytes());
-        if (body.namesIndexField()) json.set(Refinements.ALIASES, aliases.namedIn(json));
+        ObjectNode json = Json.parse(body.bytes()) instanceof ObjectNode given ? given : Json.object();
+        if (namesIndexField) json.set(Refinements.ALIASES, aliases.namedIn(json, memory));
         if (!boosts.isEmpty()) json.set("indices_boost", aliases.byIndex(boosts));
         byte[] text = Json.toBytes(json);
         SearchBody.requireSmall(text);
@@ -56,15 +64,27 @@ final class BodyAliases {
         return new SearchBody(text);
     }
 
+    private static boolean filtersByIndexField(List<ShardRef> shards) {
+        String lastIndex = "";
+        for (ShardRef shard : shards) {
+            String filter = shard.index().filter();
+            if (filter == null || shard.index().uuid().equals(lastIndex)) continue;
+            if (IndexFieldTexts.mayBeIn(filter)) return true;
+            lastIndex = shard.index().uuid();
+        }
+        return false;
+    }
+
     /** By index. One alias is enough to show that a pattern matches it. */
-    private ObjectNode namedIn(JsonNode body) {
+    private ObjectNode namedIn(JsonNode body, MemoryClaim memory) {
         Set<String> patterns = new LinkedHashSet<>();
         collectPatterns("", body, patterns);
         for (IndexRef index : searched) {
             String filter = index.filter();
-            if (filter != null && filter.contains("\"_index\""))
+            if (filter != null && IndexFieldTexts.mayBeIn(filter))
                 collectPatterns("", Json.parse(filter.getBytes(StandardCharsets.UTF_8)), patterns);
         }
+        if (needsEveryAlias) return everyAlias(memory);
         Map<String, Set<String>> byIndex = new LinkedHashMap<>();
         indices.forEach(index -> byIndex.put(index.name(), new LinkedHashSet<>()));
         for (String pattern : patterns) {
@@ -76,10 +96,23 @@ final class BodyAliases {
         return Json.MAPPER.valueToTree(byIndex);
     }
 
+    private ObjectNode everyAlias(MemoryClaim memory) {
+        ObjectNode byIndex = Json.object();
+        for (IndexMetadata index : indices) {
+            memory.add(index.aliases()
+                    .propertyStream()
+                    .mapToLong(alias -> NAME_BYTES + 2L * alias.getKey().length())
+                    .sum());
+            index.aliases().fieldNames().forEachRemaining(byIndex.putArray(index.name())::add);
+        }
+        return byIndex;
+    }
+
     /** Finds all that the queries on {@code _index} ask for, and perhaps more. */
-    private static void collectPatterns(String key, JsonNode node, Set<String> patterns) {
+    private void collectPatterns(String key, JsonNode node, Set<String> patterns) {
         if (node.isArray()) node.forEach(element -> collectPatterns("", element, patterns));
         else node.forEachEntry((name, value) -> collectPatterns(name, value, patterns));
+        needsEveryAlias |= IndexFieldTexts.areIn(key, node);
         JsonNode asked = node.get("_index");
         if (asked == null) return;
         String rest = key.equals("prefix") ? "*" : "";

@@ -65,9 +65,11 @@ public sealed interface ShardReply {
 
     /** This attempt may or may not have taken effect. */
     record Unknown(String reason, @Nullable List<Integer> withNewFields) implements ShardReply {
-/** For a sender that cannot give the positions of the writes whose new fields were stored. */
-public Unknown(String reason) { this(reason, null); }
-}
+        /** For a sender that cannot give the positions of the writes whose new fields were stored. */
+        public Unknown(String reason) {
+            this(reason, null);
+        }
+    }
 
     static ShardReply of(Throwable failure) {
         Throwable cause = Failures.unwrap(failure);
@@ -87,7 +89,7 @@ public Unknown(String reason) { this(reason, null); }
             case 7 -> new Fed(FeedState.readFrom(in), in.flag(), null);
             case 8 -> new Fed(FeedState.readFrom(in), in.flag(), in.string());
             case 9 -> new Unknown(in.string(), in.list(Decoder::count));
-default -> throw new CorruptDataException("unknown reply");
+            default -> throw new CorruptDataException("unknown reply");
         };
     }
 
@@ -111,10 +113,10 @@ default -> throw new CorruptDataException("unknown reply");
             case NotHere _ -> out.number(2);
             case Refused refused -> out.number(3).string(refused.reason());
             case Unknown unknown -> {
-List<Integer> positions = out.atLevelTwo() ? unknown.withNewFields() : null;
-out.number(positions == null ? 4 : 9).string(unknown.reason());
-if (positions != null) out.list(positions, (position, _) -> out.number(position));
-}
+                List<Integer> positions = out.atLevelTwo() ? unknown.withNewFields() : null;
+                out.number(positions == null ? 4 : 9).string(unknown.reason());
+                if (positions != null) out.list(positions, (position, _) -> out.number(position));
+            }
         }
     }
 }

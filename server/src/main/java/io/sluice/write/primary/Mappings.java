@@ -16,11 +16,13 @@ import io.sluice.runtime.Scheduler;
 import io.sluice.write.message.Addressing;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One index's mapping as a primary uses and extends it. Thread-safe. */
@@ -117,6 +119,16 @@ final class Mappings {
     @Nullable
     IndexMetadata index() {
         return catalog.current().byUuid(indexUuid);
+    }
+
+    /** The name and aliases of the index. It blocks to read the catalog, since a deletion must not go by an alias that has moved. */
+    List<String> latestNames() {
+        IndexMetadata index = Failures.await(refresh()).byUuid(indexUuid);
+        if (index == null) throw SluiceException.indexNotFound(indexUuid);
+        return Stream.concat(
+                        Stream.of(index.name()),
+                        index.aliases().propertyStream().map(Map.Entry::getKey))
+                .toList();
     }
 
     /** About how many fields the index has, or more. */

@@ -6,6 +6,7 @@ import io.sluice.json.Json;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.query.IndexFieldTexts;
 import io.sluice.query.QueryCompiler;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.limit.RequestWork;
@@ -15,6 +16,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
@@ -45,6 +48,7 @@ final class MatchChooser {
     private static final int SET_BYTES_PER_NUMBER = 32;
 
     private final IndexSearcher searcher;
+    private final Supplier<List<String>> indexNames;
     private final MemoryClaim memory;
     private final long lastSeqNo;
     private final FixedBitSet picked;
@@ -58,7 +62,9 @@ final class MatchChooser {
     /** The numbers are there only if they were asked for. */
     record Picked(FixedBitSet docs, long newestSeqNo, SeqNos seqNos) {}
 
-    MatchChooser(IndexReader reader, long lastSeqNo, MemoryClaim memory) {
+    /** @param indexNames gives the name and aliases of the index, and may block */
+    MatchChooser(IndexReader reader, Supplier<List<String>> indexNames, long lastSeqNo, MemoryClaim memory) {
+        this.indexNames = indexNames;
         this.lastSeqNo = lastSeqNo;
         this.picked = new FixedBitSet(reader.maxDoc());
         this.searcher = new StoppableSearcher(reader, this::hold);
@@ -110,7 +116,8 @@ final class MatchChooser {
     private Query compile(String text, PublishedMatches.OfQuery matches, Schema schema) {
         byte[] json = text.getBytes(StandardCharsets.UTF_8);
         hold(JsonSize.of(json).treeBytes());
-        return QueryCompiler.compile(schema.hidingNothing(), Json.parse(json), matches.nowMillis())
+        List<String> names = IndexFieldTexts.mayBeIn(text) ? indexNames.get() : List.of();
+        return QueryCompiler.compile(schema.hidingNothing(), names, Json.parse(json), matches.nowMillis())
                 .query();
     }
 

@@ -131,8 +131,10 @@ final class NewFields implements Mappings.Dependents {
         if (added.isEmpty()) return reply;
         return switch (reply) {
             case ShardReply.Refused refusal -> new ShardReply.Unknown(refusal.reason(), List.copyOf(added));
-            case ShardReply.NotHere _ -> new ShardReply.Unknown("the primary changed while it stored new fields", List.copyOf(added));
-case ShardReply.Unknown unknown when unknown.withNewFields() != null -> new ShardReply.Unknown(unknown.reason(), List.copyOf(added));
+            case ShardReply.NotHere _ ->
+                new ShardReply.Unknown("the primary changed while it stored new fields", List.copyOf(added));
+            case ShardReply.Unknown unknown
+            when unknown.withNewFields() != null -> new ShardReply.Unknown(unknown.reason(), List.copyOf(added));
             case ShardReply.Done done -> {
                 List<Outcome> outcomes = new ArrayList<>(done.outcomes());
                 for (int position : added) {

@@ -72,7 +72,8 @@ record PrimaryRequests(
             // A replica may have opened that checkpoint before this node knows that it is published.
             if (!primary.isActive() || published.maxSeqNo() < lastSeqNo)
                 return CompletableFuture.completedFuture(new ShardReply.NotHere());
-            picked = new MatchChooser(published.reader(), evenIfNewer ? Long.MAX_VALUE : lastSeqNo, memory)
+            picked = new MatchChooser(
+                            published.reader(), mappings::latestNames, evenIfNewer ? Long.MAX_VALUE : lastSeqNo, memory)
                     .choose(matches, schema);
         } finally {
             if (picked == null) published.close();

@@ -1,8 +1,5 @@
 package io.sluice.write.route;
 
-import java.util.function.IntPredicate;
-import java.util.HashMap;
-import java.util.Map;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Clock;
@@ -13,12 +10,14 @@ import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.WriteEnvelope;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +51,7 @@ final class Delivery {
 
     private final Set<String> lostBy = new LinkedHashSet<>();
     /** By the number of each attempt that caused doubt, the positions of the writes whose new fields it may have stored. */
-private final Map<Integer, IntPredicate> unaccounted = new HashMap<>();
+    private final Map<Integer, IntPredicate> unaccounted = new HashMap<>();
 
     private @Nullable Attempt latest;
     private boolean awaitingReply;
@@ -115,8 +114,8 @@ private final Map<Integer, IntPredicate> unaccounted = new HashMap<>();
     }
 
     /** Whether an earlier attempt may have added the new fields of the write at that position, without saving it. */
-synchronized boolean mayHaveLeftFields(int position) {
-return !unaccounted.isEmpty() && unaccounted.values().stream().anyMatch(positions -> positions.test(position));
+    synchronized boolean mayHaveLeftFields(int position) {
+        return !unaccounted.isEmpty() && unaccounted.values().stream().anyMatch(positions -> positions.test(position));
     }
 
     /** For how long an answer is still awaited. */
@@ -236,11 +235,13 @@ return !unaccounted.isEmpty() && unaccounted.values().stream().anyMatch(position
 
     /** A primary that has stored a write's fields without saving it leaves the outcome open, of that write or of the whole batch. */
     private static IntPredicate fieldsLeftBy(ShardReply answer) {
-if (answer instanceof ShardReply.Done done)
-return position -> position < done.outcomes().size() && done.outcomes().get(position) instanceof Outcome.Failed(SluiceException cause) && cause.status() >= 500;
-if (!(answer instanceof ShardReply.Unknown unknown)) return _ -> false;
-List<Integer> positions = unknown.withNewFields();
-return positions == null ? _ -> true : Set.copyOf(positions)::contains;
+        if (answer instanceof ShardReply.Done done)
+            return position -> position < done.outcomes().size()
+                    && done.outcomes().get(position) instanceof Outcome.Failed(SluiceException cause)
+                    && cause.status() >= 500;
+        if (!(answer instanceof ShardReply.Unknown unknown)) return _ -> false;
+        List<Integer> positions = unknown.withNewFields();
+        return positions == null ? _ -> true : Set.copyOf(positions)::contains;
     }
 
     /** A 404 tells the client that nothing was applied, so a write that may have been gets a 503. */

@@ -1,6 +1,5 @@
 package io.sluice.write.route;
 
-import java.util.function.IntPredicate;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryClaim;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's part of a request. Its steps follow one another, so it needs no lock. */
@@ -108,10 +108,11 @@ final class Share {
         if (room || wrote) {
             outcomeBytes += bytes;
             for (int i = 0; i < done.outcomes().size(); i++) {
-Outcome outcome = done.outcomes().get(i);
-int position = positions.get(answered++);
-                outcomes[position] =
-                        !(outcome instanceof Outcome.Written) && mayHaveLeftFields.test(i) ? router.doubtful().amend(items.get(position), outcome) : outcome;
+                Outcome outcome = done.outcomes().get(i);
+                int position = positions.get(answered++);
+                outcomes[position] = !(outcome instanceof Outcome.Written) && mayHaveLeftFields.test(i)
+                        ? router.doubtful().amend(items.get(position), outcome)
+                        : outcome;
             }
         }
         SluiceException stop = room ? interruption(done.outcomes()) : memory.refusal();

@@ -35,13 +35,14 @@ class BulkParserTest {
     }
 
     @Test
-void takesAllTheItemsThatAClientFitsInFiveMebibytes() {
-String shortest = "{'index':{}}\n{}\n";
-int items = (5 << 20) / shortest.length();
-assertThat(parse(shortest.repeat(items)).size()).isEqualTo(items);
-}
+    void takesAllTheItemsThatAClientFitsInFiveMebibytes() {
+        String shortest = "{'index':{}}\n{}\n";
+        int items = (5 << 20) / shortest.length();
+        assertThat(parse(shortest.repeat(items)).size()).isEqualTo(items);
+    }
 
-@Test void takesAFileAsAnEditorSavesIt() {
+    @Test
+    void takesAFileAsAnEditorSavesIt() {
         List<WriteRequest> writes =
                 parse("\uFEFF{'index':{'_id':1}}\r\n\r\n{ 'price': 1.10 }\r\n \r\n{'delete':{'_id':'2'}}");
         assertThat(writes).extracting(write -> write.id).containsExactly("1", "2");

@@ -1,10 +1,10 @@
 package io.sluice.write.route;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
@@ -74,16 +74,17 @@ class DeliveryTest {
     }
 
     @Test
-void aPrimaryThatStoppedWhileItStoredFieldsSaysWhoseTheyWere() {
-for (int position : List.of(0, 1)) {
-Encoder out = new Encoder();
-new ShardReply.Unknown("moved", List.of(position)).writeTo(out);
-ShardReply late = ShardReply.readFrom(new Decoder(out.toBytes()));
-assertThat(mayHaveLeftFieldsAfterAMove(ofOneWrite(), late)).isEqualTo(position == 0);
-}
-}
+    void aPrimaryThatStoppedWhileItStoredFieldsSaysWhoseTheyWere() {
+        for (int position : List.of(0, 1)) {
+            Encoder out = new Encoder();
+            new ShardReply.Unknown("moved", List.of(position)).writeTo(out);
+            ShardReply late = ShardReply.readFrom(new Decoder(out.toBytes()));
+            assertThat(mayHaveLeftFieldsAfterAMove(ofOneWrite(), late)).isEqualTo(position == 0);
+        }
+    }
 
-@Test void aLateReplyDoesNotSpeakForAnotherAttempt() {
+    @Test
+    void aLateReplyDoesNotSpeakForAnotherAttempt() {
         Delivery delivery = ofOneWrite();
         assertThat(delivery.next(() -> "silent", true)).isNotNull();
         assertThat(mayHaveLeftFieldsAfterAMove(delivery, new ShardReply.NotHere()))

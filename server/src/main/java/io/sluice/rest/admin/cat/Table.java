@@ -1,6 +1,5 @@
 package io.sluice.rest.admin.cat;
 
-import java.util.HexFormat;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -10,6 +9,7 @@ import io.sluice.rest.RestResponse;
 import io.sluice.source.Wildcards;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -147,16 +147,17 @@ record Table<R>(List<Column<R>> columns) {
     }
 
     /** A routing key or a description is a user's text, which must not forge a row or steer a terminal. */
-private static String printable(String text) {
-StringBuilder shown = new StringBuilder(text.length());
-text.chars().forEach(unit -> {
-if (Character.isISOControl(unit)) shown.append("\\u").append(HexFormat.of().toHexDigits((char) unit));
-else shown.append((char) unit);
-});
-return shown.toString();
-}
+    private static String printable(String text) {
+        StringBuilder shown = new StringBuilder(text.length());
+        text.chars().forEach(unit -> {
+            if (Character.isISOControl(unit))
+                shown.append("\\u").append(HexFormat.of().toHexDigits((char) unit));
+            else shown.append((char) unit);
+        });
+        return shown.toString();
+    }
 
-private RestResponse help() {
+    private RestResponse help() {
         return RestResponse.text(columns.stream()
                 .map(column -> String.format(
                         Locale.ROOT,

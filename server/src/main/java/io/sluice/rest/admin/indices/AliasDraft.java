@@ -101,7 +101,7 @@ final class AliasDraft {
         List<JsonNode> own = filters.get(index.name());
         if (own == null) return;
         Schema schema = Schema.of(index.settings(), index.mappings());
-        own.forEach(filter -> QueryCompiler.compile(schema, filter, index.createdMillis()));
+        own.forEach(filter -> QueryCompiler.compile(schema, List.of(index.name()), filter, index.createdMillis()));
     }
 
     /** The options are never changed, so the copy can share them. */

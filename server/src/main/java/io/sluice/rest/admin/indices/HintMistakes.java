@@ -1,14 +1,12 @@
 package io.sluice.rest.admin.indices;
 
-import org.apache.lucene.util.automaton.Automaton;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Locale;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
-import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.LevenshteinAutomata;
 import org.apache.lucene.util.automaton.Operations;
 
@@ -37,7 +35,7 @@ final class HintMistakes {
 
     private static final Map<String, Automaton> NEAR = new ConcurrentHashMap<>();
 
-static {
+    static {
         know("merge.policy", Form.NUMBER, "deletes_pct_allowed", "expunge_deletes_allowed", "max_merge_at_once");
         know("merge.policy", Form.NUMBER, "reclaim_deletes_weight", "segments_per_tier");
         know("merge.policy", Form.SIZE, "floor_segment", "max_merged_segment");
@@ -73,7 +71,10 @@ static {
             Form form = KNOWN.get(name);
             if (form == null) refuseMisspelling(name);
             else if (!value.asText().strip().matches(form.pattern))
-                throw Setting.badValue("index." + name, value.asText(), "must be a " + form.name().toLowerCase(Locale.ROOT));
+                throw Setting.badValue(
+                        "index." + name,
+                        value.asText(),
+                        "must be a " + form.name().toLowerCase(Locale.ROOT));
         });
     }
 
@@ -81,9 +82,14 @@ static {
         String family = name.substring(0, name.indexOf('.') + 1);
         if (family.isEmpty()) return;
         for (String known : KNOWN.keySet()) {
-            if (known.startsWith(family) && Math.abs(known.length() - name.length()) <= MOST_SLIPS
-                    && Operations.run(NEAR.computeIfAbsent(known, _ -> new LevenshteinAutomata(known, true).toAutomaton(MOST_SLIPS)), name))
-                throw SluiceException.illegalArgument("unknown setting [index." + name + "]. Did you mean [index." + known + "]?");
+            if (known.startsWith(family)
+                    && Math.abs(known.length() - name.length()) <= MOST_SLIPS
+                    && Operations.run(
+                            NEAR.computeIfAbsent(
+                                    known, _ -> new LevenshteinAutomata(known, true).toAutomaton(MOST_SLIPS)),
+                            name))
+                throw SluiceException.illegalArgument(
+                        "unknown setting [index." + name + "]. Did you mean [index." + known + "]?");
         }
     }
 }

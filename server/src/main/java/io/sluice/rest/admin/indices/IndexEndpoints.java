@@ -208,7 +208,7 @@ public final class IndexEndpoints {
         IndexSettings changes =
                 IndexSettings.parse(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
         HintMistakes.refuse(changes);
-if (changes.values().isEmpty()) throw SluiceException.invalid("no settings to update");
+        if (changes.values().isEmpty()) throw SluiceException.invalid("no settings to update");
         IndexExpression expression = IndexExpression.openOrClosed(request);
         boolean preserveExisting = request.flag("preserve_existing", false);
         boolean setsBlock = changes.values().containsKey(Setting.READ_ONLY);

@@ -83,7 +83,7 @@ public final class IndexLifecycle implements IndexCreator {
             UnaryOperator<UnaryOperator<Catalog>> fence) {
         Bodies.object(body, "create index", "settings", "mappings", "aliases");
         Blueprint request = Blueprint.read(body);
-HintMistakes.refuse(request.settings());
+        HintMistakes.refuse(request.settings());
         AtomicReference<Draft> draft = new AtomicReference<>(
                 draft(name, request, activeCopies, resolver.cached().templates()));
         Narrowing adding = new Narrowing(fence.apply(catalog -> {

@@ -49,7 +49,7 @@ final class TemplateRules {
 
     /** It compiles each template that the change affects, so that a mistake is not left for a first write to find. */
     static StoredTemplates put(StoredTemplates before, Template template, boolean onlyIfNew) {
-HintMistakes.refuse(template.blueprint().settings());
+        HintMistakes.refuse(template.blueprint().settings());
         if (onlyIfNew && before.bodies().containsKey(template.key()))
             throw new AlreadyExistsException("illegal_argument_exception", "template [" + template.name() + "]");
         StoredTemplates after = before.with(template.key(), template.body().toString());

@@ -40,7 +40,7 @@ class CopiedSettingsTest {
                   'merge.scheduler.max_thread_count': 1, 'translog.durability': 'async', 'requests.cache.enable': true,
                   'similarity.default.type': 'BM25', 'routing.allocation.require._name': 'n1', 'auto_expand_replicas': '0-1'}""", "{}"));
         assertThat(shown.values()).hasSize(12);
-HintMistakes.refuse(shown);
+        HintMistakes.refuse(shown);
         for (boolean flat : new boolean[] {false, true})
             assertThat(IndexSettings.parse(shown.toJson(flat))).isEqualTo(shown);
     }
@@ -61,14 +61,16 @@ HintMistakes.refuse(shown);
     }
 
     @ParameterizedTest
-@CsvSource({"merge.policy.segmnts_per_tier, 5", "merge.policy.segments_per_tier, many", "translog.retention.age, 12"})
-void aSlipInAFamilyOfHintsIsRefusedInARequestButNotOnceItIsStored(String name, String value) {
-IndexSettings stored = IndexSettings.of(create("{'" + name + "': '" + value + "'}", "{}"));
-assertThatThrownBy(() -> HintMistakes.refuse(stored)).hasMessageContaining("index." + name);
-HintMistakes.refuse(IndexSettings.parse(json("{'" + name + "': null, 'merge.policy.of_a_later_release': 1}")));
-}
+    @CsvSource({"merge.policy.segmnts_per_tier, 5", "merge.policy.segments_per_tier, many", "translog.retention.age, 12"
+    })
+    void aSlipInAFamilyOfHintsIsRefusedInARequestButNotOnceItIsStored(String name, String value) {
+        IndexSettings stored = IndexSettings.of(create("{'" + name + "': '" + value + "'}", "{}"));
+        assertThatThrownBy(() -> HintMistakes.refuse(stored)).hasMessageContaining("index." + name);
+        HintMistakes.refuse(IndexSettings.parse(json("{'" + name + "': null, 'merge.policy.of_a_later_release': 1}")));
+    }
 
-@Test void anIndexIsNotClosedByItsSettings() {
+    @Test
+    void anIndexIsNotClosedByItsSettings() {
         assertThatThrownBy(() -> IndexSettings.parse(json("{'verified_before_close': true}"))
                         .update(create("{}", "{}"), false))
                 .hasMessageContaining("non dynamic");
