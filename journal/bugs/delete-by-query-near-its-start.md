@@ -17,7 +17,7 @@ An exact cut is affordable because a write takes longer to publish than a reply 
 
 A wait in the socket of under 20 ms cannot be told from a tick of the kernel's clock, so it counts only toward the request's greatest age. Where the kernel cannot tell, as on other systems than Linux, [the network thread's own ticks](deletion-dated-from-waking.md) give that.
 
-**What remains.** A wait that neither shows: under one tick of the kernel, or under 70 ms where the kernel cannot date the request (520 ms if its thread had no client before). The document must be written and published within it.
+**What remains.** A wait that neither shows, which [a later fix](deletion-after-unseen-pause.md) covers.
 
 Time before the node, as in a proxy, has no fix. Take a deletion that is sent before a write and held up, and one that is sent after the write was acknowledged. The node gets the same bytes at the same instant, and must delete the document in the second case. Only a date from the client could tell them apart, and OpenSearch's clients send none. A range on a date field in the query does that. `known-issues/deletion-held-in-a-proxy.py` shows it.
 

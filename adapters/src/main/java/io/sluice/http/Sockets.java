@@ -4,10 +4,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import java.util.function.ToLongFunction;
 
 /** What the kernel knows of a socket, and can do for it. */
 public final class Sockets {
+    /** The times that the kernel gives may be out by this much. */
+    public static final long COARSEST_TICK_MILLIS = 10;
+
     private static final int SOL_SOCKET = 1;
     private static final int TCP_ESTABLISHED = 1;
     private static final ChannelOption<Integer> SO_BINDTOIFINDEX =
@@ -29,9 +34,18 @@ public final class Sockets {
 
     /** How long ago data last came from the peer, to a tick of the kernel's clock. Only Linux tells, and only of an open socket. Otherwise it is -1. */
     public static long silentMillis(Channel channel) {
+        return ask(channel, EpollTcpInfo::lastDataRecv);
+    }
+
+    /** The same for data that went to the peer. Until there is any, it is the age of the connection. */
+    public static long sinceSentMillis(Channel channel) {
+        return ask(channel, EpollTcpInfo::lastDataSent);
+    }
+
+    private static long ask(Channel channel, ToLongFunction<EpollTcpInfo> figure) {
         try {
             return channel instanceof EpollSocketChannel socket && socket.isActive()
-                    ? socket.tcpInfo().lastDataRecv()
+                    ? figure.applyAsLong(socket.tcpInfo())
                     : -1;
         } catch (ChannelException _) {
             return -1;
@@ -51,8 +65,7 @@ public final class Sockets {
 
     /** Whether the peer has taken data within that time. Only Linux tells, so elsewhere it is false. */
     public static boolean hasSentWithin(Channel channel, long millis) {
-        return channel instanceof EpollSocketChannel socket
-                && socket.isActive()
-                && socket.tcpInfo().lastDataSent() < millis;
+        long since = sinceSentMillis(channel);
+        return since >= 0 && since < millis;
     }
 }

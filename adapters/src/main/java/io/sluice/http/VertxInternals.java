@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import io.vertx.core.Future;
@@ -25,9 +26,13 @@ import io.vertx.core.internal.http.HttpServerInternal;
 import io.vertx.core.net.impl.ShutdownEvent;
 import io.vertx.core.spi.transport.Transport;
 import java.lang.reflect.Field;
+import java.util.List;
 
 /** All that Sluice uses of Vert.x beyond its public API, and so all that a new version of it may break without notice. */
 public final class VertxInternals {
+    /** An event in the pipeline of a connection whose headers are limited: a byte has been read after the end of a request. */
+    public static final Object MORE_AFTER_REQUEST = new Object();
+
     private VertxInternals() {}
 
     public static EventLoopGroup eventLoops(Vertx vertx) {
@@ -84,10 +89,18 @@ public final class VertxInternals {
     private static final class CountingDecoder extends VertxHttpRequestDecoder {
         private final int most;
         private int headers;
+        private boolean requestEnded;
 
         CountingDecoder(HttpServerOptions options, int most) {
             super(new HttpServerConfig(options).getHttp1Config());
             this.most = most;
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> decoded) throws Exception {
+            if (requestEnded) context.fireUserEventTriggered(MORE_AFTER_REQUEST);
+            super.decode(context, bytes, decoded);
+            requestEnded = !decoded.isEmpty() && decoded.getLast() instanceof LastHttpContent;
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.sluice.rest;
 
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.error.SluiceException;
+import io.sluice.http.Sockets;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Moment;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** When a request came, and what it may have waited through. Any thread may call it. */
 public final class Arrival {
     /** A shorter wait in the socket cannot be told from a tick of the coarsest kernel's clock. */
-    private static final long LEAST_SOCKET_MILLIS = 20;
+    private static final long LEAST_SOCKET_MILLIS = 2 * Sockets.COARSEST_TICK_MILLIS;
 
     private static final long USUAL_TICK_MILLIS = 4;
 
@@ -97,18 +98,17 @@ public final class Arrival {
 
     /**
      * Since its headers were read, or since the whole of it lay in the socket if that was earlier. The kernel dates only a connection's
-     * last byte. Where that may have come later than the request, the request may be as old as the network thread was behind.
+     * last byte. Where that may have come later than the request, the request may be as old as the network thread's last sign of life.
      */
     public Age age() {
         Long told = socketMillis;
         boolean waited = told != null && told > LEAST_SOCKET_MILLIS;
         long least = told != null && waited ? told - USUAL_TICK_MILLIS : 0;
-        long most = told != null && told > 0 ? told + USUAL_TICK_MILLIS : 0;
-        boolean followed = trail.isFollowed();
-        if (told == null || followed || trail.mayHaveBeenHeldBack()) {
-            most = Math.max(most, trail.unreadMillis());
-            if (waited || followed) most = Math.max(most, Standstills.UNSEEN_MILLIS);
-        }
+        long most = told != null && told > 0 ? told + Sockets.COARSEST_TICK_MILLIS : 0;
+        long neglected = Math.max(trail.unreadMillis(), most + trail.unseenMillis());
+        if (trail.sharesSocket()) most = neglected;
+        else if (told == null || trail.mayHaveBeenHeldBack())
+            most = Math.max(most, Math.min(neglected, trail.sendableMillis()));
         Age sinceRead = trail.sinceRead();
         return new Age(sinceRead.leastMillis() + least, sinceRead.mostMillis() + most);
     }

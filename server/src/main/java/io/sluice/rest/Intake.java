@@ -1,10 +1,13 @@
 package io.sluice.rest;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Dates one connection's requests as they are read. Their handlers may run much later, behind the answers to earlier ones or a check of
  * a password. Its state belongs to the connection's event loop.
  */
-final class Intake extends ChannelInboundHandlerAdapter {
+final class Intake extends ChannelDuplexHandler {
     private static final AttributeKey<Intake> KEY = AttributeKey.valueOf(Intake.class.getName());
 
     /** A socket takes this much while nobody reads it. */
@@ -43,9 +46,17 @@ final class Intake extends ChannelInboundHandlerAdapter {
     /** Since when the socket has been left unread, because too many requests wait for their turn. */
     private @Nullable Moment ignoredSince;
 
+    private int unanswered;
+    /** When the last answer began to leave, or else when the client connected. */
+    private Moment clientsTurn;
+
     private Intake(Channel channel, Standstills standstills) {
         this.channel = channel;
         this.standstills = standstills;
+        long told = Sockets.sinceSentMillis(channel);
+        long connected = told >= 0 ? told + Sockets.COARSEST_TICK_MILLIS : standstills.behindMillis();
+        Moment now = Moment.now(Clock.SYSTEM);
+        this.clientsTurn = new Moment(now.clock(), now.millis() - connected, now.wallMillis() - connected);
     }
 
     static void addTo(HttpConnection connection, Standstills standstills) {
@@ -77,12 +88,21 @@ final class Intake extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof HttpRequest head) {
-            if (latest != null) latest.followed = true;
             latest = new Request(HttpUtil.is100ContinueExpected(head));
+            if (unanswered++ > 0) latest.sharesSocket = true;
             waiting.put(head.headers(), latest);
         }
         if (latest != null && message instanceof HttpContent part) latest.onRead(part);
         context.fireChannelRead(message);
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        if (message instanceof HttpResponse answer && answer.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
+            unanswered--;
+            clientsTurn = Moment.now(Clock.SYSTEM);
+        }
+        var _ = context.write(message, promise);
     }
 
     @Override
@@ -94,9 +114,10 @@ final class Intake extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (latest != null && event instanceof SslCloseCompletionEvent close && close.isSuccess())
-            latest.followed = true;
-        context.fireUserEventTriggered(event);
+        boolean more = event.equals(VertxInternals.MORE_AFTER_REQUEST);
+        if (latest != null && (more || (event instanceof SslCloseCompletionEvent close && close.isSuccess())))
+            latest.sharesSocket = true;
+        if (!more) context.fireUserEventTriggered(event);
     }
 
     private final class Request implements Trail {
@@ -105,10 +126,12 @@ final class Intake extends ChannelInboundHandlerAdapter {
         private final LongSupplier stoodMillis = standstills.onRequest();
         private final long unreadMillis =
                 Math.max(standstills.behindMillis(), ignoredSince == null ? 0 : ignoredSince.ageMillis());
+        private final long unseenMillis = standstills.unseenMillis();
+        private final long sendableMillis = clientsTurn.ageMillis();
         private final boolean awaitedContinue;
         private long bodyBytes;
         private @Nullable Moment whole;
-        private volatile boolean followed;
+        private volatile boolean sharesSocket;
 
         Request(boolean awaitedContinue) {
             this.awaitedContinue = awaitedContinue;
@@ -151,8 +174,18 @@ final class Intake extends ChannelInboundHandlerAdapter {
         }
 
         @Override
-        public boolean isFollowed() {
-            return followed;
+        public long unseenMillis() {
+            return unseenMillis;
+        }
+
+        @Override
+        public long sendableMillis() {
+            return sendableMillis;
+        }
+
+        @Override
+        public boolean sharesSocket() {
+            return sharesSocket;
         }
 
         @Override

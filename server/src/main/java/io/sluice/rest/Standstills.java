@@ -23,9 +23,6 @@ final class Standstills {
 
     private static final long LATE_MILLIS = 20;
 
-    /** A shorter gap may be the wait for the next tick. */
-    static final long UNSEEN_MILLIS = TICK_MILLIS + LATE_MILLIS;
-
     /** A shorter gap is within the slack that a client should leave. */
     static final long LEAST_MILLIS = 2_000;
 
@@ -45,6 +42,7 @@ final class Standstills {
     private Moment runningAt;
     private int connections;
     private long tickMillis;
+    private long earlierTickMillis;
     private long promptMillis;
     private long ranMillis;
     private long stoodMillis;
@@ -66,9 +64,15 @@ final class Standstills {
         return () -> stoodMillis() - before;
     }
 
-    /** How long ago the loop last kept up with its sockets, or 0 if it seems to do so now. Ask just after {@link #onRequest}. */
+    /** How long ago the loop last kept up with its sockets, or 0 if it seems to do so now. */
     synchronized long behindMillis() {
+        onRunning();
         return gaps.isEmpty() ? 0 : ranMillis + stoodMillis - gaps.getFirst().fromMillis();
+    }
+
+    /** A shorter pause may hide in the wait for a tick. A loop that wakes may run that tick before it reads its sockets. */
+    synchronized long unseenMillis() {
+        return Math.max(tickMillis, earlierTickMillis) + LATE_MILLIS;
     }
 
     /** Other threads ask too, which shows nothing of the loop. */
@@ -129,6 +133,7 @@ final class Standstills {
     }
 
     private synchronized long nextTickMillis() {
+        earlierTickMillis = tickMillis;
         tickMillis = connections > 0 ? QUICK_TICK_MILLIS : TICK_MILLIS;
         return tickMillis;
     }

@@ -36,8 +36,18 @@ interface Trail {
         return false;
     }
 
-    /** Whether another request, or the end of TLS, has been read after it. */
-    default boolean isFollowed() {
+    /** How long a pause of its network thread may have gone unnoticed, just before its headers were read. */
+    default long unseenMillis() {
+        return 0;
+    }
+
+    /** How long before that its client could first have sent it, having connected or been answered. Not for one that shares its socket. */
+    default long sendableMillis() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Whether it came before the answer to the last request, or anything has been read after it, even the end of TLS. */
+    default boolean sharesSocket() {
         return false;
     }
 

@@ -38,7 +38,7 @@ class ArrivalTest {
             }
 
             @Override
-            public boolean isFollowed() {
+            public boolean sharesSocket() {
                 return followed;
             }
 
@@ -86,11 +86,11 @@ class ArrivalTest {
     void aRequestKeepsItsAgeWhenItsSocketCloses() {
         Arrival arrival = arrival(0, 1_000);
         clientLeft = true;
-        assertThat(arrival.age()).isEqualTo(new Age(996, 1_004));
+        assertThat(arrival.age()).isEqualTo(new Age(996, 1_010));
     }
 
     @ParameterizedTest
-    @CsvSource({"-1, false, false, 1200", "0, true, false, 1200", "200, false, true, 1200", "200, false, false, 204"})
+    @CsvSource({"-1, false, false, 1200", "0, true, false, 1200", "200, false, true, 1200", "200, false, false, 210"})
     void aRequestThatTheKernelCannotDateMayHaveWaitedOutTheWholePause(
             long silentMillis, boolean heldBack, boolean followed, long mostMillis) {
         this.unreadMillis = 1_200;
@@ -108,6 +108,6 @@ class ArrivalTest {
 
     @Test
     void aWaitThatMayBeJustATickOfTheKernelMayAlsoBeReal() {
-        assertThat(arrival(0, 16).age()).isEqualTo(new Age(0, 20));
+        assertThat(arrival(0, 16).age()).isEqualTo(new Age(0, 26));
     }
 }

@@ -1,10 +1,14 @@
 package io.sluice.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
+import io.sluice.http.VertxInternals;
 import io.sluice.http.Vertxes;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.metrics.Metrics;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Moment;
 import io.sluice.security.Role;
 import io.sluice.write.route.WriteRouter;
 import io.vertx.core.Vertx;
@@ -12,12 +16,23 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class IntakeTest {
     private static final long WAIT_MILLIS = 500;
+    private static final long ROUNDING_MILLIS = 25;
 
     private final CompletableFuture<Boolean> slowBegan = new CompletableFuture<>();
     private final CompletableFuture<RestResponse> slowAnswer = new CompletableFuture<>();
@@ -28,35 +43,128 @@ class IntakeTest {
                 Vertx.currentContext().runOnContext(_ -> slowBegan.complete(true));
                 return slowAnswer;
             }),
-            Route.named("dated", Role.WRITE).on("POST", "/dated").to(request -> {
+            Route.named("quick", Role.WRITE)
+                    .on("POST", "/quick")
+                    .body()
+                    .to(_ -> CompletableFuture.completedFuture(RestResponse.empty(200))),
+            Route.named("dated", Role.WRITE).on("POST", "/dated").body().to(request -> {
                 dated.complete(request.arrival());
                 return slowAnswer;
             }));
 
+    private final Vertx vertx = Vertxes.start();
+    private final RestServer server = RestServer.start(
+            vertx,
+            new RestServer.Options("127.0.0.1", 0, null, MemoryBudget.UNLIMITED),
+            routes,
+            Metrics.newRegistry(),
+            () -> true);
+
+    IntakeTest() throws IOException {}
+
+    @AfterEach
+    void stop() {
+        slowAnswer.complete(RestResponse.empty(200));
+        server.close();
+        vertx.close().await();
+    }
+
     @Test
     void aRequestAgesWhileItWaitsForItsTurnThoughMoreComesAfterIt() throws Exception {
-        Vertx vertx = Vertxes.start();
-        var options = new RestServer.Options("127.0.0.1", 0, null, MemoryBudget.UNLIMITED);
-        try (RestServer server = RestServer.start(vertx, options, routes, Metrics.newRegistry(), () -> true);
-                Socket client = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
-            post(client, "/slow", "/dated");
+        try (Socket client = connect()) {
+            send(client, post("/slow", "", 0) + post("/dated", "", 0));
             slowBegan.join();
             Thread.sleep(WAIT_MILLIS);
-            post(client, "/slow");
+            send(client, post("/slow", "", 0));
             slowAnswer.complete(RestResponse.empty(200));
 
-            Arrival arrival = dated.join();
+            Arrival arrival = dated.get(30, TimeUnit.SECONDS);
             assertThat(arrival.age().leastMillis()).isGreaterThanOrEqualTo(WAIT_MILLIS);
             assertThat(arrival.deadline().leftMillis())
                     .isLessThanOrEqualTo(WriteRouter.MAX_WAIT.toMillis() - WAIT_MILLIS);
-        } finally {
-            vertx.close().await();
         }
     }
 
-    private static void post(Socket client, String... paths) throws IOException {
-        StringBuilder requests = new StringBuilder();
-        for (String path : paths) requests.append("POST ").append(path).append(" HTTP/1.1\r\nHost: x\r\n\r\n");
-        client.getOutputStream().write(requests.toString().getBytes(StandardCharsets.UTF_8));
+    static Stream<Arguments> sendings() {
+        String small = post("/dated", "", 2);
+        return Stream.of(
+                argumentSet("alone", small, ""),
+                argumentSet("too large for the socket", post("/dated", "", 300_000), ""),
+                argumentSet("behind one that is", post("/quick", "", 300_000) + small, ""),
+                argumentSet(
+                        "with a body that comes later",
+                        post("/dated", "Expect: 100-continue\r\n", 2).replace("{}", ""),
+                        "{}"),
+                argumentSet("before an empty line", small, "\r\n"),
+                argumentSet("before half a request", small, "POST /qui"));
+    }
+
+    /** The pause ends before a tick can be late. */
+    @ParameterizedTest
+    @MethodSource("sendings")
+    @EnabledOnOs(OS.LINUX)
+    void aRequestIsNeverOlderThanItsGreatestAge(String first, String later) throws Exception {
+        CompletableFuture<Boolean> woken = stopLoops();
+        try (Socket client = connect()) {
+            send(client, first);
+            long sentNanos = System.nanoTime();
+            Thread.sleep(100);
+            send(client, later);
+            long waitedMillis = Duration.ofNanos(System.nanoTime() - sentNanos).toMillis();
+            woken.complete(true);
+
+            assertThat(dated.get(30, TimeUnit.SECONDS).age().mostMillis()).isGreaterThanOrEqualTo(waitedMillis);
+        } finally {
+            woken.complete(true);
+        }
+    }
+
+    @Test
+    void aLargeRequestIsYoungerThanTheAnswerThatItsClientWaitedFor() throws Exception {
+        try (Socket client = connect()) {
+            send(client, post("/slow", "", 0));
+            slowBegan.join();
+            CompletableFuture<Boolean> woken = stopLoops();
+            Thread.sleep(WAIT_MILLIS * 2);
+            woken.complete(true);
+            Moment answered = Moment.now(Clock.SYSTEM);
+            slowAnswer.complete(RestResponse.empty(200));
+            assertThat(client.getInputStream().read()).isEqualTo('H');
+            send(client, post("/dated", "", 300_000));
+
+            assertThat(dated.get(30, TimeUnit.SECONDS).age().mostMillis())
+                    .isLessThanOrEqualTo(answered.ageMillis() + ROUNDING_MILLIS);
+        }
+    }
+
+    /** Until the result is completed. */
+    private CompletableFuture<Boolean> stopLoops() {
+        CompletableFuture<Boolean> woken = new CompletableFuture<>();
+        for (Executor loop : VertxInternals.eventLoops(vertx)) {
+            CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+            loop.execute(() -> {
+                stopped.complete(true);
+                woken.join();
+            });
+            stopped.join();
+        }
+        return woken;
+    }
+
+    private Socket connect() throws IOException {
+        Socket client = new Socket(InetAddress.getLoopbackAddress(), server.port());
+        client.setSendBufferSize(1 << 20);
+        client.setTcpNoDelay(true);
+        return client;
+    }
+
+    private static String post(String path, String headers, int bodyBytes) {
+        String body = bodyBytes == 0 ? "" : "{}" + " ".repeat(bodyBytes - 2);
+        return "POST " + path + " HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\n" + headers
+                + "Content-Length: " + bodyBytes + "\r\n\r\n" + body;
+    }
+
+    private static void send(Socket client, String bytes) throws IOException {
+        client.getOutputStream().write(bytes.getBytes(StandardCharsets.UTF_8));
     }
 }
