@@ -10,7 +10,7 @@
 
 We first waited 10 s. A controller that cannot call out gives itself every primary and then reaches no witness, so writes resumed later than `SignsOfLifeTest` allows.
 
-**What remains.** A witness that is counted out is not asked if the other is alive but knows nothing (`known-issues/blank-witness-hides-slow-one.py`). Or [no witness that heard of the slot can answer](lost-last-slot.md), or the only one that does had missed the last notes.
+**What remains.** [A later fix](blank-witness-hides-slow-one.md) asks absent witnesses in more cases. The loss is still missed if [no witness that heard of the slot can answer](lost-last-slot.md), or the only one that does had missed the last notes.
 
 **Cost.** A failover waits up to 8 s while the successor cannot reach a witness that the controller can, or the writer and both witnesses are silent at once. Otherwise a witness that fell silent with the writer holds it up until it is counted out.
 

@@ -11,6 +11,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store loses the last slot of a log, together with more than the writer's node. A node's zone is its name's letter. */
 final class WitnessesTest {
@@ -31,10 +33,7 @@ final class WitnessesTest {
         start("b1");
         SimNode successor = start("b2");
         String slot = writeAndLose(writer);
-        for (SimNode node : zone) {
-            node.run().fibers.kill();
-            members.put(node.name(), new Layout.Member(node.name(), "a", "", "", false, false));
-        }
+        zone.forEach(this::kill);
         assertNoticed(slot, successor);
     }
 
@@ -47,6 +46,54 @@ final class WitnessesTest {
         members.remove(writer.name());
         for (int i = 2; i < 8; i++) start("a" + i);
         assertNoticed(slot, start("a8"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBlankWitnessDoesNotHideASlowOne(boolean onlyAStandInKnows) {
+        SimNode writer = start("a1");
+        List<SimNode> slow = List.of(start("a3"), start("a4"));
+        if (onlyAStandInKnows) countOut(slow.getFirst());
+        String slot = writeAndLose(writer);
+        kill(writer);
+        for (SimNode witness : slow) {
+            witness.run().fibers.pause(2_000, false);
+            countOut(witness);
+        }
+        assertNoticed(slot, start("a2"));
+    }
+
+    @Test
+    void anIdleWriterTellsAWitnessThatJoins() {
+        SimNode writer = start("a1");
+        String slot = writeAndLose(writer);
+        SimNode successor = start("a2");
+        assign(writer, 0);
+        kill(writer);
+        assertNoticed(slot, successor);
+    }
+
+    @Test
+    void anAbsentWitnessHoldsUpNoTakeoverFromAWriterThatNeverWrote() {
+        SimNode writer = start("a1");
+        SimNode silent = start("a2");
+        SimNode successor = start("a3");
+        bucket.observe(promises);
+        assign(writer, 0);
+        kill(writer);
+        silent.run().fibers.pause(60_000, false);
+        countOut(silent);
+        assign(successor, 1);
+        assertThat(successor.run().primaries).containsKey(SHARD);
+    }
+
+    private void kill(SimNode node) {
+        node.run().fibers.kill();
+        countOut(node);
+    }
+
+    private void countOut(SimNode node) {
+        members.put(node.name(), new Layout.Member(node.name(), "a", "", "", false, false));
     }
 
     private String writeAndLose(SimNode writer) {

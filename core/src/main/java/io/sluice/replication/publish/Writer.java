@@ -87,6 +87,7 @@ public final class Writer {
         if (!(outcome instanceof Requests.Outcome.Won won))
             throw new CancellationException("the new head was sealed at once");
         Writer writer = new Writer(node, new Stored<>(head, won.etag()), witnesses, listener);
+        witnesses.tell(head.writer(), 0);
         writer.startFiber(writer.log::run);
         writer.startFiber(writer.packer::run);
         writer.startFiber(writer.publisher::run);

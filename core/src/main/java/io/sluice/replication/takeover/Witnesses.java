@@ -17,13 +17,17 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,12 +57,35 @@ public final class Witnesses {
     /** The writer that was heard of last comes last. */
     private final SequencedMap<String, Long> storedSlots = new LinkedHashMap<>();
 
+    /** Of those, the writers that it has heard from since it last started or was counted out. It may have missed the others' last notes. */
+    private final Set<String> followed = new HashSet<>();
+
+    private final Signal laidOut;
+    private @Nullable String ownWriter;
+
+    private record Answer(String witness, long slots, boolean hasFollowed) {
+        static Answer none(String witness) {
+            return new Answer(witness, 0, false);
+        }
+
+        /** A node of release 0.4.0 gives only the count. */
+        static Answer readFrom(String witness, Decoder in) {
+            long slots = in.number();
+            return new Answer(witness, slots, in.remaining() > 0 ? in.flag() : slots > 0);
+        }
+
+        byte[] toBytes() {
+            return new Encoder().number(slots).flag(hasFollowed).toBytes();
+        }
+    }
+
     private Stamp chosenIn = Stamp.NONE;
     private List<String> chosen = List.of();
 
     public Witnesses(NodeContext node) {
         this.node = node;
         this.changed = new Signal(node.fibers());
+        this.laidOut = new Signal(node.fibers());
     }
 
     /** Returns once it knows what earlier runs of this node noted. */
@@ -68,22 +95,34 @@ public final class Witnesses {
                 .register(
                         Messages.SLOTS_STORED,
                         (_, request) -> node.fibers().supply(() -> {
-                            readNote(new Decoder(request));
+                            Decoder in = new Decoder(request);
+                            hear(in.string(), in.number());
                             return Messages.EMPTY;
                         }));
         node.transport()
                 .register(
                         Messages.SLOTS_WITNESSED,
                         (_, request) -> node.fibers()
-                                .supply(() -> new Encoder()
-                                        .number(storedSlots.getOrDefault(new Decoder(request).string(), 0L))
-                                        .toBytes()));
+                                .supply(() ->
+                                        ownAnswer(new Decoder(request).string()).toBytes()));
+        node.cluster().onChange(_ -> laidOut.raise());
+        node.fibers().start(this::followLayouts);
         node.fibers().start(this::keepOnDisk);
     }
 
-    /** This node's writer has stored its first so many slots, and is about to acknowledge them. */
+    /** A witness that is new or has returned would otherwise know nothing until the next write. */
+    private void followLayouts() {
+        while (true) {
+            laidOut.await(Fibers.FOREVER);
+            if (!node.cluster().layout().isAlive(node.name())) followed.clear();
+            else if (ownWriter != null) tell(ownWriter, storedSlots.getOrDefault(ownWriter, 0L));
+        }
+    }
+
+    /** This node's writer has stored its first so many slots, and is about to acknowledge them. A new one tells of none. */
     public void tell(String writer, long slots) {
-        note(writer, slots);
+        ownWriter = writer;
+        hear(writer, slots);
         Encoder message = new Encoder();
         writeNote(Map.entry(writer, slots), message);
         Layout layout = node.cluster().layout();
@@ -106,40 +145,59 @@ public final class Witnesses {
                 .toList());
         if (layout.isAlive(home)) asked.add(home);
         // The writer's own node has failed in some way, or there would be no takeover.
-        long known = askAll(
+        List<Answer> answers = askAll(
                 asked,
                 writer,
                 deadline,
                 witness -> !witness.equals(home) && node.cluster().layout().isAlive(witness));
         List<String> usual = of(home, layout, _ -> true).limit(TOLD).toList();
-        if (known > 0 || usual.stream().anyMatch(node.cluster().layout()::isAlive)) return known;
-        // A node is counted out after a short silence, and these may be the only ones that know.
-        return askAll(usual, writer, deadline, _ -> true);
+        long known = most(answers);
+        if (answers.stream()
+                .anyMatch(answer ->
+                        answer.hasFollowed() && (answer.witness().equals(home) || usual.contains(answer.witness()))))
+            return known;
+        // A node is counted out after a short silence, and these may be the only ones that know, as witnesses or
+        // stand-ins.
+        List<String> absent = of(home, layout, _ -> true)
+                .limit(ASKED)
+                .filter(witness ->
+                        !asked.contains(witness) || !node.cluster().layout().isAlive(witness))
+                .toList();
+        return Math.max(known, most(askAll(absent, writer, deadline, _ -> true)));
     }
 
-    private long askAll(List<String> witnesses, String writer, long deadline, Predicate<String> isAwaited) {
-        List<CompletableFuture<Long>> answers = witnesses.stream()
+    private static long most(List<Answer> answers) {
+        return answers.stream().mapToLong(Answer::slots).reduce(0, Math::max);
+    }
+
+    private Answer ownAnswer(String writer) {
+        return new Answer(node.name(), storedSlots.getOrDefault(writer, 0L), followed.contains(writer));
+    }
+
+    private List<Answer> askAll(List<String> witnesses, String writer, long deadline, Predicate<String> isAwaited) {
+        List<CompletableFuture<Answer>> answers = witnesses.stream()
                 .filter(witness -> !witness.equals(node.name()))
                 .map(witness -> node.fibers().supply(() -> askOne(witness, writer, deadline, isAwaited)))
                 .toList();
-        return node.fibers().awaitAll(answers).stream().reduce(storedSlots.getOrDefault(writer, 0L), Math::max);
+        return Stream.concat(node.fibers().awaitAll(answers).stream(), Stream.of(ownAnswer(writer)))
+                .toList();
     }
 
     /** It asks again while there is silence, since a call may be lost, and takes the answer to any of the calls. */
-    private long askOne(String witness, String writer, long deadline, Predicate<String> isAwaited) {
+    private Answer askOne(String witness, String writer, long deadline, Predicate<String> isAwaited) {
         byte[] request = new Encoder().string(writer).toBytes();
-        CompletableFuture<Long> answer = new CompletableFuture<>();
+        CompletableFuture<Answer> answer = new CompletableFuture<>();
         do {
             var _ = node.transport()
                     .call(witness, Messages.SLOTS_WITNESSED, request, Duration.ofMillis(LONGEST_WAIT_MILLIS))
                     .whenComplete((reply, failure) -> {
-                        if (failure == null) answer.complete(new Decoder(reply).number());
-                        else if (!isSilence(failure)) answer.complete(0L);
+                        if (failure == null) answer.complete(Answer.readFrom(witness, new Decoder(reply)));
+                        else if (!isSilence(failure)) answer.complete(Answer.none(witness));
                     });
         } while (!node.fibers().waitFor(answer, PATIENCE_MILLIS)
                 && isAwaited.test(witness)
                 && node.fibers().millis() < deadline);
-        return answer.getNow(0L);
+        return answer.getNow(Answer.none(witness));
     }
 
     private static boolean isSilence(Throwable failure) {
@@ -159,10 +217,16 @@ public final class Witnesses {
         return turns.entrySet().stream().sorted(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
     }
 
+    private void hear(String writer, long slots) {
+        followed.add(writer);
+        note(writer, slots);
+    }
+
     private long note(String writer, long slots) {
         long most = Math.max(slots, storedSlots.getOrDefault(writer, 0L));
         storedSlots.putLast(writer, most);
-        if (storedSlots.size() > REMEMBERED_WRITERS) storedSlots.pollFirstEntry();
+        if (storedSlots.size() > REMEMBERED_WRITERS)
+            followed.remove(Objects.requireNonNull(storedSlots.pollFirstEntry()).getKey());
         changed.raise();
         return most;
     }
