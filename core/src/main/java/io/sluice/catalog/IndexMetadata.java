@@ -33,6 +33,9 @@ public record IndexMetadata(
     public static final String DEFAULT_GC_DELETES = "60s";
     public static final String HISTORY_RETENTION = "history.retention";
 
+    /** Marks for good a target whose rebuild ended with no switch. It is true until somebody opens it. Users neither see nor give it. */
+    public static final String UNFINISHED = "unfinished";
+
     /** The setting by which OpenSearch shows that an index is closed. */
     private static final String CLOSED = "verified_before_close";
 
@@ -118,6 +121,17 @@ public record IndexMetadata(
         ObjectNode next = closed
                 ? settings().deepCopy().put(CLOSED, "true")
                 : settings().deepCopy().without(CLOSED);
+        if (next.has(UNFINISHED)) next.put(UNFINISHED, "false");
+        return with(new Definition(mappingVersion() + 1, next, mappings()));
+    }
+
+    /** Whether it is closed because it has only a part of its documents. Only a request that names it may open it. */
+    public boolean unfinished() {
+        return closed() && settings().path(UNFINISHED).asBoolean();
+    }
+
+    IndexMetadata asUnfinished() {
+        ObjectNode next = settings().deepCopy().put(CLOSED, "true").put(UNFINISHED, "true");
         return with(new Definition(mappingVersion() + 1, next, mappings()));
     }
 

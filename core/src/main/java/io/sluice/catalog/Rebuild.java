@@ -64,7 +64,7 @@ public record Rebuild(
     /** For a target that stays though it will get no more copies. Searches would take a part for the whole. */
     public Catalog closeTarget(Catalog catalog) {
         IndexMetadata index = catalog.byUuid(target);
-        return index != null && index.closedRefusal() == null ? catalog.with(index.withClosed(true)) : catalog;
+        return index != null && index.definition().damage() == null ? catalog.with(index.asUnfinished()) : catalog;
     }
 
     public static SluiceException takesNoWrites(IndexMetadata target) {

@@ -126,12 +126,15 @@ public record IndexExpression(
         return targets;
     }
 
-    /** As {@link #openTargets}, to find each document once. So a wildcard passes over a rebuild's target if its source is read too. */
+    /** As {@link #openTargets}, to find each document once. So a wildcard passes over a rebuild's target if it matches the source too, even a closed one. */
     public List<IndexTarget> searchedTargets(Catalog catalog) {
         List<IndexTarget> targets = openTargets(catalog);
-        if (targets.size() == 1 || catalog.rebuilds().isEmpty()) return targets;
-        Set<String> uuids =
-                targets.stream().map(target -> target.index().uuid()).collect(Collectors.toSet());
+        if (catalog.rebuilds().isEmpty()
+                || targets.stream()
+                        .allMatch(target -> catalog.rebuildInto(target.index().uuid()) == null)) return targets;
+        Set<String> uuids = andClosed().targets(catalog).stream()
+                .map(target -> target.index().uuid())
+                .collect(Collectors.toSet());
         return targets.stream()
                 .filter(target -> {
                     Rebuild rebuild = catalog.rebuildInto(target.index().uuid());

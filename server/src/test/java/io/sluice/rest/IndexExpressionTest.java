@@ -57,6 +57,14 @@ class IndexExpressionTest {
     }
 
     @Test
+    void aWildcardDoesNotReadTheTargetInPlaceOfAClosedSource() {
+        Catalog rebuilding = CATALOG.with(Rebuild.begun(7, "items-1", "items-2", "{}"))
+                .with(CATALOG.byUuid("items-1").withClosed(true));
+        assertThat(IndexExpression.of(List.of("items-*")).searchedTargets(rebuilding))
+                .isEmpty();
+    }
+
+    @Test
     void overlappingPatternsReachAnIndexOnceByEachAlias() {
         assertThat(IndexExpression.of(Collections.nCopies(1_000, "shop-*")).targets(CATALOG))
                 .extracting(target -> target.aliases().size())

@@ -169,6 +169,24 @@ class DuringRebuildIT {
     }
 
     @Test
+    void anUnfinishedTargetOpensOnlyByItsName() {
+        create("partial", FIELDS);
+        rebuild("partial", "{}");
+        call("POST", "/partial-2/_close", "").ok();
+        call("DELETE", "/partial-1", "").ok();
+        call("PUT", "/_snapshot/bucket/partial?wait_for_completion=true", "{'indices':'partial-*'}")
+                .ok();
+        call("DELETE", "/partial-2", "").ok();
+        call("POST", "/_snapshot/bucket/partial/_restore?wait_for_completion=true", "")
+                .ok();
+        call("POST", "/partial-*/_open", "").ok();
+        assertThat(CLUSTER.get("/partial-2/_count").body()).contains("index_closed_exception");
+        assertThat(call("POST", "/partial-2/_clone/partial-3", "").body()).contains("its rebuild never finished");
+        call("POST", "/partial-2/_open", "").ok();
+        call("POST", "/partial-2/_clone/partial-3", "").ok();
+    }
+
+    @Test
     void aSnapshotThatSpansTheSwitchKeepsTheAlias() {
         create("saved", FIELDS);
         writePrices("saved");
@@ -219,6 +237,21 @@ class DuringRebuildIT {
         assertThat(split.status()).isEqualTo(409);
         assertThat(split.body()).contains("[odd]", "strict");
         assertThat(CLUSTER.get("/tight-2").status()).isEqualTo(404);
+    }
+
+    @Test
+    void aSplitIsNotAcknowledgedWithoutItsTarget() {
+        create("unborn", FIELDS);
+        CLUSTER.storeFaults("{\"hold\": true, \"methods\": [\"PUT\"], \"keyPattern\": \"definitions/\"}");
+        try {
+            JsonNode answer = call(
+                            "POST", "/unborn-1/_split/unborn-2?timeout=1s", "{'settings':{'number_of_shards':2}}")
+                    .ok();
+            assertThat(answer.path("acknowledged").asText()).isEqualTo("false");
+        } finally {
+            CLUSTER.storeFaults("{}");
+        }
+        eventually(() -> assertThat(CLUSTER.get("/unborn-2/_count").status()).isEqualTo(200));
     }
 
     @Test

@@ -55,6 +55,9 @@ record BranchJob(
     static IndexMetadata requireWhole(IndexMetadata source, Catalog catalog) {
         if (catalog.rebuildInto(source.uuid()) != null)
             throw SluiceException.illegalArgument("index [" + source.name() + "] is still being filled by a rebuild");
+        if (source.unfinished())
+            throw SluiceException.illegalArgument("index [" + source.name()
+                    + "] may lack documents, since its rebuild never finished. To copy it as it is, open it first");
         return source;
     }
 

@@ -32,7 +32,8 @@ import java.util.function.Predicate;
 record IndexSettings(SortedMap<String, JsonNode> values) {
     private static final String PREFIX = "index.";
     private static final int MAX_NAME_PARTS = 10;
-    private static final List<String> HIDDEN = List.of(Edition.SETTING, FirstSeqNo.SETTING, Lineage.SETTING);
+    private static final List<String> HIDDEN = List.of(
+            Edition.SETTING, FirstSeqNo.SETTING, Lineage.SETTING, IndexMetadata.UNFINISHED, PassedSettings.ASKED);
 
     /** Reads any mix of nested and dotted names, and refuses unknown names and bad values. */
     static IndexSettings parse(JsonNode tree) {

@@ -2,6 +2,7 @@ package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.RestRequest;
@@ -48,7 +49,11 @@ public final class OpenCloseEndpoints {
         Map<String, Integer> needed = new ConcurrentSkipListMap<>();
         UnaryOperator<Catalog> change = catalog -> {
             needed.clear();
-            return CatalogEditor.changeEach(catalog, expression.indices(catalog), index -> {
+            List<IndexMetadata> chosen = expression.indices(catalog).stream()
+                    .filter(index ->
+                            close || !index.unfinished() || expression.parts().contains(index.name()))
+                    .toList();
+            return CatalogEditor.changeEach(catalog, chosen, index -> {
                 needed.put(index.name(), IndexLifecycle.neededCopies(activeCopies, index));
                 if (!close && index.closed()) RebuildOrder.requireMayOpen(index, catalog);
                 return index.closed() == close

@@ -1,7 +1,10 @@
 package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
@@ -20,7 +23,18 @@ import java.util.stream.Stream;
  * The switch would be too late for those that bear on the copies, such as {@code gc_deletes} and the mapping's limits.
  */
 final class PassedSettings {
+    /** Lists in a target the units that its request gave. Users neither see nor give it. */
+    static final String ASKED = "asked_settings";
+
     private PassedSettings() {}
+
+    /** The target, which keeps what was asked for even where that is just what the source has. */
+    static IndexMetadata keeping(IndexSettings asked, IndexMetadata target) {
+        if (asked.values().isEmpty() || !Formats.atLevelTwo()) return target;
+        ObjectNode settings = target.settings().deepCopy();
+        asked.values().keySet().stream().map(PassedSettings::unitOf).distinct().forEach(settings.putArray(ASKED)::add);
+        return target.with(new Definition(target.mappingVersion(), settings, target.mappings()));
+    }
 
     /** The source's settings, but for the units that are asked for. */
     static IndexSettings atTheStart(IndexMetadata source, IndexSettings asked) {
@@ -29,7 +43,7 @@ final class PassedSettings {
         return replacing(IndexSettings.of(source), units::contains, asked);
     }
 
-    /** Gives each target the units that have changed in its source, and in which the two had agreed. It throws a 400 if one cannot take them. */
+    /** Gives each target the units that have changed in its source, in which the two had agreed, and which were not asked for. It throws a 400 if one cannot take them. */
     static Catalog afterChange(Catalog before, Catalog after) {
         Catalog next = after;
         for (Rebuild rebuild : after.rebuilds()) {
@@ -49,7 +63,13 @@ final class PassedSettings {
         Predicate<String> changed =
                 unitsAlikeIn(before, IndexSettings.of(source)).negate();
         Predicate<String> agreed = unitsAlikeIn(withDefaults(before), withDefaults(own));
-        IndexSettings passed = replacing(own, changed.and(agreed), IndexSettings.of(source));
+        Set<String> asked = target.settings()
+                .path(ASKED)
+                .valueStream()
+                .map(JsonNode::asText)
+                .collect(Collectors.toSet());
+        IndexSettings passed =
+                replacing(own, changed.and(agreed).and(unit -> !asked.contains(unit)), IndexSettings.of(source));
         try {
             return passed.inPlaceOfThoseOf(target);
         } catch (SluiceException e) {

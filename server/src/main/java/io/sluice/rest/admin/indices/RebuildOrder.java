@@ -100,6 +100,10 @@ public record RebuildOrder(
 
     /** What is not asked for is as in the source. So no template applies: even what it only adds would change answers. */
     IndexMetadata successorOf(IndexMetadata from, Blueprint asked) {
+        return PassedSettings.keeping(asked.settings(), defined(from, asked));
+    }
+
+    private IndexMetadata defined(IndexMetadata from, Blueprint asked) {
         IndexSettings settings = PassedSettings.atTheStart(from, asked.settings());
         long now = System.currentTimeMillis();
         Edition inherited = Edition.of(from.settings());

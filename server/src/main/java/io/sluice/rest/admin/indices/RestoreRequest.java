@@ -91,7 +91,7 @@ final class RestoreRequest {
             });
         IndexMetadata index = source.copy(indexNames.apply(source.name()), Uuids.next(RANDOM), nowMillis)
                 .withAliases(aliases);
-        if (index.closed()) index = index.withClosed(false);
+        if (index.closed() && !index.unfinished()) index = index.withClosed(false);
         return (index.name().equals(source.name()) ? settings : settings.andNoSchedule(index))
                 .andDefaultsFor(index, ignoredSettings)
                 .update(index, false);

@@ -196,7 +196,12 @@ public final class RebuildEndpoints {
             JobRecord.Ending ending = awaitEnding(task.id(), CatalogEditor.timeout(request), awaited);
             if (ending != null) requireSuccess(ending.result());
             boolean whole = ending != null && awaitHistory(request.required("target"), CatalogEditor.timeout(request));
-            answer.put("acknowledged", true).put("shards_acknowledged", whole).put("index", request.required("target"));
+            // A task that has failed deletes its target before it records why.
+            boolean stands =
+                    ending != null || means.catalog().current().indices().containsKey(request.required("target"));
+            answer.put("acknowledged", stands)
+                    .put("shards_acknowledged", whole)
+                    .put("index", request.required("target"));
         }
         return answer.put("task", task.taskId());
     }

@@ -89,6 +89,13 @@ final class RebuildOrderTest {
     }
 
     @Test
+    void aSettingThatWasAskedForStaysEvenIfTheSourceHadTheSame() {
+        Catalog catalog = rebuilding("{'settings':{'refresh_interval':'1s'}}");
+        assertThat(changed(catalog, "{'refresh_interval':'-1'}").byUuid("u2").refreshMillis())
+                .isEqualTo(1_000);
+    }
+
+    @Test
     void aTargetThatStaysUnfinishedIsClosedEvenIfItHasAnAlias() {
         Catalog catalog = rebuilding("{}").with(target("{}").withAliases(json("{'trial':{}}")));
         assertThat(Rebuild.cancelled(catalog, 7).byUuid("u2").closed()).isTrue();
