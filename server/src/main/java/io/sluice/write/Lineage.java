@@ -1,9 +1,11 @@
 package io.sluice.write;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -43,8 +45,24 @@ public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
     }
 
     /** The uuid of the index whose aliases this one takes at its switch, or empty if it has no switch. */
-    public static String replacedBy(IndexMetadata index) {
+    private static String replacedBy(IndexMetadata index) {
+        if (index.definition().damage() != null || index.settings().has(IndexMetadata.UNFINISHED)) return "";
         return index.settings().path(SETTING).asText().startsWith(BRANCH) ? "" : of(index).sourceUuid;
+    }
+
+    /** The uuids of the indices that it has replaced by switch after switch, the latest first, up to one that has been deleted. */
+    public static List<String> forebears(IndexMetadata index, Catalog catalog) {
+        List<String> uuids = new ArrayList<>();
+        for (IndexMetadata heir = index;
+                heir != null && !replacedBy(heir).isEmpty() && catalog.rebuildInto(heir.uuid()) == null;
+                heir = catalog.byUuid(uuids.getLast())) uuids.add(replacedBy(heir));
+        return uuids;
+    }
+
+    /** Those from the latest back to the given one, or none if that is not among them. */
+    public static List<String> forebearsBackTo(String uuid, IndexMetadata index, Catalog catalog) {
+        List<String> all = forebears(index, catalog);
+        return all.subList(0, all.indexOf(uuid) + 1);
     }
 
     /** A new index, as the target of a rebuild of another. */

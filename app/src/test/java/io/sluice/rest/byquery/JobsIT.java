@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.TestCluster;
 import io.sluice.launch.TestCluster.Response;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -181,6 +183,66 @@ class JobsIT {
         assertThat(count("wild", "stock:1")).isEqualTo(1_200);
         assertThat(counts(release(copy).path("response"))).isEqualTo("total 1200, created 1200");
         assertThat(count("copy-of-wild", "stock:1")).isEqualTo(200);
+    }
+
+    @Test
+    void aReindexIntoAnAliasGoesOnInEachRebuildsTarget() {
+        load("feed", 1_200);
+        CLUSTER.createIndex("fed-1", "{\"aliases\":{\"fed\":{}}}");
+        String copy = hold("/_reindex" + HELD, "{'source':{'index':'feed'},'dest':{'index':'fed','op_type':'create'}}");
+        rebuildAndDelete("fed-1", "fed-2", 3);
+        rebuildAndDelete("fed-2", "fed-3", 2);
+        assertThat(counts(release(copy).path("response"))).isEqualTo("total 1200, created 1200");
+        assertThat(count("fed", "n:*")).isEqualTo(1_200);
+    }
+
+    @Test
+    void jobsThatAreUnderWayAtASwitchWriteEachMatchOnce() {
+        load("busy-1", 50);
+        post("/busy-1/_alias/busy", "").ok();
+        load("few", 20);
+        load("many", 1_100);
+        AtomicBoolean over = new AtomicBoolean();
+        String copy =
+                "{'source':{'index':'%s'},'dest':{'index':'busy','op_type':'create'},'script':'ctx._id = null; ctx._source.n = -1'}";
+        var updates = repeat(over, "/busy/_update_by_query?refresh=true&q=n:7", ADD_ONE);
+        var shortCopies = repeat(over, "/_reindex", copy.formatted("few"));
+        var longCopies = repeat(over, "/_reindex", copy.formatted("many"));
+        try {
+            for (int n = 1; n < 4; n++) {
+                String path = "/busy-" + n + "/_rebuild/busy-" + (n + 1);
+                post(path, "{'settings':{'number_of_shards':" + n + "}}").ok();
+                post(path + "/_switch?timeout=50s&max_wait=10s", "").ok();
+            }
+        } finally {
+            over.set(true);
+        }
+        int copied = 20 * shortCopies.join() + 1_100 * longCopies.join();
+        post("/busy/_refresh", "").ok();
+        assertThat(count("busy", "n:*")).isEqualTo(50 + copied);
+        assertThat(count("busy", "stock:" + updates.join())).isOne();
+    }
+
+    /** Gives how often the job has run, which is once at least. */
+    private static CompletableFuture<Integer> repeat(AtomicBoolean over, String path, String body) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    int runs = 0;
+                    for (; runs == 0 || !over.get(); runs++) post(path, body).ok();
+                    return runs;
+                },
+                Thread::startVirtualThread);
+    }
+
+    @Test
+    void aDeletionFailsIfItsIndexIsRestoredMeanwhile() {
+        load("revived", 1_200);
+        post("/_snapshot/bucket/revived?wait_for_completion=true", "{'indices':'revived'}")
+                .ok();
+        String deletion = hold("/revived/_delete_by_query" + HELD, "{'query':{'match_all':{}}}");
+        CLUSTER.call("DELETE", "/revived", "").ok();
+        post("/_snapshot/bucket/revived/_restore?wait_for_completion=true", "").ok();
+        assertThat(release(deletion).at("/error/type").asText()).isEqualTo("alias_changed_exception");
     }
 
     @Test

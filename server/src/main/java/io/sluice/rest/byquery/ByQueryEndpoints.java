@@ -2,6 +2,7 @@ package io.sluice.rest.byquery;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
+import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobKind;
 import io.sluice.job.JobRecord;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The routes of this package. Each request has its matches chosen, and then becomes a job. */
@@ -61,11 +63,13 @@ public final class ByQueryEndpoints {
         @Override
         public boolean needs(byte[] order, byte[] state, String indexUuid) {
             Decoder in = new Decoder(order);
-            var places = new Whereabouts(
-                    QueryOrder.readFrom(in), in.list(MatchSource::readFrom), JobProgress.decode(state).heirs);
-            return SwitchFollower.indicesToLeave(
-                            places, places.newHeirsIn(means.resolver().cached()))
-                    .contains(indexUuid);
+            JobProgress progress = JobProgress.decode(state);
+            var places = new Whereabouts(QueryOrder.readFrom(in), in.list(MatchSource::readFrom), progress.heirs);
+            Catalog catalog = means.resolver().cached();
+            return Stream.concat(places.neededIn(catalog), progress.destinations.neededIn(catalog))
+                            .anyMatch(indexUuid::equals)
+                    || (progress.placements.areAnyIn(indexUuid)
+                            && !progress.destinations.uuids.containsValue(indexUuid));
         }
     }
 

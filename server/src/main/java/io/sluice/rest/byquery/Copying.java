@@ -73,6 +73,14 @@ final class Copying implements Treatment {
 
     @Override
     public WriteRound prepare(List<ListedMatch> matches, long firstPosition) {
+        while (true) {
+            WriteRound round = roundOf(matches, firstPosition);
+            // All of a round must be addressed on one side of a switch.
+            if (!progress.destinations.follow(means.resolver().cached())) return round;
+        }
+    }
+
+    private WriteRound roundOf(List<ListedMatch> matches, long firstPosition) {
         try (MemoryClaim memory = means.memory().open()) {
             List<Outcome> found = read(matches, memory);
             Copies copies = copiesOf(matches, found, firstPosition, memory);
@@ -234,13 +242,13 @@ final class Copying implements Treatment {
     /** An index is created by its first copy, and not again if it is deleted. */
     private IndexTarget destination(String name) {
         requireFit(name, means.resolver().cached(), sources);
-        boolean isNew = !progress.destinations.containsKey(name)
+        boolean isNew = !progress.destinations.uuids.containsKey(name)
                 && !exists(name, means.resolver().cached());
         IndexTarget target = JobMeans.await(
                 isNew ? means.creator().createForWrite(name) : means.resolver().forWrite(name));
         progress.createdAnIndex |= isNew;
         String uuid = target.index().uuid();
-        if (!progress.destinations.computeIfAbsent(name, _ -> uuid).equals(uuid))
+        if (!progress.destinations.uuids.computeIfAbsent(name, _ -> uuid).equals(uuid))
             throw new SluiceException(
                     503,
                     Addressing.ALIAS_CHANGED,

@@ -87,7 +87,7 @@ public record JobMeans(
             if (order.copy() == null) {
                 var _ = order.indices().targets(catalog);
             }
-            progress.destinations.forEach((name, uuid) -> {
+            progress.destinations.uuids.forEach((name, uuid) -> {
                 if (catalog.byUuid(uuid) == null) throw SluiceException.indexNotFound(name);
             });
             List<IndexMetadata> indices = progress.shards.keySet().stream()

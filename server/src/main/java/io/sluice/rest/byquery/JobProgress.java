@@ -43,8 +43,7 @@ final class JobProgress {
     /** What each shard last said. A shard is stored here before it is sent anything, so that the last runner can close them all. */
     final SortedMap<ShardId, JobCounts> shards = new TreeMap<>();
 
-    /** The uuid of the index that each name of a reindex first led to. In another, a repeated write would meet no tally. */
-    final SortedMap<String, String> destinations = new TreeMap<>();
+    final Destinations destinations = new Destinations();
 
     /** Of a reindex's matches that are not done with. */
     final Placements placements = new Placements();
@@ -112,12 +111,13 @@ final class JobProgress {
         progress.retries = in.number();
         progress.throttledMillis = in.number();
         for (int left = in.count(); left > 0; left--) progress.shards.put(ShardId.readFrom(in), JobCounts.readFrom(in));
-        for (int left = in.count(); left > 0; left--) progress.destinations.put(in.string(), in.string());
+        for (int left = in.count(); left > 0; left--) progress.destinations.uuids.put(in.string(), in.string());
         progress.placements.readFrom(in);
         if (in.remaining() > 0) progress.losses.readFrom(in);
         for (var uuids : List.of(progress.heirs, progress.newHeirs)) {
             for (int left = in.remaining() > 0 ? in.count() : 0; left > 0; left--) uuids.put(in.string(), in.string());
         }
+        if (in.remaining() > 0) progress.destinations.outdated.addAll(in.strings());
         return progress;
     }
 
@@ -130,12 +130,14 @@ final class JobProgress {
             shard.getKey().writeTo(out);
             shard.getValue().writeTo(out);
         });
-        out.list(destinations.entrySet(), (to, _) -> out.string(to.getKey()).string(to.getValue()));
+        out.list(
+                destinations.uuids.entrySet(),
+                (to, _) -> out.string(to.getKey()).string(to.getValue()));
         placements.writeTo(out);
         if (!hasRoomForLosses()) return out.toBytes();
         losses.writeTo(out);
         for (var uuids : List.of(heirs, newHeirs))
             out.list(uuids.entrySet(), (heir, _) -> out.string(heir.getKey()).string(heir.getValue()));
-        return out.toBytes();
+        return out.strings(List.copyOf(destinations.outdated)).toBytes();
     }
 }

@@ -31,6 +31,17 @@ final class Placements {
         if (end() == position) shards.add(Optional.of(wanted));
     }
 
+    /** For a position that its shard has not handled, and never will. */
+    void move(long position, ShardId heir) {
+        shards.set((int) (position - first), Optional.of(heir));
+    }
+
+    boolean areAnyIn(String indexUuid) {
+        return shards.stream()
+                .flatMap(Optional::stream)
+                .anyMatch(shard -> shard.indexUuid().equals(indexUuid));
+    }
+
     Optional<ShardId> of(long position) {
         return position < end() ? shards.get((int) (position - first)) : Optional.empty();
     }

@@ -251,7 +251,7 @@ final class QueryJob {
                     1,
                     Math.min(4 * roundSize, MatchListing.PART_MATCHES));
         }
-        throttle(began, matches.size());
+        throttle(began, from, matches.size());
     }
 
     /** Null if it has to be tried again, which is then done with fewer. */
@@ -294,12 +294,13 @@ final class QueryJob {
     private WriteRound enlist(WriteRound round) {
         int known = progress.shards.size();
         long placed = progress.placements.end();
+        boolean redirected = order.copy() != null && switches.redirect(round.writes());
         List<PlacedWrite> enlisted = order.copy() == null ? round.writes() : asFirstPlaced(round);
         enlisted.stream()
                 .map(write -> write.item().shard())
                 .distinct()
                 .forEach(shard -> progress.shards.putIfAbsent(shard, JobCounts.NONE));
-        if (progress.shards.size() > known || progress.placements.end() > placed) run.save(snapshot());
+        if (redirected || progress.shards.size() > known || progress.placements.end() > placed) run.save(snapshot());
         JobCounts leftOut = JobCounts.ofNoops((long) round.writes().size() - enlisted.size());
         return new WriteRound(enlisted, round.unwritten().plus(leftOut), round.readBytes());
     }
@@ -352,11 +353,13 @@ final class QueryJob {
     }
 
     /** A new rate takes effect at once. */
-    private void throttle(Moment began, int matches) {
+    private void throttle(Moment began, long from, int matches) {
         BooleanSupplier early =
                 () -> began.ageMillis() < matches * 1_000.0 / run.wishes().rate();
         if (!early.getAsBoolean()) return;
         land();
+        // A round that was misdirected is sent again at once, while its old index is still there.
+        if (progress.done == from) return;
         if (progress.done == progress.total || progress.counts().written() >= order.maxDocs() || !goesOn()) return;
         long before = began.ageMillis();
         while (early.getAsBoolean() && goesOn()) {

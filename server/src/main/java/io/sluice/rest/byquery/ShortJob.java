@@ -20,8 +20,8 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,7 @@ final class ShortJob {
                 }
                 if (matches.size() < progress.total)
                     places.requireListedWhole(means.resolver().cached());
-                round = Treatment.of(means, places, progress).prepare(matches, 0);
+                round = prepare(places, matches);
                 memory.add(round.costBytes());
                 // The router counts them from here on.
                 memory.release(round.costBytes());
@@ -79,6 +79,31 @@ final class ShortJob {
         return new JobAnswers(order, progress, JobRecord.Wishes.UNLIMITED).result();
     }
 
+    /** It follows the switches that come before the writes are sent. */
+    private WriteRound prepare(Whereabouts places, List<ListedMatch> matches) {
+        while (true) {
+            try {
+                return Treatment.of(means, places, progress).prepare(matches, 0);
+            } catch (SluiceException e) {
+                Map<String, String> newHeirs =
+                        places.newHeirsIn(means.resolver().cached());
+                if (newHeirs.isEmpty()) throw e;
+                goOver(places, newHeirs, matches, _ -> false);
+            }
+        }
+    }
+
+    /** Replaces the matches with what they are in the new indices. */
+    private void goOver(
+            Whereabouts places, Map<String, String> newHeirs, List<ListedMatch> matches, IntPredicate handled) {
+        if (order.copy() == null) {
+            List<ListedMatch> moved = new Relisting(means, places, newHeirs).of(matches, handled);
+            for (int i = 0; i < moved.size(); i++)
+                matches.set(i, handled.test(i) ? moved.get(i).asDone() : moved.get(i));
+        }
+        progress.heirs.putAll(newHeirs);
+    }
+
     /** Gives the positions of the writes whose alias had changed, or whose index was gone. */
     private BitSet write(WriteRound round) {
         BitSet astray = new BitSet();
@@ -92,18 +117,27 @@ final class ShortJob {
     private void finish(Whereabouts places, List<ListedMatch> matches, BitSet astray) {
         if (astray.isEmpty()) return;
         Catalog catalog = JobMeans.await(means.resolver().latest());
-        if (order.copy() != null) {
-            var _ = means.conclude(order, progress);
+        goOver(places, places.newHeirsIn(catalog), matches, i -> !astray.get(i));
+        finish(
+                places,
+                matches,
+                write(order.copy() == null ? prepare(places, matches) : copiesAgain(places, matches, astray)));
+    }
+
+    private WriteRound copiesAgain(Whereabouts places, List<ListedMatch> matches, BitSet astray) {
+        // It throws if their index is gone, which may have taken them first.
+        var _ = means.conclude(order, progress);
+        if (!progress.destinations.follow(means.resolver().cached()))
             throw new SluiceException(
                     503, Addressing.ALIAS_CHANGED, "an alias that the copies were sent to has changed");
-        }
-        Map<String, String> newHeirs = places.newHeirsIn(catalog);
-        List<ListedMatch> moved = new Relisting(means, places, newHeirs).of(matches, i -> !astray.get(i));
-        List<ListedMatch> left = IntStream.range(0, moved.size())
-                .mapToObj(i -> astray.get(i) ? moved.get(i) : moved.get(i).asDone())
+        WriteRound all = prepare(places, matches);
+        List<PlacedWrite> left = all.writes().stream()
+                .filter(write -> astray.get((int) write.position()))
                 .toList();
-        progress.heirs.putAll(newHeirs);
-        finish(places, left, write(Treatment.of(means, places, progress).prepare(left, 0)));
+        progress.unwritten = all.unwritten().hasFailed()
+                ? all.unwritten()
+                : progress.unwritten.plus(JobCounts.ofNoops((long) astray.cardinality() - left.size()));
+        return new WriteRound(left, JobCounts.NONE, all.readBytes());
     }
 
     private void write(List<Addressing.View> views, List<PlacedWrite> writes, BitSet astray) {

@@ -4,6 +4,8 @@ import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.job.JobRun;
+import io.sluice.rest.byquery.Treatment.PlacedWrite;
+import io.sluice.write.Lineage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -35,14 +37,11 @@ final class SwitchFollower {
         this.writes = writes;
     }
 
-    /** The uuids of the indices that a job has yet to leave. */
-    static Set<String> indicesToLeave(Whereabouts places, Map<String, String> newHeirs) {
-        return newHeirs.keySet().stream().map(places::uuidOf).collect(Collectors.toSet());
-    }
-
     boolean isDue() {
         Catalog catalog = means.resolver().cached();
-        if (catalog.version() != quietVersion && places.newHeirsIn(catalog).isEmpty()) quietVersion = catalog.version();
+        if (catalog.version() != quietVersion
+                && places.newHeirsIn(catalog).isEmpty()
+                && !progress.destinations.areSwitchedIn(catalog)) quietVersion = catalog.version();
         return catalog.version() != quietVersion || !progress.newHeirs.isEmpty();
     }
 
@@ -60,12 +59,36 @@ final class SwitchFollower {
         }
         progress.heirs.putAll(progress.newHeirs);
         progress.newHeirs.clear();
+        progress.destinations.follow(means.resolver().cached());
         save.run();
+    }
+
+    /**
+     * Places anew the copies that a switch of their destination shut out, and says whether there were any. The old shard takes nothing
+     * through the alias any more, so its tally is final, and the target has all that it counts.
+     */
+    boolean redirect(List<PlacedWrite> copies) {
+        Catalog catalog = means.resolver().cached();
+        Set<String> present = Set.copyOf(progress.destinations.uuids.values());
+        Map<ShardId, Long> reached = new HashMap<>();
+        boolean moved = false;
+        for (PlacedWrite copy : copies) {
+            ShardId old = progress.placements.of(copy.position()).orElse(null);
+            if (old != null
+                    && !present.contains(old.indexUuid())
+                    && Lineage.forebears(copy.item().index(), catalog).contains(old.indexUuid())
+                    && copy.position() >= reached.computeIfAbsent(old, writes::reachedBy)) {
+                progress.placements.move(copy.position(), copy.item().shard());
+                moved = true;
+            }
+        }
+        return moved;
     }
 
     /** Gives how many matches each shard has handled. They are its first, since it takes them in order. */
     private Map<ShardId, Long> closeOldTallies() {
-        Set<String> left = indicesToLeave(places, progress.newHeirs);
+        Set<String> left =
+                progress.newHeirs.keySet().stream().map(places::uuidOf).collect(Collectors.toSet());
         progress.noteClosed(writes.close(progress.shards.keySet().stream()
                 .filter(shard -> left.contains(shard.indexUuid()))
                 .collect(Collectors.toSet())));

@@ -98,15 +98,30 @@ final class TalliedWrites {
             for (ShardId shard : shards) {
                 IndexMetadata index = means.indexOf(shard);
                 if (index == null || reached.getOrDefault(shard, 0L) == JobTally.CLOSED) continue;
-                JobStep last = new JobStep(run.id(), index.name(), 0, List.of(), JobTally.CLOSED, proceeds);
-                steps.put(
-                        shard,
-                        List.of(new ShardRequest.Writes(last, index.mappingVersion(), Addressing.BY_NAME, List.of())));
+                steps.put(shard, emptyStep(index, JobTally.CLOSED));
             }
             if (steps.isEmpty()) return counts;
             JobRun.sleep(pause);
             var _ = exchange(steps, counts);
         }
+    }
+
+    /** Asks a shard how far its tally has come. */
+    long reachedBy(ShardId shard) {
+        Map<ShardId, JobCounts> answered = new HashMap<>();
+        for (long pause = 0; answered.isEmpty(); pause = MAX_PAUSE_MILLIS) {
+            JobRun.sleep(pause);
+            IndexMetadata index = means.indexOf(shard);
+            if (index == null) throw SluiceException.indexNotFound(shard.indexUuid());
+            SluiceException refusal = exchange(Map.of(shard, emptyStep(index, 0)), answered);
+            if (refusal != null) throw refusal;
+        }
+        return reached.getOrDefault(shard, 0L);
+    }
+
+    private List<ShardRequest.Writes> emptyStep(IndexMetadata index, long end) {
+        JobStep step = new JobStep(run.id(), index.name(), 0, List.of(), end, proceeds);
+        return List.of(new ShardRequest.Writes(step, index.mappingVersion(), Addressing.BY_NAME, List.of()));
     }
 
     private List<ShardRequest.Writes> stepsOf(List<PlacedWrite> writes, long reachedBefore) {

@@ -13,6 +13,7 @@ import io.sluice.write.message.Addressing;
 import io.sluice.write.route.WriteRouter.Item;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -62,10 +63,16 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
         for (IndexTarget now : order.indices().targets(catalog)) {
             String name = now.index().name();
             boolean mayHaveThem = !now.aliases().isEmpty()
+                    || isRestored(now.index(), catalog)
                     || FirstSeqNo.of(now.index()) > 0
                     || (order.indices().parts().contains(name) && !name.equals(source.index()));
             if (mayHaveThem && !known.contains(now.index().uuid())) throw changed(source);
         }
+    }
+
+    /** Or cloned, or rewound: it did not begin empty. */
+    private static boolean isRestored(IndexMetadata index, Catalog catalog) {
+        return catalog.holds().loans().stream().anyMatch(loan -> loan.borrower().equals(index.uuid()));
     }
 
     /** A deleted index lists nothing, which must not pass for all of its matches. */
@@ -84,13 +91,16 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
             List<IndexTarget> targets = order.indices().targets(catalog);
             Map<String, IndexMetadata> reached =
                     targets.stream().collect(Collectors.toMap(now -> now.index().uuid(), IndexTarget::index));
+            Set<String> own = sources.stream().map(this::uuidOf).collect(Collectors.toSet());
             for (IndexTarget now : targets) {
-                String parent = Lineage.replacedBy(now.index());
+                String parent = Lineage.forebears(now.index(), catalog).stream()
+                        .filter(own::contains)
+                        .findFirst()
+                        .orElse(null);
                 String uuid = now.index().uuid();
-                if (parent.isEmpty() || catalog.rebuildInto(uuid) != null) continue;
+                if (parent == null || own.contains(uuid)) continue;
                 IndexMetadata old = reached.get(parent);
                 if (old != null && !aliasesWentOver(old, now.index())) continue;
-                if (sources.stream().map(this::uuidOf).anyMatch(uuid::equals)) continue;
                 for (MatchSource source : sources) {
                     if (uuidOf(source).equals(parent) && source.isSeenAlikeIn(now, order))
                         found.put(source.shard().indexUuid(), uuid);
@@ -101,6 +111,14 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
             // Its names lead nowhere, which its next round reports.
             return Map.of();
         }
+    }
+
+    /** The uuids of the indices without which the job could not follow those switches. */
+    Stream<String> neededIn(Catalog catalog) {
+        return newHeirsIn(catalog).entrySet().stream()
+                .flatMap(heir -> Lineage.forebearsBackTo(
+                        uuidOf(heir.getKey()), Objects.requireNonNull(catalog.byUuid(heir.getValue())), catalog)
+                        .stream());
     }
 
     /** A pattern that matches an alias goes with it, though it still matches the old index too. That index's own name stays. */

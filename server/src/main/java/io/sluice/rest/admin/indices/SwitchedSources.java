@@ -25,7 +25,7 @@ public record SwitchedSources(JobService jobs) {
         Set<String> sources = catalog.indices().values().stream()
                 .filter(index ->
                         index.definition().damage() == null && !index.aliases().isEmpty())
-                .map(index -> Lineage.of(index).sourceUuid())
+                .flatMap(index -> Lineage.forebears(index, catalog).stream())
                 .filter(uuid -> catalog.byUuid(uuid) != null)
                 .collect(Collectors.toSet());
         if (sources.isEmpty()) return CompletableFuture.completedFuture(true);

@@ -1,0 +1,98 @@
+package io.sluice.rest.byquery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
+import io.sluice.json.Json;
+import io.sluice.rest.IndexExpression;
+import io.sluice.write.Lineage;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Where a job goes on, if its alias has moved more than once since it last looked. An index's uuid is its name. */
+final class SwitchesInARowTest {
+    private Catalog catalog = new Catalog("cluster", 1, new TreeMap<>(), List.of()).with(aliased(index("items-1")));
+
+    private static IndexMetadata index(String name) {
+        return new IndexMetadata(name, name, 0, 1, 0, 1000, Json.object(), Json.object(), 1, Json.object());
+    }
+
+    private static IndexMetadata aliased(IndexMetadata index) {
+        return index.withAliases(Json.object().set("items", Json.object()));
+    }
+
+    private void rebuild(String source, String target) {
+        catalog = catalog.with(Lineage.descend(catalog.byUuid(source), index(target)));
+    }
+
+    private void moveAliasTo(String target) {
+        catalog = catalog.with(catalog.writeIndexOf("items").withAliases(Json.object()))
+                .with(aliased(catalog.byUuid(target)));
+    }
+
+    private void switchTwice() {
+        rebuild("items-1", "items-2");
+        rebuild("items-2", "items-3");
+        moveAliasTo("items-3");
+    }
+
+    private static JobProgress reindexIntoTheAlias() {
+        JobProgress progress = new JobProgress();
+        progress.destinations.uuids.put("items", "items-1");
+        return progress;
+    }
+
+    @Test
+    void aJobOnAPatternGoesToTheLastTarget() {
+        var order = new QueryOrder(
+                QueryOrder.Verb.DELETE,
+                IndexExpression.of(List.of("items*")),
+                List.of(),
+                "{}",
+                null,
+                9,
+                false,
+                false,
+                9,
+                0,
+                0,
+                null);
+        var source = new MatchSource("items-1", index("items-1").shard(0), null, List.of(), null);
+        var places = new Whereabouts(order, List.of(source), Map.of());
+        switchTwice();
+        assertThat(places.newHeirsIn(catalog)).isEqualTo(Map.of("items-1", "items-3"));
+        assertThat(places.neededIn(catalog)).containsExactly("items-2", "items-1");
+    }
+
+    @Test
+    void aReindexWritesToTheLastTarget() {
+        Destinations destinations = reindexIntoTheAlias().destinations;
+        switchTwice();
+        assertThat(destinations.follow(catalog)).isTrue();
+        assertThat(destinations.uuids).containsEntry("items", "items-3");
+    }
+
+    @Test
+    void noRunnerGoesToATargetThatMissedCopiesWhileItsSwitchWasUndone() {
+        JobProgress progress = reindexIntoTheAlias();
+        rebuild("items-1", "items-2");
+        progress.destinations.follow(catalog);
+        rebuild("items-2", "items-3");
+        moveAliasTo("items-3");
+        assertThat(JobProgress.decode(progress.encode()).destinations.follow(catalog))
+                .isFalse();
+    }
+
+    @Test
+    void aReindexDoesNotGoToTheTargetOfACancelledRebuild() {
+        rebuild("items-1", "items-2");
+        moveAliasTo("items-2");
+        catalog = Rebuild.cancelled(catalog.with(Rebuild.begun(7, "items-1", "items-2", "{}")), 7);
+        catalog = catalog.with(catalog.byUuid("items-2").withClosed(false));
+        assertThat(reindexIntoTheAlias().destinations.follow(catalog)).isFalse();
+    }
+}
