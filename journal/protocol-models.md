@@ -20,6 +20,7 @@ Each takes for granted what another shows. Every rule has a `BREAK_` variant tha
 | `switch.pml` | A rebuild's switch against writes, a failover and ended holds | 2 primaries in turn, 3 writes, 2 holds | 41,041 | 6 |
 | `cleanup.pml` | The pack floor, `settled`, orphans by term, released and deposed writers, the janitor | 3 terms, 4 checkpoints, 1 copy | 2.1 million | 9 |
 | `roll.pml` | The roll's three keys as one register | 2 writers, 1 reader, 4 ballots | 690,096 | 4 |
+| `roll-repair.pml` | A key of the roll that is rebuilt amid rounds | 3 rounds, 1 repair | 119,826 | 1 |
 
 Not modelled: liveness, tombstones, merges fetched ahead, multipart uploads, the grace period, clocks that disagree, gets, local disks, the controller and its lease. No model has two shards in one pack. Nothing checks that the code matches the models, or that the five compose; the simulation is there for both.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A damaged copy has no say until it is rebuilt from both other keys. Every thirtieth read also passes the roll on to the third key, which for a controller is once a minute.
 
-**What remains.** A deleted copy cannot be told from one that was never written, and a rebuilt one forgets a promise that only it had made. So the roll is safe from a store that loses or damages a copy only if no second fault or race comes before the repair.
+**What remains.** A deleted copy cannot be told from one that was never written, and a rebuilt one forgets a promise that only it had made. So the roll is safe from a store that loses or damages a copy only if no second fault or race comes before the repair. [A later fix](rebuilt-roll-key-forgets-vote.md) narrows both.
 
 **Cost.** One more read a minute. A damaged key and an unreadable one count as two failing keys.
 

@@ -12,16 +12,26 @@ import io.sluice.runtime.Moment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** One of the roll's keys, as it was at some time after {@code sentAt}. For fibers only. */
 record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt) {
-    static RollKey fetch(Fibers fibers, Requests requests, String key) {
+    /** A ballot is one above a promise that its node has seen, so none is this far ahead of two keys. */
+    private static final long FENCE_BALLOTS = 1 << 20;
+
+    /** @param written the keys that this node has found before, to which it adds. One of those that is missing has been lost */
+    static RollKey fetch(Fibers fibers, Requests requests, String key, Set<String> written) {
+        boolean existed = written.contains(key);
         Moment firstSentAt = Moment.now(fibers);
         Requests.Dated<Blob> read = requests.getDated(key);
-        return read == null
-                ? new RollKey(key, Vote.BLANK, Condition.ABSENT, firstSentAt)
-                : whole(fibers, requests, key, read.value(), read.sentAt());
+        if (read == null) {
+            RollKey blank = new RollKey(key, Vote.BLANK, Condition.ABSENT, firstSentAt);
+            return existed ? blank.rebuilt(fibers, requests) : blank;
+        }
+        written.add(key);
+        return whole(fibers, requests, key, read.value(), read.sentAt());
     }
 
     /** The highest promise and the newest version among them. */
@@ -52,20 +62,48 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt) {
         };
     }
 
-    /** A damaged key may have made a majority with either of the others, so it has no say until it is rebuilt from both. */
     private static RollKey whole(Fibers fibers, Requests requests, String key, Blob blob, Moment sentAt) {
-        Condition unchanged = new Condition.Matches(blob.etag());
-        Optional<Vote> own = decode(blob);
-        if (own.isPresent()) return new RollKey(key, own.get(), unchanged, sentAt);
-        List<String> others =
+        Optional<Vote> vote = decode(blob);
+        RollKey found = new RollKey(key, vote.orElse(Vote.BLANK), new Condition.Matches(blob.etag()), sentAt);
+        return vote.isPresent() ? found : found.rebuilt(fibers, requests);
+    }
+
+    /**
+     * A lost vote may have made a majority with either of the other keys, so this one has no say until it is rebuilt from both. A round
+     * that is under way may still count on that vote, so they first promise a ballot that ends it. {@code model/roll-repair.pml} checks this.
+     */
+    private RollKey rebuilt(Fibers fibers, Requests requests) {
+        List<String> names =
                 Keys.ROLL.stream().filter(other -> !other.equals(key)).toList();
-        List<Vote> votes = fibers.map(
-                others,
-                others.size(),
-                other -> Optional.ofNullable(requests.get(other))
-                        .flatMap(RollKey::decode)
-                        .orElse(Vote.BLANK));
+        List<RollKey> others = fibers.map(names, names.size(), other -> readIfWhole(requests, other)).stream()
+                .flatMap(Optional::stream)
+                .toList();
+        if (others.isEmpty())
+            return unchanged.equals(Condition.ABSENT)
+                    ? this
+                    : write(fibers, requests, key, Vote.BLANK, unchanged, sentAt);
+        long fence = furthest(others.stream().map(RollKey::vote).toList()).promised() + FENCE_BALLOTS;
+        List<Vote> votes = fibers.map(others, others.size(), other -> other.voteAfterFence(fibers, requests, fence));
         return write(fibers, requests, key, furthest(votes), unchanged, sentAt);
+    }
+
+    /** A key that is slow to take it is only read again. The repair must end with the round that began it, or each would end the next. */
+    private Vote voteAfterFence(Fibers fibers, Requests requests, long fence) {
+        long deadline = fibers.millis() + Quorum.SLOW_MILLIS;
+        CompletableFuture<RollKey> fenced = fibers.supply(() -> update(
+                fibers,
+                requests.onlyWhile(() -> fibers.millis() <= deadline),
+                old -> old.promised() < fence ? new Vote(fence, 0, old.accepted()) : old));
+        return fibers.waitFor(fenced, Quorum.SLOW_MILLIS)
+                ? fibers.await(fenced).vote()
+                : readIfWhole(requests, key).orElse(this).vote();
+    }
+
+    private Optional<RollKey> readIfWhole(Requests requests, String other) {
+        Blob blob = requests.get(other);
+        return blob == null
+                ? Optional.empty()
+                : decode(blob).map(found -> new RollKey(other, found, new Condition.Matches(blob.etag()), sentAt));
     }
 
     private static Optional<Vote> decode(Blob blob) {

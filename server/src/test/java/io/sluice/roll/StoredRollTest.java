@@ -263,14 +263,17 @@ final class StoredRollTest {
     void aDamagedOrMissingCopyIsReplacedThoughNothingChanges(int number, boolean missing) {
         write(7);
         String key = Keys.ROLL.get(number);
-        byte[] whole = objects.objects().remove(key).bytes();
+        Roll.Vote whole = Roll.Vote.decode(objects.objects().remove(key).bytes());
         if (!missing) damage(number);
         CompletableFuture<?> reads = start((stored, requests) ->
                 Stream.generate(() -> stored.read(requests)).limit(30).toList());
         world.runFor(10_000);
         assertThat(reads).isCompleted();
-        assertThat(objects.objects())
-                .hasEntrySatisfying(key, blob -> assertThat(blob.bytes()).isEqualTo(whole));
+        Roll.Vote mended = Roll.Vote.decode(objects.objects().get(key).bytes());
+        assertThat(mended.accepted()).isEqualTo(whole.accepted());
+        assertThat(mended.promised()).isGreaterThanOrEqualTo(whole.promised());
+        for (String other : Keys.ROLL)
+            assertThat(objects.objects().get(other).bytes()).isEqualTo(mended.encode());
     }
 
     @Test
@@ -285,6 +288,70 @@ final class StoredRollTest {
         faults.refused = _ -> false;
         assertThat(world.runUntil(found::isDone, 3_000)).isTrue();
         assertThat(found.join().roll().version()).isEqualTo(2);
+    }
+
+    @Test
+    void aRoundThatCountedOnADamagedKeyCannotWin() {
+        assertThat(aWonChangeIsMissed(new SimStore.Faults())).isFalse();
+    }
+
+    /** A known issue. */
+    @Test
+    void itStillCanIfTheOtherKeysRefusedTheRepairsWrites() {
+        SimStore.Faults repairs = new SimStore.Faults();
+        repairs.unwritable = Keys.ROLL.subList(1, 3)::contains;
+        assertThat(aWonChangeIsMissed(repairs)).isTrue();
+    }
+
+    /** The first key takes a change and is damaged. Another node rebuilds it, and then the last key takes that change too. */
+    private boolean aWonChangeIsMissed(SimStore.Faults ofRepair) {
+        write(1);
+        faults.unwritable = key -> !key.equals(Keys.ROLL.getFirst()) && hasPromised(key);
+        CompletableFuture<Boolean> slow =
+                start((stored, requests) -> stored.replace(requests, stored.read(requests), roll(2)));
+        world.runFor(1_000);
+        damage(0);
+        SimFibers fibers = new SimFibers(world);
+        var _ = start(
+                fibers,
+                ofRepair,
+                (_, requests) -> RollKey.fetch(fibers, requests, Keys.ROLL.getFirst(), new HashSet<>()));
+        world.runFor(2_000);
+        faults.unwritable = Keys.ROLL.get(1)::equals;
+        world.runFor(10_000);
+        fail(2);
+        return slow.getNow(false) && read() != 2;
+    }
+
+    @Test
+    void aCopyThatHasVanishedDoesNotHelpAnOldOneToAMajority() {
+        assertThat(readAfterACopyVanished(true)).isEqualTo(2);
+    }
+
+    /** A known issue: it should be 2. To this reader, the key might never have been written. */
+    @Test
+    void aNewNodeTakesAVanishedCopyForOneThatNeverWas() {
+        assertThat(readAfterACopyVanished(false)).isEqualTo(1);
+    }
+
+    /** One key missed version 2, another is deleted, and the third fails for a while. */
+    private long readAfterACopyVanished(boolean hasReadBefore) {
+        write(1);
+        SimFibers fibers = new SimFibers(world);
+        CompletableFuture<StoredRoll.Found> found = start(fibers, faults, (stored, requests) -> {
+            if (hasReadBefore) stored.read(requests);
+            fibers.sleep(6_000);
+            return stored.read(requests);
+        });
+        world.runFor(1_000);
+        fail(0);
+        write(2);
+        objects.objects().remove(Keys.ROLL.get(1));
+        fail(2);
+        world.runFor(8_000);
+        faults.refused = faults.unwritable = _ -> false;
+        assertThat(world.runUntil(found::isDone, 10_000)).isTrue();
+        return found.join().roll().version();
     }
 
     private void damage(int key) {
