@@ -121,6 +121,12 @@ final class DamagedLogIT {
         assertServes("hit", 1);
         cluster.awaitGreen();
         assertThat(reroute(stale("hit", true)).status()).isEqualTo(400);
+        assertThat(Script.run("verify", "--cluster", cluster.directory().toString())
+                        .output())
+                .contains("No damage");
+        assertThat(cluster.call("PUT", "/hit/_doc/3", "{}").ok().path("_seq_no").asLong())
+                .as("beyond that of the write that was given up")
+                .isGreaterThan(1);
     }
 
     private static String stale(String index, boolean consent) {

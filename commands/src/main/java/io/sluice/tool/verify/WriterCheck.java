@@ -3,7 +3,9 @@ package io.sluice.tool.verify;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
+import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.LongStream;
 
@@ -18,13 +20,27 @@ record WriterCheck(BucketReader bucket, Findings findings, String writer, long l
         Head head = bucket.require(Keys.head(writer), Head::decode);
         head.entries().forEach(entry -> published.add(entry.shard()));
         if (head.logEnd() == Head.LOG_OPEN) {
-            readLog(head, problems);
+            Set<String> damage = new LinkedHashSet<>();
+            Findings.note(damage, () -> readLog(head, damage));
+            if (damage.isEmpty() || mayStillOwnAShard(head)) problems.addAll(damage);
+            else
+                LongStream.rangeClosed(head.logStart(), lastListed)
+                        .forEach(slot -> findings.referenced.add(Keys.log(writer, slot)));
             readUnarchived(head);
             return;
         }
         String seal = Keys.log(writer, head.logEnd());
         findings.referenced.add(seal);
         if (!bucket.require(seal, LogSlot::decode).seal()) problems.add(seal + " should be the log's seal");
+    }
+
+    /** A shard that has passed on is checked with the slots that it still needs. It needs none that an operator has given up. */
+    private boolean mayStillOwnAShard(Head head) {
+        return !head.sealed()
+                || head.entries().stream().anyMatch(entry -> {
+                    Owner owner = bucket.find(Keys.owner(entry.shard()), Owner::decode);
+                    return owner != null && owner.writer().equals(writer);
+                });
     }
 
     private void readLog(Head head, Set<String> problems) {

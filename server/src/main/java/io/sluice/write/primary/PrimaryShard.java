@@ -139,6 +139,7 @@ final class PrimaryShard implements Primary {
     @Override
     public void allowGap() {
         ledger.allowGap();
+        maxSeqNo = ledger.maxSeqNo();
     }
 
     PrimaryRequests requests() {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteLedger {
 
+    /** More than the largest slot has room for. */
+    private static final long WRITES_OF_A_SLOT = 1 << 24;
+
     private final DeleteMarkers markers;
     private final Receipts receipts = new Receipts();
     private final JobTallies tallies = new JobTallies();
@@ -67,8 +70,9 @@ final class WriteLedger {
         }
     }
 
-    /** The next record may come after some that an operator has given up. */
+    /** The next record may come after some that an operator has given up. Clients hold their sequence numbers, so unless a later write shows where those ended, all that they may have had are skipped. */
     void allowGap() {
+        maxSeqNo += WRITES_OF_A_SLOT;
         gapAllowed = true;
     }
 
@@ -122,7 +126,8 @@ final class WriteLedger {
     }
 
     long nextSeqNo() {
-        return Math.max(firstSeqNo, maxSeqNo + 1);
+        // Below the first, it counts only those that were skipped.
+        return maxSeqNo + 1 + (maxSeqNo < firstSeqNo ? firstSeqNo : 0);
     }
 
     long mappingVersion() {
