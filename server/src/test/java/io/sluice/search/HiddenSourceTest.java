@@ -20,6 +20,7 @@ final class HiddenSourceTest {
     private static final String MAPPINGS = """
             {"_source": {"excludes": ["secret", "kept", "counted", "o.secret"]}, "properties": {
               "title": {"type": "text", "copy_to": "all"}, "secret": {"type": "text", "copy_to": "all"}, "all": {"type": "text"},
+              "brand": {"type": "keyword"},
               "kept": {"type": "text", "store": true}, "counted": {"type": "text", "term_vector": "yes"},
               "o": {"type": "nested", "properties": {"name": {"type": "text"}, "secret": {"type": "text"}}}}}""";
 
@@ -115,5 +116,14 @@ final class HiddenSourceTest {
         assertThat(ids(whole)).containsExactlyInAnyOrder("0", "1");
         assertThat(whole.toString()).contains("oak mill");
         assertThat(ids(search("{" + scripts))).isEmpty();
+    }
+
+    @Test
+    void collapsedGroupsAreSearchedAsTheirHitsWere() {
+        JsonNode answer = search("""
+                {'hidden_source':true,'query':{'script':{'script':'params._source.secret != null'}},
+                 'collapse':{'field':'brand','inner_hits':{'name':'all'}}}""");
+
+        assertThat(answer.at("/hits/hits/0/inner_hits/all").findValuesAsText("secret")).contains("oak mill", "mill");
     }
 }

@@ -1,5 +1,10 @@
 package io.sluice.search;
 
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Definition;
+import io.sluice.write.Lineage;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.sluice.Waiting.eventually;
 import static io.sluice.search.SearchRig.assertFails;
 import static io.sluice.search.SearchRig.ids;
@@ -169,6 +174,34 @@ class OneViewTest {
         String body = "{" + pointInTime(client, "") + "," + LIKE_THE_FIRST.replace("items", "shop") + "}";
         setAliases("{}");
         assertThat(ids(rig.node("p").search("", body))).containsExactly("1");
+    }
+
+    @Test
+    void aPointInTimeKeepsTheAliasesThatItsSearchesName() {
+        setAliases("{'shop':{}}");
+        String held = "{" + pointInTime(client, "") + ",";
+        setAliases("{'later':{}}");
+
+        assertThat(ids(client.search("", held + "'query':{'term':{'_index':'shop'}}}"))).hasSize(3);
+        assertThat(ids(client.search("", held + "'query':{'term':{'_index':'later'}}}"))).isEmpty();
+        assertThat(client.search("", held + "'indices_boost':[{'shop':3}]}").at("/hits/max_score").asDouble()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"source", "deletedBeforeThat"})
+    void aTokenOfARebuildsSourceIsNotAnsweredByAStaleCopyOfItsTarget(String written) {
+        String parameters = "max_staleness=5m&token=" + Token.of(Map.of(new ShardId(written, 0), 7L));
+        IndexMetadata index = rig.catalog.index();
+        ObjectNode settings = index.settings().deepCopy().put(Lineage.SETTING, "source");
+        rig.catalog
+                .update(old -> old.with(index.with(new Definition(index.mappingVersion(), settings, index.mappings()))))
+                .join();
+        assertThat(ids(client.search(parameters, ""))).hasSize(3);
+
+        rig.nodes().forEach(node -> node.proof = () -> 60_000);
+
+        assertThat(ids(client.search("max_staleness=5m", ""))).hasSize(3);
+        assertFails(client.request("search", parameters, ""), 503, "items");
     }
 
     @Test

@@ -50,6 +50,10 @@ final class BodyAliases {
                 .toList();
     }
 
+    static boolean mayBeIn(SearchBody body) {
+        return body.namesIndexField() || !body.request().refinements().indexBoosts().isEmpty();
+    }
+
     static SearchBody resolved(SearchBody body, List<ShardRef> shards, Catalog catalog, MemoryClaim memory) {
         List<Refinements.IndexBoost> boosts = body.request().refinements().indexBoosts();
         boolean namesIndexField = body.namesIndexField() || filtersByIndexField(shards);

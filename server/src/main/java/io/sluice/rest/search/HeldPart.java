@@ -1,5 +1,6 @@
 package io.sluice.rest.search;
 
+import io.sluice.search.view.OpeningAliases;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.search.message.IndexRef;
@@ -7,7 +8,6 @@ import io.sluice.search.message.ShardRef;
 import io.sluice.search.view.FixedViews;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -18,9 +18,8 @@ import java.util.Set;
  */
 record HeldPart(String name, boolean filtered) {
     List<ShardRef> of(FixedViews.PinnedShards pinned, Catalog present) {
-        Set<String> aliased = Set.copyOf(Objects.requireNonNullElseGet(
-                pinned.aliased(),
-                () -> present.byAlias(name).stream().map(IndexMetadata::uuid).toList()));
+        OpeningAliases opening = pinned.aliases();
+        Set<String> aliased = Set.copyOf(opening != null ? opening.uuidsOf(name) : present.byAlias(name).stream().map(IndexMetadata::uuid).toList());
         List<ShardRef> part = new ArrayList<>();
         for (ShardRef shard : pinned.shards()) {
             IndexRef index = shard.index();

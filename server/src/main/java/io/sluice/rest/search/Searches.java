@@ -1,5 +1,7 @@
 package io.sluice.rest.search;
 
+import io.sluice.search.view.OpeningAliases;
+import io.sluice.catalog.Catalog;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -198,9 +200,10 @@ record Searches(
             return search(
                     parameters,
                     body,
+                    resolver.cached(),
                     shards,
                     preference,
-                    maxStaleness.toMillis(),
+                    SwitchedTokens.maxAgeMillis(maxStaleness.toMillis(), token, targets, resolver.cached()),
                     null,
                     isMixed(body.request(), shards),
                     started);
@@ -220,13 +223,15 @@ record Searches(
             throw SluiceException.invalid("a [token] cannot be presented to a point in time, only when it is opened");
 
         HeldPart part = parameters.heldPart();
+        boolean namesAliases = BodyAliases.mayBeIn(body);
+        String alias = namesAliases ? OpeningAliases.ALL : part == null ? null : part.name();
         return service.fixedViews()
                 .shardsOf(
                         pointInTime.id(),
                         SearchParameters.keepAliveMillis("keep_alive", pointInTime.keepAlive()),
                         parameters.timeout(body.request()),
                         SortTypes.of(body.request()),
-                        part == null ? null : part.name())
+                        alias)
                 .thenApply(pinned -> {
                     try {
                         pinned.shards().stream()
@@ -234,9 +239,11 @@ record Searches(
                                 .distinct()
                                 .forEach(uuid -> requireWindow(
                                         body.request(), resolver.cached().byUuid(uuid)));
+                        OpeningAliases opening = namesAliases ? pinned.aliases() : null;
                         return search(
                                 parameters,
                                 body,
+                                opening == null ? resolver.cached() : opening.putBack(pinned.shards(), resolver.cached()),
                                 part == null ? pinned.shards() : part.of(pinned, resolver.cached()),
                                 Preference.DEFAULT,
                                 Task.ANY_AGE,
@@ -253,6 +260,7 @@ record Searches(
     private Search search(
             SearchParameters parameters,
             SearchBody body,
+            Catalog names,
             List<ShardRef> shards,
             Preference preference,
             long maxAgeMillis,
@@ -266,7 +274,7 @@ record Searches(
                                 BodyAliases.resolved(
                                         body,
                                         shards,
-                                        resolver.cached(),
+                                        names,
                                         parameters.request().memory()),
                                 shards),
                 System.currentTimeMillis(),

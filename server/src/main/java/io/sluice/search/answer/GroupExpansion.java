@@ -127,6 +127,7 @@ final class GroupExpansion {
     private Search searchFor(InnerRequest wanted, ObjectNode query, List<ShardRef> shards) {
         ObjectNode body = wanted.body().deepCopy().put("track_total_hits", true).set("query", query);
         if (request.postFilter() != null) body.set("post_filter", request.postFilter());
+        if (request.contents().hiddenSource()) body.put("hidden_source", true);
         body.set(Refinements.ALIASES, request.refinements().aliases());
         Task task = search.task();
         return new Search(

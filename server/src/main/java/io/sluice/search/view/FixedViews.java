@@ -69,13 +69,13 @@ public final class FixedViews {
     /**
      * What a point in time holds.
      *
-     * @param aliased the UUIDs of the indices that had the alias that was asked about. Null if none was, or the home is too old to say.
+     * @param aliases those that were asked about. Null if none was, or the home is too old to say.
      */
     public record PinnedShards(
             List<ShardRef> shards,
             Task.Lease lease,
             boolean mixedSort,
-            @Nullable List<String> aliased) {}
+            @Nullable OpeningAliases aliases) {}
 
     private final ClusterView cluster;
     private final Transport transport;
@@ -117,7 +117,7 @@ public final class FixedViews {
                 Encoder out = ShardRef.writeAll(view.shards, new Encoder())
                         .number(view.beginSearch(keepAliveMillis, timeout).keepAliveMillis())
                         .flag(mixed);
-                if (alias != null) out.strings(view.aliases.uuidsOf(alias));
+                if (alias != null) view.aliases.writeTo(out, alias);
                 return out.toBytes();
             });
         });
@@ -265,7 +265,7 @@ public final class FixedViews {
                             ShardRef.readAll(in),
                             new Task.Lease(pointInTime, in.number()),
                             in.flag(),
-                            in.remaining() > 0 ? in.strings() : null);
+                            in.remaining() > 0 ? OpeningAliases.readFrom(in) : null);
                 });
     }
 

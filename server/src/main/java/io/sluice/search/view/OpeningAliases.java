@@ -1,5 +1,10 @@
 package io.sluice.search.view;
 
+import java.util.HashMap;
+import io.sluice.binary.Encoder;
+import io.sluice.binary.Decoder;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.json.Json;
 import com.github.benmanes.caffeine.cache.Interner;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -14,18 +19,17 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The names of the aliases that a point in time's indices had when it was opened. */
-record OpeningAliases(Map<String, Set<String>> byUuid) {
+public record OpeningAliases(Map<String, Set<String>> byUuid) {
+    /** No alias can have this name. */
+    public static final String ALL = "*";
+
     static final OpeningAliases NONE = new OpeningAliases(Map.of());
 
     /** An index can have thousands, so views share them. */
     private static final Interner<Set<String>> SHARED = Interner.newWeakInterner();
 
     static OpeningAliases of(List<ShardRef> shards, Catalog catalog) {
-        return new OpeningAliases(shards.stream()
-                .map(shard -> shard.index().uuid())
-                .distinct()
-                .map(catalog::byUuid)
-                .filter(Objects::nonNull)
+        return new OpeningAliases(indicesOf(shards, catalog)
                 .filter(index -> !index.aliases().isEmpty())
                 .collect(Collectors.toUnmodifiableMap(IndexMetadata::uuid, OpeningAliases::namesOf)));
     }
@@ -35,7 +39,42 @@ record OpeningAliases(Map<String, Set<String>> byUuid) {
                 index.aliases().propertyStream().map(Map.Entry::getKey).collect(Collectors.toUnmodifiableSet()));
     }
 
-    List<String> uuidsOf(String alias) {
+    /** Only that alias, or {@link #ALL}. */
+    void writeTo(Encoder out, String alias) {
+        boolean all = alias.equals(ALL);
+        out.list(
+                all ? List.copyOf(byUuid.keySet()) : uuidsOf(alias),
+                (uuid, _) -> out.string(uuid).strings(all ? List.copyOf(of(uuid)) : List.of(alias)));
+    }
+
+    static OpeningAliases readFrom(Decoder in) {
+        Map<String, Set<String>> byUuid = new HashMap<>();
+        for (int indices = in.count(); indices > 0; indices--) byUuid.put(in.string(), SHARED.intern(Set.copyOf(in.strings())));
+        return new OpeningAliases(byUuid);
+    }
+
+    private Set<String> of(String uuid) {
+        return byUuid.getOrDefault(uuid, Set.of());
+    }
+
+    /** The catalog as if those shards' indices still had these aliases. It is good only for looking up names. */
+    public Catalog putBack(List<ShardRef> shards, Catalog present) {
+        List<IndexMetadata> changed = indicesOf(shards, present)
+                .filter(index -> !namesOf(index).equals(of(index.uuid())))
+                .map(index -> {
+                    ObjectNode aliases = Json.object();
+                    of(index.uuid()).forEach(aliases::putObject);
+                    return index.withAliases(aliases);
+                })
+                .toList();
+        return changed.isEmpty() ? present : present.withAll(changed);
+    }
+
+    private static Stream<IndexMetadata> indicesOf(List<ShardRef> shards, Catalog catalog) {
+        return shards.stream().map(shard -> shard.index().uuid()).distinct().map(catalog::byUuid).filter(Objects::nonNull);
+    }
+
+    public List<String> uuidsOf(String alias) {
         return byUuid.entrySet().stream()
                 .filter(index -> index.getValue().contains(alias))
                 .map(Map.Entry::getKey)
