@@ -124,6 +124,7 @@ final class HiddenSourceTest {
                 {'hidden_source':true,'query':{'script':{'script':'params._source.secret != null'}},
                  'collapse':{'field':'brand','inner_hits':{'name':'all'}}}""");
 
-        assertThat(answer.at("/hits/hits/0/inner_hits/all").findValuesAsText("secret")).contains("oak mill", "mill");
+        assertThat(answer.at("/hits/hits/0/inner_hits/all").findValuesAsText("secret"))
+                .contains("oak mill", "mill");
     }
 }

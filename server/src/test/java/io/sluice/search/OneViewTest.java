@@ -1,10 +1,5 @@
 package io.sluice.search;
 
-import io.sluice.catalog.IndexMetadata;
-import io.sluice.catalog.Definition;
-import io.sluice.write.Lineage;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.sluice.Waiting.eventually;
 import static io.sluice.search.SearchRig.assertFails;
 import static io.sluice.search.SearchRig.ids;
@@ -13,10 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.Definition;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
 import io.sluice.rest.RestResponse;
 import io.sluice.transport.UnreachableException;
+import io.sluice.write.Lineage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens, held views and reported ages cover all that a search reads: the catalog and its inner searches too. */
 class OneViewTest {
@@ -182,9 +182,14 @@ class OneViewTest {
         String held = "{" + pointInTime(client, "") + ",";
         setAliases("{'later':{}}");
 
-        assertThat(ids(client.search("", held + "'query':{'term':{'_index':'shop'}}}"))).hasSize(3);
-        assertThat(ids(client.search("", held + "'query':{'term':{'_index':'later'}}}"))).isEmpty();
-        assertThat(client.search("", held + "'indices_boost':[{'shop':3}]}").at("/hits/max_score").asDouble()).isEqualTo(3);
+        assertThat(ids(client.search("", held + "'query':{'term':{'_index':'shop'}}}")))
+                .hasSize(3);
+        assertThat(ids(client.search("", held + "'query':{'term':{'_index':'later'}}}")))
+                .isEmpty();
+        assertThat(client.search("", held + "'indices_boost':[{'shop':3}]}")
+                        .at("/hits/max_score")
+                        .asDouble())
+                .isEqualTo(3);
     }
 
     @ParameterizedTest

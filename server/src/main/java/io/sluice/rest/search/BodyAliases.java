@@ -51,7 +51,8 @@ final class BodyAliases {
     }
 
     static boolean mayBeIn(SearchBody body) {
-        return body.namesIndexField() || !body.request().refinements().indexBoosts().isEmpty();
+        return body.namesIndexField()
+                || !body.request().refinements().indexBoosts().isEmpty();
     }
 
     static SearchBody resolved(SearchBody body, List<ShardRef> shards, Catalog catalog, MemoryClaim memory) {

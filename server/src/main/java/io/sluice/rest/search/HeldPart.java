@@ -1,11 +1,11 @@
 package io.sluice.rest.search;
 
-import io.sluice.search.view.OpeningAliases;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.view.FixedViews;
+import io.sluice.search.view.OpeningAliases;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +19,12 @@ import java.util.Set;
 record HeldPart(String name, boolean filtered) {
     List<ShardRef> of(FixedViews.PinnedShards pinned, Catalog present) {
         OpeningAliases opening = pinned.aliases();
-        Set<String> aliased = Set.copyOf(opening != null ? opening.uuidsOf(name) : present.byAlias(name).stream().map(IndexMetadata::uuid).toList());
+        Set<String> aliased = Set.copyOf(
+                opening != null
+                        ? opening.uuidsOf(name)
+                        : present.byAlias(name).stream()
+                                .map(IndexMetadata::uuid)
+                                .toList());
         List<ShardRef> part = new ArrayList<>();
         for (ShardRef shard : pinned.shards()) {
             IndexRef index = shard.index();

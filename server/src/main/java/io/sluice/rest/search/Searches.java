@@ -1,8 +1,7 @@
 package io.sluice.rest.search;
 
-import io.sluice.search.view.OpeningAliases;
-import io.sluice.catalog.Catalog;
 import io.sluice.capacity.Cancellable;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
@@ -31,6 +30,7 @@ import io.sluice.search.message.TermsLookup;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
 import io.sluice.search.request.SortTypes;
+import io.sluice.search.view.OpeningAliases;
 import io.sluice.shard.Freshness;
 import io.sluice.write.Routing;
 import java.time.Duration;
@@ -243,7 +243,9 @@ record Searches(
                         return search(
                                 parameters,
                                 body,
-                                opening == null ? resolver.cached() : opening.putBack(pinned.shards(), resolver.cached()),
+                                opening == null
+                                        ? resolver.cached()
+                                        : opening.putBack(pinned.shards(), resolver.cached()),
                                 part == null ? pinned.shards() : part.of(pinned, resolver.cached()),
                                 Preference.DEFAULT,
                                 Task.ANY_AGE,

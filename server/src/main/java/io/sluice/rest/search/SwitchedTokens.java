@@ -6,8 +6,8 @@ import io.sluice.id.ShardId;
 import io.sluice.id.Token;
 import io.sluice.rest.IndexTarget;
 import io.sluice.shard.Freshness;
-import java.util.List;
 import io.sluice.write.Lineage;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -21,18 +21,18 @@ final class SwitchedTokens {
     /** How old a copy may be, for a search that would accept that much. */
     static long maxAgeMillis(long acceptedMillis, Token token, List<IndexTarget> targets, Catalog catalog) {
         if (acceptedMillis <= Freshness.LIMIT_MILLIS || token.seqNos().isEmpty()) return acceptedMillis;
-        Set<String> written = token.seqNos().keySet().stream().map(ShardId::indexUuid).collect(Collectors.toSet());
+        Set<String> written =
+                token.seqNos().keySet().stream().map(ShardId::indexUuid).collect(Collectors.toSet());
         return targets.stream().anyMatch(target -> mayReplace(target.index(), written, catalog))
                 ? Freshness.LIMIT_MILLIS
                 : acceptedMillis;
     }
 
     private static boolean mayReplace(IndexMetadata index, Set<String> written, Catalog catalog) {
-        String parentUuid = Lineage.replacedBy(index);
-        if (parentUuid.isEmpty()) return false;
-        if (written.contains(parentUuid)) return true;
-        IndexMetadata parent = catalog.byUuid(parentUuid);
-        // A deleted parent no longer says which index it replaced.
-        return parent == null ? !written.equals(Set.of(index.uuid())) : mayReplace(parent, written, catalog);
+        List<String> forebears = Lineage.forebears(index, catalog);
+        if (forebears.isEmpty()) return false;
+        // A deleted index no longer says which one it replaced.
+        if (catalog.byUuid(forebears.getLast()) == null) return !written.equals(Set.of(index.uuid()));
+        return forebears.stream().anyMatch(written::contains);
     }
 }

@@ -1,15 +1,15 @@
 package io.sluice.search.view;
 
-import java.util.HashMap;
-import io.sluice.binary.Encoder;
-import io.sluice.binary.Decoder;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.json.Json;
 import com.github.benmanes.caffeine.cache.Interner;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.json.Json;
 import io.sluice.search.message.ShardRef;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,8 @@ public record OpeningAliases(Map<String, Set<String>> byUuid) {
 
     static OpeningAliases readFrom(Decoder in) {
         Map<String, Set<String>> byUuid = new HashMap<>();
-        for (int indices = in.count(); indices > 0; indices--) byUuid.put(in.string(), SHARED.intern(Set.copyOf(in.strings())));
+        for (int indices = in.count(); indices > 0; indices--)
+            byUuid.put(in.string(), SHARED.intern(Set.copyOf(in.strings())));
         return new OpeningAliases(byUuid);
     }
 
@@ -71,7 +72,11 @@ public record OpeningAliases(Map<String, Set<String>> byUuid) {
     }
 
     private static Stream<IndexMetadata> indicesOf(List<ShardRef> shards, Catalog catalog) {
-        return shards.stream().map(shard -> shard.index().uuid()).distinct().map(catalog::byUuid).filter(Objects::nonNull);
+        return shards.stream()
+                .map(shard -> shard.index().uuid())
+                .distinct()
+                .map(catalog::byUuid)
+                .filter(Objects::nonNull);
     }
 
     public List<String> uuidsOf(String alias) {
