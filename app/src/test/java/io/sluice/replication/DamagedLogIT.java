@@ -124,7 +124,7 @@ final class DamagedLogIT {
         assertThat(Script.run("verify", "--cluster", cluster.directory().toString())
                         .output())
                 .contains("No damage");
-        assertThat(cluster.call("PUT", "/hit/_doc/3", "{}").ok().path("_seq_no").asLong())
+        assertThat(cluster.get("/hit/_doc/3").ok().path("_seq_no").asLong())
                 .as("beyond that of the write that was given up")
                 .isGreaterThan(1);
     }
