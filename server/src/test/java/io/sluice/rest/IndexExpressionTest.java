@@ -72,4 +72,10 @@ class IndexExpressionTest {
         assertThatThrownBy(() -> IndexExpression.of(Collections.nCopies(1_001, "*")))
                 .hasMessageContaining("at most 1000 wildcards");
     }
+
+@Test
+void dateMathIsRefusedAndNotTakenForAMissingIndex() {
+for (String name : List.of("<items-{now/d}>", "<items-{now/d}*>"))
+assertThatThrownBy(() -> IndexExpression.lenient(List.of(name)).targets(CATALOG)).hasMessageContaining("date math");
+}
 }
