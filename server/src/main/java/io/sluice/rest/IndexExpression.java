@@ -167,8 +167,9 @@ public record IndexExpression(
             boolean excludes = wildcardSeen && part.startsWith("-");
             String name = excludes ? part.substring(1) : part;
             // No index has such a name, so a lenient request would quietly find nothing.
-if (name.startsWith("<") && name.endsWith(">")) throw SluiceException.illegalArgument("date math in index names is not supported: [" + name + "]");
-boolean wildcard = Wildcards.isPattern(name);
+            if (name.startsWith("<") && name.endsWith(">"))
+                throw SluiceException.illegalArgument("date math in index names is not supported: [" + name + "]");
+            boolean wildcard = Wildcards.isPattern(name);
             wildcardSeen |= wildcard;
             List<Way> matches = ways(catalog, name);
             if (wildcard) {

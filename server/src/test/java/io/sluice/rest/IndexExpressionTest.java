@@ -73,9 +73,10 @@ class IndexExpressionTest {
                 .hasMessageContaining("at most 1000 wildcards");
     }
 
-@Test
-void dateMathIsRefusedAndNotTakenForAMissingIndex() {
-for (String name : List.of("<items-{now/d}>", "<items-{now/d}*>"))
-assertThatThrownBy(() -> IndexExpression.lenient(List.of(name)).targets(CATALOG)).hasMessageContaining("date math");
-}
+    @Test
+    void dateMathIsRefusedAndNotTakenForAMissingIndex() {
+        for (String name : List.of("<items-{now/d}>", "<items-{now/d}*>"))
+            assertThatThrownBy(() -> IndexExpression.lenient(List.of(name)).targets(CATALOG))
+                    .hasMessageContaining("date math");
+    }
 }

@@ -125,6 +125,27 @@ class JobsIT {
     }
 
     @Test
+    void aSmallMaxDocsPassesQuicklyOverWhatNeedsNoWrite() {
+        load("sparse", 6_000);
+        String rare =
+                "'script':{'source':'if (ctx._source.n % 1500 < 1498) ctx.op = params.op; else ctx._source.stock++','params':{'op':'noop'}}";
+        post("/_reindex", "{'source':{'index':'sparse','query':{'range':{'n':{'lt':5990}}}},'dest':{'index':'nearly'}}")
+                .ok();
+        String aside = "?wait_for_completion=false&refresh=true&max_docs=5";
+        String copy = "{'source':{'index':'sparse'},'conflicts':'proceed','dest':{'op_type':'create','index':";
+
+        for (Response started : List.of(
+                post("/_reindex" + aside, copy + "'picked'}," + rare + "}"),
+                post("/_reindex" + aside, copy + "'nearly'}}"),
+                post("/sparse/_update_by_query" + aside, "{" + rare + "}"))) {
+            JsonNode response = ended(started.ok().path("task").asText()).path("response");
+            assertThat(counts(response)).matches("total 5, (created|updated) 5, (noops|version_conflicts) \\d{4}");
+        }
+        assertThat(List.of(count("sparse", "stock:1"), count("picked", "n:*"), count("nearly", "n:*")))
+                .containsExactly(5, 5, 5_995);
+    }
+
+    @Test
     void aCancelledJobSaysWhatItDid() {
         load("cancelled", 1_200);
         String task = hold("/cancelled/_delete_by_query" + HELD, "{'query':{'match_all':{}}}");

@@ -46,6 +46,9 @@ final class QueryJob {
     /** Of the node's memory for requests. */
     private static final int ROUNDS_PER_BUDGET = 8;
 
+    /** For each match that was left unwritten, so many more are tried beyond {@code max_docs}. */
+    private static final int LOOK_AHEAD = 8;
+
     private final JobMeans means;
     private final QueryOrder order;
     private final List<MatchSource> sources;
@@ -217,14 +220,16 @@ final class QueryJob {
         part = List.of();
     }
 
-    /**
-     * The position up to which it may write. That only grows, and by no more than the matches before it that were left unwritten, so
-     * however runners overlap they write no more than {@code max_docs}.
-     */
+    /** The position up to which it prepares writes. A {@link WriteQuota} says which of them may be applied. */
     private long limit() {
         JobCounts counts = progress.counts();
-        return Math.min(
-                progress.total, Math.min(progress.total, order.maxDocs()) + counts.conflicts() + counts.noops());
+        if (hasWrittenEnough()) return progress.done;
+        long beyond = (order.mayLookAhead() ? LOOK_AHEAD : 1) * (counts.conflicts() + counts.noops());
+        return Math.min(progress.total, Math.min(progress.total, order.maxDocs()) + beyond);
+    }
+
+    private boolean hasWrittenEnough() {
+        return progress.counts().written() >= order.maxDocs();
     }
 
     private void writeRound(long from, long wanted) {
@@ -238,12 +243,13 @@ final class QueryJob {
         try (MemoryClaim memory = means.memory().open()) {
             WriteRound round = prepare(matches, from, memory);
             land();
-            if (round == null || progress.done != from || !goesOn()) return;
+            if (round == null || progress.done != from || hasWrittenEnough() || !goesOn()) return;
             WriteRound enlisted = enlist(round);
+            WriteQuota quota = WriteQuota.of(order, progress);
             flight = new Flight(
                     from + matches.size(),
                     enlisted.unwritten(),
-                    JobService.aside(() -> writes.send(enlisted.writes())));
+                    JobService.aside(() -> writes.send(enlisted.writes(), quota)));
             memory.holdUntil(flight.sent());
 
             roundSize = Math.clamp(
@@ -343,8 +349,11 @@ final class QueryJob {
         if (sent.isWhole()) {
             progress.done = landing.end();
             progress.placements.forgetBefore(progress.done);
-            progress.unwritten = progress.unwritten.plus(landing.unwritten());
         }
+        // A match that could not be prepared is the last of its round, and so is not needed then.
+        if (hasWrittenEnough())
+            progress.unwritten = progress.unwritten.plus(landing.unwritten().withFirstFailures(0));
+        else if (sent.isWhole()) progress.unwritten = progress.unwritten.plus(landing.unwritten());
         SluiceException refusal = sent.refusal();
         if (refusal != null && WriteRouter.isMisdirected(new Outcome.Failed(refusal))) {
             var _ = attempt(() -> JobMeans.await(means.resolver().latest()));
@@ -360,7 +369,7 @@ final class QueryJob {
         land();
         // A round that was misdirected is sent again at once, while its old index is still there.
         if (progress.done == from) return;
-        if (progress.done == progress.total || progress.counts().written() >= order.maxDocs() || !goesOn()) return;
+        if (progress.done == progress.total || hasWrittenEnough() || !goesOn()) return;
         long before = began.ageMillis();
         while (early.getAsBoolean() && goesOn()) {
             double rate = run.wishes().rate();

@@ -69,6 +69,11 @@ record QueryOrder(
         return proceeds || script != null ? Long.MAX_VALUE : maxDocs;
     }
 
+    /** Whether preparing a match that is never written leaves no trace. A copy's script may name an index, which is then created. */
+    boolean mayLookAhead() {
+        return copy == null || script == null || !(script.source() + script.params()).contains("_index");
+    }
+
     long seedAt(long position) {
         return new SplittableRandom(seed + position).nextLong();
     }

@@ -1,5 +1,6 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.binary.Formats;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
@@ -48,7 +49,7 @@ final class TalliedWrites {
      * What came of a round.
      *
      * @param counts each shard's, for the whole job
-     * @param isWhole if not, the job has failed or was cancelled, or there is a refusal
+     * @param isWhole if not, the job has failed, was cancelled or has written enough, or there is a refusal
      * @param refusal why the catalog forbids some of the writes
      */
     record Sent(
@@ -64,7 +65,7 @@ final class TalliedWrites {
     }
 
     /** Every earlier position must be done with. */
-    Sent send(List<PlacedWrite> writes) {
+    Sent send(List<PlacedWrite> writes, WriteQuota quota) {
         Map<ShardId, List<PlacedWrite>> left = writes.stream()
                 .collect(Collectors.groupingBy(
                         write -> write.item().shard(), LinkedHashMap::new, Collectors.toCollection(ArrayList::new)));
@@ -72,10 +73,23 @@ final class TalliedWrites {
         int retries = 0;
         for (long pause = FIRST_PAUSE_MILLIS; !left.isEmpty() && !run.wishes().cancelled(); ) {
             Map<ShardId, List<ShardRequest.Writes>> steps = new LinkedHashMap<>();
-            left.forEach((shard, own) -> steps.put(shard, stepsOf(own, reached.getOrDefault(shard, 0L))));
+            if (quota.roomAfter(counts) <= 0) break;
+            long writesBelow = quota.writesBelow(
+                    left.values().stream().flatMap(List::stream).mapToLong(PlacedWrite::position), counts);
+            left.forEach((shard, own) -> {
+                // A primary of an earlier release would write them all.
+                List<PlacedWrite> sent = Formats.atLevelTwo()
+                        ? own
+                        : own.stream()
+                                .filter(write -> write.position() < writesBelow)
+                                .toList();
+                if (!sent.isEmpty()) steps.put(shard, stepsOf(sent, reached.getOrDefault(shard, 0L), writesBelow));
+            });
             SluiceException refusal = exchange(steps, counts);
             boolean advanced = false;
             for (Map.Entry<ShardId, List<PlacedWrite>> shard : left.entrySet()) {
+                // To the quota a write stays open until it has been counted.
+                if (!counts.containsKey(shard.getKey())) continue;
                 long next = reached.getOrDefault(shard.getKey(), 0L);
                 advanced |= shard.getValue().removeIf(write -> write.position() < next);
             }
@@ -124,7 +138,7 @@ final class TalliedWrites {
         return List.of(new ShardRequest.Writes(step, index.mappingVersion(), Addressing.BY_NAME, List.of()));
     }
 
-    private List<ShardRequest.Writes> stepsOf(List<PlacedWrite> writes, long reachedBefore) {
+    private List<ShardRequest.Writes> stepsOf(List<PlacedWrite> writes, long reachedBefore, long writesBelow) {
         IndexMetadata index = writes.getLast().item().index();
         List<Addressing.Alias> aliases = writes.stream()
                 .map(PlacedWrite::item)
@@ -146,7 +160,8 @@ final class TalliedWrites {
                 positions.add(write.position());
                 operations.add(write.item().operation());
             }
-            JobStep step = new JobStep(run.id(), index.name(), after, positions, positions.getLast() + 1, proceeds);
+            JobStep step = new JobStep(run.id(), index.name(), after, positions, positions.getLast() + 1, proceeds)
+                    .writingBelow(writesBelow);
             steps.add(new ShardRequest.Writes(step, index.mappingVersion(), addressing, operations));
             after = step.end();
         }

@@ -8,6 +8,8 @@ import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a batch part of a job. Each of a job's writes has a position, the same whichever node sends it, and a shard applies them in that
@@ -18,10 +20,36 @@ import java.util.List;
  * @param positions of the batch's operations, ascending
  * @param end where the tally stands once they are all done with
  * @param proceeds whether the job goes on after a conflict
+ * @param writesBelow from this position on, the shard passes over what changes nothing, and stops at anything else. Only version 5 has it
  */
-public record JobStep(long job, String index, long after, List<Long> positions, long end, boolean proceeds) {
+public record JobStep(
+        long job, String index, long after, List<Long> positions, long end, boolean proceeds, long writesBelow) {
+    public static final long ANYWHERE = Long.MAX_VALUE;
+
     /** A tally is in every manifest of its shard. */
     private static final int MAX_FAILURES = 5;
+
+    public JobStep(long job, String index, long after, List<Long> positions, long end, boolean proceeds) {
+        this(job, index, after, positions, end, proceeds, ANYWHERE);
+    }
+
+    /** The same step, if it ends before that position. */
+    public JobStep writingBelow(long position) {
+        return position >= end ? this : new JobStep(job, index, after, positions, end, proceeds, position);
+    }
+
+    /** How many of its first operations may be applied, given the outcome of each that is known to change nothing. */
+    public int allowed(JobTally tally, int length, IntFunction<@Nullable Outcome> foreseen) {
+        for (int i = Math.max(passedBy(tally), countBelow(writesBelow)); i < length; i++) {
+            if (!passesOver(foreseen.apply(i))) return i;
+        }
+        return length;
+    }
+
+    private boolean passesOver(@Nullable Outcome outcome) {
+        if (outcome instanceof Outcome.Written written) return written.result() == Outcome.Result.NOOP;
+        return proceeds && (outcome instanceof Outcome.Conflict || outcome instanceof Outcome.Missing);
+    }
 
     /** Whether it would move the tally. After a failure, that can only be closed. */
     public boolean advances(JobTally tally) {
@@ -32,7 +60,11 @@ public record JobStep(long job, String index, long after, List<Long> positions, 
 
     /** How many of its first operations are done with already. */
     public int passedBy(JobTally tally) {
-        int found = Collections.binarySearch(positions, tally.next());
+        return countBelow(tally.next());
+    }
+
+    private int countBelow(long position) {
+        int found = Collections.binarySearch(positions, position);
         return found < 0 ? -found - 1 : found;
     }
 

@@ -6,6 +6,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.write.Operation;
 import io.sluice.write.PublishedMatches;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a router asks of a primary. Each may be sent any number of times. */
@@ -77,13 +78,7 @@ public sealed interface ShardRequest {
 
     static ShardRequest readFrom(Decoder in) {
         return switch (in.count()) {
-            case 0 ->
-                new Writes(
-                        BatchStamp.readFrom(in),
-                        in.number(),
-                        Addressing.readFrom(in),
-                        in.list(Operation::readFrom),
-                        in.optional(JobStep::readFrom));
+            case 0 -> readWrites(in, JobStep::readFrom);
             case 1 -> new Reads(Addressing.readFrom(in), in.list(Operation::readFrom));
             case 2 -> new AwaitVisible(in.number(), in.flag());
             case 3 -> new Refresh();
@@ -98,16 +93,29 @@ public sealed interface ShardRequest {
                         in.choice(Feed.Aim.values()),
                         FeedState.readFrom(in),
                         Double.longBitsToDouble(in.fixedLong()));
+            case 9 -> readWrites(in, _ -> JobStep.readFrom(in).writingBelow(in.number()));
             default -> throw new CorruptDataException("unknown request");
         };
+    }
+
+    private static Writes readWrites(Decoder in, Function<Decoder, JobStep> step) {
+        return new Writes(
+                BatchStamp.readFrom(in),
+                in.number(),
+                Addressing.readFrom(in),
+                in.list(Operation::readFrom),
+                in.optional(step));
     }
 
     default void writeTo(Encoder out) {
         switch (this) {
             case Writes writes -> {
-                writes.stamp().writeTo(out.number(0));
+                JobStep step = writes.step();
+                long writesBelow = step == null ? JobStep.ANYWHERE : step.writesBelow();
+                writes.stamp().writeTo(out.number(writesBelow == JobStep.ANYWHERE ? 0 : 9));
                 writes.addressing().writeTo(out.number(writes.mappingVersion()));
-                out.list(writes.operations(), Operation::writeTo).optional(writes.step(), JobStep::writeTo);
+                out.list(writes.operations(), Operation::writeTo).optional(step, JobStep::writeTo);
+                if (writesBelow != JobStep.ANYWHERE) out.number(writesBelow);
             }
             case Reads reads -> {
                 reads.addressing().writeTo(out.number(1));

@@ -126,6 +126,12 @@ final class Batch {
         return prepared.length;
     }
 
+    /** After {@link #prepare}: the operation's outcome, if it is sure to change nothing. */
+    @Nullable
+    Outcome foreseen(int position) {
+        return prepared[position] instanceof Decision.Answer answer ? answer.outcome() : null;
+    }
+
     /** Its new fields cannot be told without the source that the writes before it leave. */
     private boolean isLaterScript(int position) {
         return prepared[position] == null && operations.get(position).action() instanceof Operation.Scripted;

@@ -272,6 +272,8 @@ final class PrimaryShard implements Primary {
                 Map<Integer, Mappings.Need> additions =
                         batch.prepare(term, host.memory().decidersFor(documents));
                 int length = batch.fairLength();
+                JobStep step = request.step();
+                if (step != null) length = step.allowed(ledger.tallyOf(step), length, batch::foreseen);
                 if (length < operations.size()) {
                     operations = operations.subList(0, length);
                     continue;

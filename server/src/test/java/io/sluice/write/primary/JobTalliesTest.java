@@ -3,6 +3,8 @@ package io.sluice.write.primary;
 import static io.sluice.write.Operations.script;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
 import io.sluice.write.JobCounts;
 import io.sluice.write.JobTally;
 import io.sluice.write.Operation;
@@ -47,7 +49,11 @@ class JobTalliesTest {
 
     private JobTally send(JobStep step, List<Operation> operations) {
         var writes = new ShardRequest.Writes(step, 1, Addressing.BY_NAME, operations);
-        return ((ShardReply.Tallied) rig.send(writes, false).join()).tally();
+        Encoder out = new Encoder();
+        writes.writeTo(out);
+        return ((ShardReply.Tallied) rig.send(ShardRequest.readFrom(new Decoder(out.toBytes())), false)
+                        .join())
+                .tally();
     }
 
     @Test
@@ -65,6 +71,24 @@ class JobTalliesTest {
         }
         for (long id = 0; id < next; id++) assertThat(rig.get("" + id)).endsWith("{'n':1}");
         assertThat(rig.get("" + next)).isEqualTo("missing");
+    }
+
+    @Test
+    void beyondItsWritesAStepPassesOnlyOverWhatChangesNothing() {
+        add(0, 4);
+        List<Operation> operations = List.of(
+                script("0", "ctx._source.n++", "{}"),
+                script("1", "ctx.op = \"noop\"", "{}"),
+                script("2", "ctx._source.n++", "{}"),
+                script("3", "ctx._source.no.n++", "{}"));
+        JobStep step = new JobStep(7, "items", 4, List.of(4L, 5L, 6L, 7L), 8, true);
+
+        for (int again = 0; again < 2; again++)
+            assertThat(send(step.writingBelow(5), operations))
+                    .isEqualTo(new JobTally(7, 6, new JobCounts(4, 1, 0, 1, 0, List.of())));
+        assertThat(rig.get("2")).endsWith("{'n':1}");
+        assertThat(send(step.writingBelow(7), operations))
+                .isEqualTo(new JobTally(7, 7, new JobCounts(4, 2, 0, 1, 0, List.of())));
     }
 
     @Test
