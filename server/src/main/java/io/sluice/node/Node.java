@@ -281,6 +281,8 @@ final class Node {
         MemoryMetrics.register(meters, ledger);
         Readiness readiness = new Readiness(fibers, cluster, catalog, status);
         readiness.watch(fibers, new ReadinessCalls(fibers, transport, readiness::account));
+        CutOffWatch reach = new CutOffWatch(fibers, transport, cluster, new CutOffWatch.Senses(catalog::unansweredMillis, catalog::refresh, addresses::unreachable));
+        reach.start();
         server = RestServer.start(
                 vertx,
                 new RestServer.Options(options.bind, options.port, security, memory),
@@ -290,6 +292,7 @@ final class Node {
                         && cluster.isMember()
                         && !cluster.leases().isContested()
                         && readiness.isReady()
+                        && !reach.isCutOff()
                         && !lag.isAside()
                         && !warmUp.holdsClientsOff());
         cluster.start();

@@ -119,7 +119,7 @@ final class Readiness {
     void review(Others others) {
         Layout layout = cluster.layout();
         if (!layout.isAlive(cluster.localNode()) || (isReady() && caughtUp)) return;
-        List<String> sample = sample(layout);
+        List<String> sample = sampleOfOthers(layout, cluster.localNode());
         boolean deserted = sample.isEmpty() && layout.nodes().size() > 1;
         if (joinedAt < 0 || !deserted) hadCompanyAt = clock.millis();
         if (joinedAt < 0) joinedAt = clock.millis();
@@ -197,10 +197,10 @@ final class Readiness {
     }
 
     /** The same nodes each time, since one lucky draw would end the wait. */
-    private List<String> sample(Layout layout) {
-        int self = cluster.localNode().hashCode();
-        return liveOthers(layout, layout.nodes().keySet())
-                .sorted(Comparator.comparingLong(node -> (node.hashCode() ^ self) * 0x9E3779B97F4A7C15L))
+    static List<String> sampleOfOthers(Layout layout, String self) {
+        return layout.nodes().keySet().stream()
+                .filter(node -> layout.isAlive(node) && !node.equals(self))
+                .sorted(Comparator.comparingLong(node -> (node.hashCode() ^ self.hashCode()) * 0x9E3779B97F4A7C15L))
                 .limit(SAMPLED_NODES)
                 .toList();
     }

@@ -27,7 +27,7 @@ public final class SimNetwork {
         faultRate = rate;
     }
 
-    void cut(String from, String to, long millis) {
+    public void cut(String from, String to, long millis) {
         cutUntil.put(List.of(from, to), world.now() + millis);
     }
 
