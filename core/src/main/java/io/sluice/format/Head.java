@@ -174,6 +174,16 @@ public record Head(
         });
     }
 
+    /** So that the release which stored it can still read it. Every format begins alike. */
+    public static byte[] sealInItsFormat(byte[] stored) {
+        Decoder in = Envelope.HEAD.unwrap(stored);
+        return Envelope.HEAD.wrap(in.format(), out -> {
+            out.string(in.string()).number(in.number() + 1).flag(true);
+            var _ = in.flag();
+            out.raw(stored, stored.length - Integer.BYTES - in.remaining(), in.remaining());
+        });
+    }
+
     public static Head decode(byte[] bytes) {
         Decoder in = Envelope.HEAD.unwrap(bytes);
         return new Head(

@@ -6,6 +6,7 @@ import io.sluice.blob.Requests;
 import io.sluice.format.Roll;
 import io.sluice.roll.StoredRoll;
 import io.sluice.runtime.Fibers;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,10 +20,10 @@ record FormatGate(Fibers fibers, Bucket bucket) {
     static final int FORMAT = 3;
 
     private static final Logger LOG = LoggerFactory.getLogger(FormatGate.class);
-    private static final long POLL_MILLIS = 500;
+    static final long POLL_MILLIS = 500;
 
     /** Reads are counted and not time, since an outage of the store keeps the old nodes from answering too. */
-    private static final int POLLS = 20;
+    static final int POLLS = 20;
 
     /** Once or twice, a late write of a node that has died may remove a mark. */
     private static final int ANSWERS_NEEDED = 3;
@@ -42,7 +43,7 @@ record FormatGate(Fibers fibers, Bucket bucket) {
                 stayed++;
                 continue;
             }
-            if (mark != 0 && ++answers == ANSWERS_NEEDED) throw inUse(roll);
+            if (mark != 0 && ++answers == ANSWERS_NEEDED) throw inUse(roll.liveEntries().stream().map(Roll.Entry::name).toList());
             stayed = 0;
             mark = roll.challenge();
             if (mark % 2 == 0) {
@@ -52,9 +53,9 @@ record FormatGate(Fibers fibers, Bucket bucket) {
         }
     }
 
-    private static IllegalStateException inUse(Roll roll) {
+    static IllegalStateException inUse(List<String> nodes) {
         return new IllegalStateException("some of the nodes "
-                + roll.liveEntries().stream().map(Roll.Entry::name).toList()
+                + nodes
                 + " still run an older release, which cannot read this one's format."
                 + " Stop every node, and then start them on this release. The bucket was not upgraded.");
     }
