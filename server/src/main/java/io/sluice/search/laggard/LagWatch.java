@@ -1,5 +1,6 @@
 package io.sluice.search.laggard;
 
+import io.sluice.transport.Broadcast;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class LagWatch {
     private static final Logger LOG = LoggerFactory.getLogger(LagWatch.class);
     private static final Transport.Action TRIP = new Transport.Action("search/lag", Transport.Lane.SEARCH);
+    private static final Transport.Action EXERCISE = new Transport.Action("search/exercise", Transport.Lane.SEARCH);
     private static final long SECOND = 1_000_000_000;
     private static final long BETWEEN_TRIPS_NANOS = 50_000_000;
     /** It is judged by then, answered or not. A starved node's trips grow tenfold each, and the third would end seconds late. */
@@ -33,6 +35,9 @@ public final class LagWatch {
     private static final double BUSY_SHARE = 0.75;
     /** Several of the kernel's time slices, since a thread that wakes gets its first at once. */
     private static final long EXERCISE_NANOS = 30_000_000;
+
+    /** Each comparison costs every mate an exercise. */
+    private static final int FAILED_EXERCISES_PER_COMPARISON = 5;
 
     private final ClusterView cluster;
     private final Transport transport;
@@ -52,6 +57,9 @@ public final class LagWatch {
     private double busyShare;
     private long busyNanosBefore;
     private long tripEndedAtNanos;
+    private int failedExercises;
+    private long lateTripNanos;
+    private long matesTripNanos;
 
     /** @param isSearched whether this node has real searches, and not only a client's polling */
     public LagWatch(ClusterView cluster, Transport transport, Vitals vitals, BooleanSupplier isSearched) {
@@ -71,6 +79,7 @@ public final class LagWatch {
             if (new Decoder(request).flag()) mateIsSearched = true;
             return CompletableFuture.completedFuture(new Word(usualNanos, isAside()).encode());
         });
+        transport.register(EXERCISE, (_, _) -> timeExercise().thenApply(nanos -> new Encoder().number(nanos).toBytes()));
         scheduleTrip(SECOND);
     }
 
@@ -130,12 +139,29 @@ public final class LagWatch {
         quickest = null;
         if (!suspicion.isLagging() || !suspicion.isNone()) return;
         // Without its clients a starved node is quick. Only work shows whether it can get a processor.
-        vitals.exercise(EXERCISE_NANOS)
-                .thenRunAsync(
-                        () -> {
-                            if (vitals.nanos() - now < 5 * EXERCISE_NANOS / 2) suspicion.acquit(vitals.nanos());
-                        },
-                        this::onOwnThread);
+        timeExercise().thenAcceptAsync(this::onExercised, this::onOwnThread);
+    }
+
+    private CompletableFuture<Long> timeExercise() {
+        long start = vitals.nanos();
+        return vitals.exercise(EXERCISE_NANOS).thenApply(_ -> vitals.nanos() - start);
+    }
+
+    /** Where every node is short of processors, its clients are no better off elsewhere. */
+    private void onExercised(long tookNanos) {
+        acquitIfNear(tookNanos, EXERCISE_NANOS);
+        if (!suspicion.isLagging() || ++failedExercises % FAILED_EXERCISES_PER_COMPARISON != 0) return;
+        long askedAtNanos = vitals.nanos();
+        Broadcast.call(transport, mates.in(cluster.layout()), EXERCISE, new byte[0])
+                .thenApply(replies -> replies.values().stream()
+                                .mapToLong(reply -> new Decoder(reply).number())
+                                .min()
+                                .orElse(vitals.nanos() - askedAtNanos))
+                .thenAcceptAsync(best -> acquitIfNear(tookNanos, best), this::onOwnThread);
+    }
+
+    private void acquitIfNear(long tookNanos, long bestNanos) {
+        if (suspicion.isLagging() && tookNanos < 5 * bestNanos / 2) suspicion.acquit(vitals.nanos());
     }
 
     private void judge(@Nullable String answeredFirst, long dueNanos, long now) {
@@ -153,6 +179,11 @@ public final class LagWatch {
         long late = Suspicion.lateness(took, theirs);
         boolean counts = theirs != Mates.UNMEASURED && busyShare < BUSY_SHARE;
         suspicion.add(counts ? late : 0, now);
+        // Its group may be able to spare it only later, after a trip that was quick.
+        if (counts && late > 0) {
+            lateTripNanos = took;
+            matesTripNanos = theirs;
+        }
         quickest = late == 0 && !suspicion.isGrave() ? answeredFirst : null;
 
         boolean stepsAside = suspicion.isLagging() && mates.canSpareThisNode(isAside(), now);
@@ -161,7 +192,7 @@ public final class LagWatch {
             reason =
                     ("it has stepped aside, since it is slow though its processors are not full. A round trip took %d ms,"
                                     + " and %d ms on the other nodes of its group. Look for other work on its machine, pauses or a slow link")
-                            .formatted(took / 1_000_000, theirs / 1_000_000);
+                            .formatted(lateTripNanos / 1_000_000, matesTripNanos / 1_000_000);
             LOG.warn("{}", reason);
         } else {
             reason = null;

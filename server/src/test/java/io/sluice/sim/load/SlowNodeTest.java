@@ -24,6 +24,22 @@ final class SlowNodeTest {
     }
 
     @Test
+    void aNodeReturnsIfItsMatesGetAProcessorNoSooner() {
+        BusyCluster cluster = behindBalancer(4);
+        BusyNode writer = cluster.someWriters(1).getFirst();
+        BusyNode victim = cluster.matesOf(writer).getFirst();
+        victim.linkMicros = 50_000;
+        cluster.run(3);
+        assertThat(cluster.run(1).aside).containsExactly(victim.number);
+
+        victim.linkMicros = writer.linkMicros;
+        writer.processors.starve(3);
+        cluster.matesOf(writer).forEach(node -> node.processors.starve(3));
+        cluster.run(25);
+        assertThat(cluster.run(1).aside).doesNotContain(victim.number);
+    }
+
+    @Test
     void aStarvedWriterHandsOver() {
         BusyCluster cluster = behindBalancer(8);
         BusyNode victim = cluster.someWriters(1).getFirst();
