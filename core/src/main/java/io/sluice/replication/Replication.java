@@ -1,5 +1,7 @@
 package io.sluice.replication;
 
+import io.sluice.blob.Priority;
+import io.sluice.replication.takeover.Seals;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -42,7 +44,7 @@ public final class Replication {
     public Replication(NodeContext node) {
         this.node = node;
         this.damaged = new DamagedShards(node);
-        this.follower = new Follower(node, this::onSealed);
+        this.follower = new Follower(node, this::onSealed, this::onDamagedHead);
         this.witnesses = new Witnesses(node);
         this.takeover = new Takeover(node.fibers(), node.bucket(), node.logBytes(), witnesses::ask);
     }
@@ -190,6 +192,14 @@ public final class Replication {
     }
 
     /** An idle writer makes no request that could meet its seal, so it learns of it from this node's copies. */
+    private void onDamagedHead(String damaged) {
+        Writer running = runningWriter();
+        if (running == null || !running.id().equals(damaged)) return;
+        // One bad read may have been the network's fault.
+        if (new Seals(node.fibers(), node.bucket().requests(Priority.URGENT, () -> true)).hasDamagedHead(damaged))
+            running.end("the store has damaged or lost its head");
+    }
+
     private void onSealed(String sealed) {
         Writer running = runningWriter();
         if (running != null && running.id().equals(sealed)) running.onSealed("head");

@@ -1,5 +1,6 @@
 package io.sluice.cluster;
 
+import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -11,6 +12,7 @@ public final class FakeView implements ClusterView {
     private volatile Layout layout = Layout.NONE;
     private volatile boolean unled;
     private volatile boolean twin;
+    private volatile LongSupplier soleFor = ClusterView.super::soleForMillis;
 
     public FakeView(String name) {
         this.name = name;
@@ -48,6 +50,15 @@ public final class FakeView implements ClusterView {
 
     public void setMayHaveTwin(boolean next) {
         twin = next;
+    }
+
+    public void setSoleFor(LongSupplier millis) {
+        soleFor = millis;
+    }
+
+    @Override
+    public long soleForMillis() {
+        return soleFor.getAsLong();
     }
 
     @Override

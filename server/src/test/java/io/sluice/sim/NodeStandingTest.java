@@ -1,5 +1,10 @@
 package io.sluice.sim;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.sluice.format.Owner;
+import io.sluice.format.Keys;
+import io.sluice.blob.BlobStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.Layout;
@@ -14,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What replication does by its node's standing: with no controller, or with a name that another process may still use. */
+/** What replication does by its node's standing: with no controller, a damaged head, or a name that another process may still use. */
 final class NodeStandingTest {
     private static final ShardId KEPT = new ShardId("kept", 0);
     private static final ShardId TAKEN = new ShardId("taken", 0);
@@ -71,6 +76,71 @@ final class NodeStandingTest {
         assertThat(world.runUntil(visible::isDone, 5_000)).isFalse();
         first.view().setMayHaveTwin(false);
         assertThat(world.runUntil(visible::isDone, 1_000)).isTrue();
+    }
+
+    @Test
+    void aCopyServesOnceTheRefreshThatWaitedForItsNameIsConfirmed() {
+        first.view().setMayHaveTwin(true);
+        first.view().setSoleFor(() -> -1);
+        CompletableFuture<Void> visible = first.run().primaries.get(KEPT).link().awaitVisible(0, true);
+        world.runFor(2_000);
+
+        long soleAt = world.now();
+        first.storeFaults().cutOffUntil = soleAt + 1_000;
+        first.view().setMayHaveTwin(false);
+        first.view().setSoleFor(() -> world.now() - soleAt);
+        assertThat(world.runUntil(visible::isDone, 6_000)).isTrue();
+        assertThat(first.run().replication.copy(KEPT).freshness().ageMillis()).isLessThanOrEqualTo(world.now() - soleAt);
+    }
+
+    enum Damage {
+        REPLACED,
+        ROTTEN,
+        MISSING
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REPLACED,true", "REPLACED,false", "ROTTEN,true", "ROTTEN,false", "MISSING,true", "MISSING,false"})
+    void aRunningWriterMendsItsHeadAndLosesNothing(Damage damage, boolean publishing) {
+        first.view().setUnled(true);
+        damageHead(damage);
+        if (publishing) {
+            var _ = first.run().primaries.get(KEPT).link().awaitVisible(0, true);
+        }
+        world.runFor(30_000);
+
+        for (ShardId shard : List.of(KEPT, TAKEN)) {
+            assertThat(promises.history(shard).latest().operations.cardinality()).isOne();
+            assertThat(first.run().replication.copy(shard).freshness().ageMillis()).isLessThan(5_000);
+            write(shard, first);
+        }
+    }
+
+    /** A known issue. */
+    @Test
+    void aDeadWritersDamagedHeadStopsItsShardsUntilItIsPutBack() {
+        first.fibers().kill();
+        BlobStore.Blob sound = bucket.get(headKey());
+        damageHead(Damage.ROTTEN);
+        second.view().setUnled(true);
+        order(second, 1, TAKEN);
+        world.runFor(30_000);
+        assertThat(promises.history(TAKEN).ownerTerm).isOne();
+
+        bucket.objects().put(headKey(), sound);
+        world.runFor(30_000);
+        assertThat(promises.history(TAKEN).latest().operations.cardinality()).isOne();
+        write(TAKEN, second);
+    }
+
+    private String headKey() {
+        return Keys.head(Owner.decode(bucket.get(Keys.owner(KEPT)).bytes()).writer());
+    }
+
+    private void damageHead(Damage damage) {
+        String etag = damage == Damage.ROTTEN ? bucket.get(headKey()).etag() : "other";
+        if (damage == Damage.MISSING) bucket.objects().remove(headKey());
+        else bucket.objects().put(headKey(), new BlobStore.Blob(new byte[40], etag));
     }
 
     private void write(ShardId shard, SimNode node) {

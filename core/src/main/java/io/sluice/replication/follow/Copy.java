@@ -160,6 +160,12 @@ public final class Copy {
         return !proofs.isRecent() && !proofs.anyWaiting();
     }
 
+    /** Whether it would serve, but that its proof is from when another process may have had this node's name. */
+    boolean awaitsProofInOwnName() {
+        Moment proven = proofs.proven();
+        return proven != null && proofs.serving() && proven.ageMillis() > node.cluster().soleForMillis();
+    }
+
     boolean hasRecentProof() {
         return proofs.isRecent();
     }
@@ -219,9 +225,7 @@ public final class Copy {
                 shard,
                 appliedId(),
                 latestId(),
-                proven != null
-                        && proofs.serving()
-                        && proven.ageMillis() <= node.cluster().soleForMillis(),
+                proofs.serving() && !awaitsProofInOwnName(),
                 lag.millis(node.now()),
                 proven == null ? NodeStatus.CopyStatus.NO_PROOF : Math.max(0, proven.ageMillis()),
                 applied == null ? 0 : applied.sizeBytes(),

@@ -48,6 +48,7 @@ public final class Follower {
 
     private final NodeContext node;
     private final Consumer<String> onSealed;
+    private final Consumer<String> onDamaged;
     private final SliceFetcher sliceFetcher;
     private final HeadReader headReader;
     private final Signal wake;
@@ -56,10 +57,11 @@ public final class Follower {
     private Set<ShardId> wanted = new HashSet<>();
     private volatile boolean stopped;
 
-    /** {@code onSealed} is told of each writer whose head is found sealed. */
-    public Follower(NodeContext node, Consumer<String> onSealed) {
+    /** The two are told of each writer whose head is found so. */
+    public Follower(NodeContext node, Consumer<String> onSealed, Consumer<String> onDamaged) {
         this.node = node;
         this.onSealed = onSealed;
+        this.onDamaged = onDamaged;
         this.sliceFetcher = new SliceFetcher(node);
         this.wake = new Signal(node.fibers());
         this.headReader = new HeadReader(node, this::learn, wake::raise);
@@ -73,16 +75,15 @@ public final class Follower {
             return Messages.EMPTY;
         });
         handle(Messages.AWAIT_VISIBLE, request -> {
-            if (node.cluster().mayHaveTwin()) {
-                // The writer takes this answer for that of every process with the name. It asks again at once.
-                node.fibers().sleep(TWIN_POLL_MILLIS);
-                return new Encoder().flag(false).toBytes();
-            }
+            // The writer takes this answer for that of every process with the name.
+            if (node.cluster().mayHaveTwin()) return askAgainSoon();
             Decoder in = new Decoder(request);
             Copy copy = copies.get(ShardId.readFrom(in));
             // A copy that opens later starts from a later read of the head.
             boolean done =
                     copy == null || copy.awaitVisible(CheckpointId.readFrom(in), Messages.TIMEOUT.toMillis() / 2);
+            // The search that follows the refresh would be refused, and the next proof is on its way.
+            if (copy != null && copy.awaitsProofInOwnName()) return askAgainSoon();
             return new Encoder().flag(done).toBytes();
         });
         handle(
@@ -91,6 +92,12 @@ public final class Follower {
                         .flag(stopped && !node.cluster().mayHaveTwin())
                         .toBytes());
         node.fibers().start(this::scheduleReads);
+    }
+
+    /** The writer repeats its call at once. */
+    private byte[] askAgainSoon() {
+        node.fibers().sleep(TWIN_POLL_MILLIS);
+        return new Encoder().flag(false).toBytes();
     }
 
     /** Stops serving for good, and gives its writers a few seconds to take note. */
@@ -260,6 +267,7 @@ public final class Follower {
                 // They were closed meanwhile, or have heard of a later term.
             } catch (CorruptDataException e) {
                 LOG.error("cannot follow {}: {}", group.getFirst().shard(), e.getMessage());
+                onDamaged.accept(writer);
             }
             reading.remove(writer);
             wake.raise();

@@ -1,5 +1,8 @@
 package io.sluice.replication.publish;
 
+import java.util.concurrent.CancellationException;
+import io.sluice.blob.Priority;
+import io.sluice.replication.takeover.Seals;
 import io.sluice.blob.Hedging;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
@@ -104,11 +107,16 @@ final class Publisher {
     }
 
     void run() {
+        try {
         while (writer.running()) {
             writer.tenures().forEach(Tenure::review);
             if (headIsDue()) publishRound();
             else wake.await(CHORES_EVERY_MILLIS);
         }
+        } catch (CancellationException _) {
+            // The writer ended while a request was being retried.
+        }
+        new Seals(node.fibers(), node.bucket().requests(Priority.URGENT, () -> true)).mendHead(head());
     }
 
     private boolean headIsDue() {

@@ -1,5 +1,7 @@
 package io.sluice.replication.takeover;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
@@ -27,6 +29,34 @@ public final class Seals {
         Stored<Head> head = seen;
         while (!head.value().sealed()) head = replace(head, head.value().seal(Head.LOG_OPEN));
         return head;
+    }
+
+    /**
+     * No takeover can pass a damaged or missing head, and only its writer knows what it said. That calls this once it has ended, with the last head
+     * that it knows to be stored, and so has trimmed nothing beyond. It is put back sealed, since the damage may hide a seal.
+     */
+    public void mendHead(Head last) {
+        String key = Keys.head(last.writer());
+        BlobStore.Blob found = requests.get(key);
+        if (!isDamaged(found)) return;
+        requests.write(
+                key,
+                last.seal(Head.LOG_OPEN).encode(),
+                found == null ? BlobStore.Condition.ABSENT : new BlobStore.Condition.Matches(found.etag()));
+    }
+
+    public boolean hasDamagedHead(String writer) {
+        return isDamaged(requests.get(Keys.head(writer)));
+    }
+
+    private static boolean isDamaged(BlobStore.@Nullable Blob head) {
+        if (head == null) return true;
+        try {
+            var _ = Head.decode(head.bytes());
+            return false;
+        } catch (CorruptDataException _) {
+            return true;
+        }
     }
 
     /**
