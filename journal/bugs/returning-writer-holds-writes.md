@@ -8,6 +8,6 @@
 
 **Fix.** A node is handed up to 64 primaries at a time. One that takes over 10 s gives up its turn. A head's entries are found by binary search. The line of urgent requests was a suspect, since it narrows when fibers run late, and needed no change. In the same test the longest write now takes 0.8 s.
 
-**Cost.** A stopping node with thousands of primaries hands them over in several rounds.
+**Cost.** A stopping node with thousands of primaries hands them over in several rounds: 1,000 to one successor took 17 s, and no write waited over 1.6 s. Its process ends after 30 s, so those that are left after 18 s go at once.
 
 **Test.** `PacedHandOversTest`.

@@ -95,6 +95,7 @@ final class OrderDesk {
             case Directive.Drain drain -> planner.drain(drain.node(), drain.draining());
             case Directive.RaiseLevel raise -> raise(term.roll(), raise.level());
         }
+        planner.awaitStoredOrders(order.subjects());
         term.publish();
         if (!term.roll().commit(COMMIT_MILLIS)) throw noController("[" + node.name() + "] could not store the order");
         return MemberContext.EMPTY;

@@ -98,6 +98,10 @@ final class RollKeeping {
         orders = next;
     }
 
+    boolean hasStoredOrders() {
+        return stored().orders().equals(orders);
+    }
+
     /** Call it after changes. */
     void flush() {
         if (!entries.isStored(entries.changes()) || !inOffice.getAsBoolean()) changes.announce();

@@ -144,9 +144,10 @@ final class Steering {
         }
         Layout before = planner.layout();
         LayoutDelta delta = planner.plan(poller.now());
+        if (delta != null) roll.setOrders(StoredOrders.of(planner.layout()));
+        if (roll.hasStoredOrders()) planner.onOrdersStored();
         if (delta == null) return;
         history.add(delta, planner.layout());
-        roll.setOrders(StoredOrders.of(planner.layout()));
         delta.nodes().forEach((name, change) -> {
             if (change.isEmpty()) onGivenUp.accept(name);
         });

@@ -41,6 +41,7 @@ public final class Planner {
     private final Absences absences;
     private final Set<NodeState> leaving = new LinkedHashSet<>();
 
+    private final Set<ShardState> awaitingStoredOrders = new LinkedHashSet<>();
     private final ColdStart coldStart;
     private long regroupAtMillis = Long.MIN_VALUE;
 
@@ -199,6 +200,21 @@ public final class Planner {
         touch(node);
         if (draining && node.group != null) node.group.unseat(node);
         regroupSoon();
+    }
+
+    /** Until {@link #onOrdersStored}, it hands over no primary of these {@linkplain Layout#subjectOf subjects} by choice. */
+    public void awaitStoredOrders(Collection<String> subjects) {
+        for (ShardState shard : state.shards.values()) {
+            if (subjects.contains(Layout.subjectOf(shard.id)) || (shard.primary != null && subjects.contains(shard.primary.name))) {
+                shard.awaitsStoredOrder = true;
+                awaitingStoredOrders.add(shard);
+            }
+        }
+    }
+
+    public void onOrdersStored() {
+        awaitingStoredOrders.forEach(shard -> shard.awaitsStoredOrder = false);
+        awaitingStoredOrders.clear();
     }
 
     /** Returns what has changed since the last plan, or null if nothing has. */

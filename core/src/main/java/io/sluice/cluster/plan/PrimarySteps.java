@@ -21,6 +21,9 @@ final class PrimarySteps {
     /** A node takes over so many in about a second. More would stop their writes only to wait in line. */
     private static final int HAND_OVERS_PER_NODE = 64;
 
+    /** A node that stops waits 30 s. Then its primaries would fail over, which leaves the outcome of writes unknown. */
+    private static final long LEAVER_PACED_MILLIS = 18_000;
+
     private PrimarySteps() {}
 
     static void advance(ShardState shard, long nowMillis) {
@@ -73,7 +76,7 @@ final class PrimarySteps {
     /** Writes wait from the order until the successor has everything, so it is given when little is left to publish and fetch. */
     private static void handOverIfDue(ShardState shard, NodeState primary, long nowMillis) {
         // A node that is leaving cannot wait for the best successor to load.
-        NodeState next = shard.isMeantToLead(primary)
+        NodeState next = shard.isMeantToLead(primary) || (shard.awaitsStoredOrder && !primary.leaving && !primary.slow)
                 ? null
                 : shard.involved().stream()
                         .filter(node -> node.canLead() && node.serves(shard) && !node.equals(primary))
@@ -89,7 +92,8 @@ final class PrimarySteps {
         boolean brief = next.keepsUpWith(shard) && status != null && !status.backlog();
         if (!brief && nowMillis - shard.handOverDueAtMillis < HAND_OVER_PATIENCE_MILLIS) return;
         next.arriving.removeIf(other -> other.releasing == null || !next.equals(other.primary));
-        if (next.arriving.size() >= HAND_OVERS_PER_NODE) return;
+        boolean lastCall = primary.leaving && nowMillis - shard.handOverDueAtMillis >= LEAVER_PACED_MILLIS;
+        if (next.arriving.size() >= HAND_OVERS_PER_NODE && !lastCall) return;
         next.arriving.add(shard);
         order(shard, next, nowMillis);
         shard.handOver = true;

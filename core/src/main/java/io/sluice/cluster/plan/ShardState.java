@@ -40,6 +40,9 @@ final class ShardState {
 
     Pin pin = Pin.NONE;
     Layout.Order order = Layout.Order.NONE;
+    /** A successor would not know of an order that the roll lacks, and would move the primary back. */
+    boolean awaitsStoredOrder;
+
     private List<NodeState> goal = List.of();
     private final Map<NodeState, Long> shunnedUntilMillis = new HashMap<>();
 

@@ -40,6 +40,17 @@ class PacedHandOversTest {
         assertThat(mostAtOnce).isBetween(32L, 100L);
     }
 
+    /** Its process ends after 30 s in any case, and a failover would leave the outcome of writes unknown. */
+    @Test
+    void aWriterThatStopsHasGivenThemAllAwayInTimeThoughItsSuccessorsAreSlow() {
+        cluster.planner.onLeaving(writer);
+        // None of them reports a takeover any more.
+        cluster.running.clear();
+        cluster.run(Duration.ofSeconds(20));
+
+        assertThat(cluster.primariesOn(writer)).isEmpty();
+    }
+
     private void countHandOvers() {
         Map<ShardId, Assignment> earlier = before;
         before = cluster.layout().shards();
