@@ -1,8 +1,7 @@
 package io.sluice.replication;
 
-import io.sluice.blob.Priority;
-import io.sluice.replication.takeover.Seals;
 import io.sluice.binary.Encoder;
+import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
@@ -13,6 +12,7 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.publish.Farewells;
 import io.sluice.replication.publish.Writer;
 import io.sluice.replication.publish.WriterFigures;
+import io.sluice.replication.takeover.Seals;
 import io.sluice.replication.takeover.Takeover;
 import io.sluice.replication.takeover.Witnesses;
 import java.util.HashSet;

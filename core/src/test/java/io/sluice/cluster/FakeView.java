@@ -1,9 +1,9 @@
 package io.sluice.cluster;
 
-import java.util.function.LongSupplier;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** One process's knowledge of the layout, which a test hands to it. */
 public final class FakeView implements ClusterView {

@@ -48,7 +48,9 @@ record BucketOpener(
         if (catalog.format() == FormatGate.FORMAT) new FormatGate(fibers, bucket).pass();
         if (catalog.format() < FormatGate.FORMAT) {
             new EarlyFormatGate(fibers, bucket.requests(Priority.URGENT, () -> true))
-                    .pass(catalog.current().indices().values().stream().flatMap(index -> index.shardIds().stream()).toList());
+                    .pass(catalog.current().indices().values().stream()
+                            .flatMap(index -> index.shardIds().stream())
+                            .toList());
         }
         StartCheck.run(fibers, bucket, address);
         if (outdated) catalog.update(UnaryOperator.identity());

@@ -77,12 +77,18 @@ final class CutOffWatch {
 
     private @Nullable String findLoss() {
         List<String> others = Readiness.sampleOfOthers(cluster.layout(), cluster.localNode());
-        if (others.isEmpty() || (!missesStore() && Collections.disjoint(others, senses.unreachable().get()))) return null;
+        if (others.isEmpty()
+                || (!missesStore()
+                        && Collections.disjoint(others, senses.unreachable().get()))) return null;
         // These calls also keep the transport's findings current once the clients have gone.
-        Collection<byte[]> replies = fibers.await(
-                        Broadcast.call(transport, others, REACH, new Encoder().flag(missesStore()).toBytes()))
+        Collection<byte[]> replies = fibers.await(Broadcast.call(
+                        transport,
+                        others,
+                        REACH,
+                        new Encoder().flag(missesStore()).toBytes()))
                 .values();
-        long reading = replies.stream().filter(reply -> new Decoder(reply).flag()).count();
+        long reading =
+                replies.stream().filter(reply -> new Decoder(reply).flag()).count();
         if (missesStore() && 2 * reading >= others.size()) return "the store";
         return replies.isEmpty() && isMute() ? "the other nodes" : null;
     }

@@ -52,7 +52,9 @@ record EarlyFormatGate(Fibers fibers, Requests requests) {
         while (head != null && isEarly(Envelope.HEAD, head)) {
             if (Head.decode(head.bytes()).sealed()) return true;
             Requests.Outcome outcome = requests.write(
-                    Keys.head(writer), Head.sealInItsFormat(head.bytes()), new BlobStore.Condition.Matches(head.etag()));
+                    Keys.head(writer),
+                    Head.sealInItsFormat(head.bytes()),
+                    new BlobStore.Condition.Matches(head.etag()));
             if (!(outcome instanceof Requests.Outcome.Lost lost)) return true;
             head = lost.stored();
         }

@@ -43,7 +43,8 @@ record FormatGate(Fibers fibers, Bucket bucket) {
                 stayed++;
                 continue;
             }
-            if (mark != 0 && ++answers == ANSWERS_NEEDED) throw inUse(roll.liveEntries().stream().map(Roll.Entry::name).toList());
+            if (mark != 0 && ++answers == ANSWERS_NEEDED)
+                throw inUse(roll.liveEntries().stream().map(Roll.Entry::name).toList());
             stayed = 0;
             mark = roll.challenge();
             if (mark % 2 == 0) {

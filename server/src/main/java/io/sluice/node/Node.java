@@ -281,7 +281,11 @@ final class Node {
         MemoryMetrics.register(meters, ledger);
         Readiness readiness = new Readiness(fibers, cluster, catalog, status);
         readiness.watch(fibers, new ReadinessCalls(fibers, transport, readiness::account));
-        CutOffWatch reach = new CutOffWatch(fibers, transport, cluster, new CutOffWatch.Senses(catalog::unansweredMillis, catalog::refresh, addresses::unreachable));
+        CutOffWatch reach = new CutOffWatch(
+                fibers,
+                transport,
+                cluster,
+                new CutOffWatch.Senses(catalog::unansweredMillis, catalog::refresh, addresses::unreachable));
         reach.start();
         server = RestServer.start(
                 vertx,

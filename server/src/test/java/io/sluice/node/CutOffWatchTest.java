@@ -36,7 +36,9 @@ final class CutOffWatchTest {
             views.get(name).accept(new Layout(1, 1, "controller", members, new TreeMap<>()));
             var senses = new CutOffWatch.Senses(
                     () -> world.now() - storeLostAt.getOrDefault(name, world.now()),
-                    () -> storeLostAt.containsKey(name) ? new CompletableFuture<>() : CompletableFuture.completedFuture(1),
+                    () -> storeLostAt.containsKey(name)
+                            ? new CompletableFuture<>()
+                            : CompletableFuture.completedFuture(1),
                     () -> name.equals("a") ? unreachableFromA : List.of());
             watches.put(name, new CutOffWatch(fibers, network.connect(name, fibers), views.get(name), senses));
             watches.get(name).start();

@@ -1,13 +1,11 @@
 package io.sluice.sim;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sluice.format.Owner;
-import io.sluice.format.Keys;
-import io.sluice.blob.BlobStore;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.blob.BlobStore;
 import io.sluice.cluster.Layout;
+import io.sluice.format.Keys;
+import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,6 +16,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What replication does by its node's standing: with no controller, a damaged head, or a name that another process may still use. */
 final class NodeStandingTest {
@@ -90,7 +90,8 @@ final class NodeStandingTest {
         first.view().setMayHaveTwin(false);
         first.view().setSoleFor(() -> world.now() - soleAt);
         assertThat(world.runUntil(visible::isDone, 6_000)).isTrue();
-        assertThat(first.run().replication.copy(KEPT).freshness().ageMillis()).isLessThanOrEqualTo(world.now() - soleAt);
+        assertThat(first.run().replication.copy(KEPT).freshness().ageMillis())
+                .isLessThanOrEqualTo(world.now() - soleAt);
     }
 
     enum Damage {
@@ -110,8 +111,10 @@ final class NodeStandingTest {
         world.runFor(30_000);
 
         for (ShardId shard : List.of(KEPT, TAKEN)) {
-            assertThat(promises.history(shard).latest().operations.cardinality()).isOne();
-            assertThat(first.run().replication.copy(shard).freshness().ageMillis()).isLessThan(5_000);
+            assertThat(promises.history(shard).latest().operations.cardinality())
+                    .isOne();
+            assertThat(first.run().replication.copy(shard).freshness().ageMillis())
+                    .isLessThan(5_000);
             write(shard, first);
         }
     }

@@ -205,7 +205,8 @@ public final class Planner {
     /** Until {@link #onOrdersStored}, it hands over no primary of these {@linkplain Layout#subjectOf subjects} by choice. */
     public void awaitStoredOrders(Collection<String> subjects) {
         for (ShardState shard : state.shards.values()) {
-            if (subjects.contains(Layout.subjectOf(shard.id)) || (shard.primary != null && subjects.contains(shard.primary.name))) {
+            if (subjects.contains(Layout.subjectOf(shard.id))
+                    || (shard.primary != null && subjects.contains(shard.primary.name))) {
                 shard.awaitsStoredOrder = true;
                 awaitingStoredOrders.add(shard);
             }

@@ -163,7 +163,9 @@ public final class Copy {
     /** Whether it would serve, but that its proof is from when another process may have had this node's name. */
     boolean awaitsProofInOwnName() {
         Moment proven = proofs.proven();
-        return proven != null && proofs.serving() && proven.ageMillis() > node.cluster().soleForMillis();
+        return proven != null
+                && proofs.serving()
+                && proven.ageMillis() > node.cluster().soleForMillis();
     }
 
     boolean hasRecentProof() {

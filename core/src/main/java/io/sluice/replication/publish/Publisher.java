@@ -1,9 +1,7 @@
 package io.sluice.replication.publish;
 
-import java.util.concurrent.CancellationException;
-import io.sluice.blob.Priority;
-import io.sluice.replication.takeover.Seals;
 import io.sluice.blob.Hedging;
+import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
@@ -11,6 +9,7 @@ import io.sluice.format.Manifest;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.takeover.Seals;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -108,11 +108,11 @@ final class Publisher {
 
     void run() {
         try {
-        while (writer.running()) {
-            writer.tenures().forEach(Tenure::review);
-            if (headIsDue()) publishRound();
-            else wake.await(CHORES_EVERY_MILLIS);
-        }
+            while (writer.running()) {
+                writer.tenures().forEach(Tenure::review);
+                if (headIsDue()) publishRound();
+                else wake.await(CHORES_EVERY_MILLIS);
+            }
         } catch (CancellationException _) {
             // The writer ended while a request was being retried.
         }

@@ -1,6 +1,5 @@
 package io.sluice.replication.takeover;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
@@ -12,6 +11,7 @@ import io.sluice.format.Stored;
 import io.sluice.runtime.Fibers;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Deposes a writer: first its head, so that it publishes and trims no more, then its log, so that it acknowledges no more. */
 public final class Seals {

@@ -1,10 +1,10 @@
 package io.sluice.search.laggard;
 
-import io.sluice.transport.Broadcast;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
 import io.sluice.search.laggard.Mates.Word;
+import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -79,7 +79,10 @@ public final class LagWatch {
             if (new Decoder(request).flag()) mateIsSearched = true;
             return CompletableFuture.completedFuture(new Word(usualNanos, isAside()).encode());
         });
-        transport.register(EXERCISE, (_, _) -> timeExercise().thenApply(nanos -> new Encoder().number(nanos).toBytes()));
+        transport.register(
+                EXERCISE,
+                (_, _) -> timeExercise()
+                        .thenApply(nanos -> new Encoder().number(nanos).toBytes()));
         scheduleTrip(SECOND);
     }
 
@@ -154,9 +157,9 @@ public final class LagWatch {
         long askedAtNanos = vitals.nanos();
         Broadcast.call(transport, mates.in(cluster.layout()), EXERCISE, new byte[0])
                 .thenApply(replies -> replies.values().stream()
-                                .mapToLong(reply -> new Decoder(reply).number())
-                                .min()
-                                .orElse(vitals.nanos() - askedAtNanos))
+                        .mapToLong(reply -> new Decoder(reply).number())
+                        .min()
+                        .orElse(vitals.nanos() - askedAtNanos))
                 .thenAcceptAsync(best -> acquitIfNear(tookNanos, best), this::onOwnThread);
     }
 

@@ -293,7 +293,8 @@ final class ElectionTest {
         long leavesAt = cluster.world.now() + 1_000;
         ElectedNode asked = bystander();
         cluster.cutPower(cluster.controller());
-        CompletableFuture<Void> given = asked.participant.order(new Directive.Drain(asked.name(), true), () -> cluster.world.now() < leavesAt);
+        CompletableFuture<Void> given =
+                asked.participant.order(new Directive.Drain(asked.name(), true), () -> cluster.world.now() < leavesAt);
         run(20);
         assertThat(given).isCompletedExceptionally();
         assertThat(cluster.layout().nodes().get(asked.name()).draining()).isFalse();
@@ -305,14 +306,18 @@ final class ElectionTest {
         start(4, 1);
         ShardId shard = cluster.site.shape().shardIds().getFirst();
         String from = cluster.layout().shards().get(shard).primary();
-        Directive move = new Directive.MoveCopies(List.of(new ClusterAdmin.Move(shard, from, bystander().name())));
+        Directive move = new Directive.MoveCopies(
+                List.of(new ClusterAdmin.Move(shard, from, bystander().name())));
         cluster.nodes().forEach(node -> node.sized.storeFaults.unwritable = Keys.ROLL::contains);
         var _ = bystander().participant.order(drain ? new Directive.Drain(from, true) : move, () -> true);
         run(3);
         assertThat(cluster.layout().shards().get(shard).primary()).isEqualTo(from);
 
         cluster.nodes().forEach(node -> node.sized.storeFaults.unwritable = _ -> false);
-        cluster.await("it has moved", 20_000, () -> !from.equals(cluster.layout().shards().get(shard).primary()));
+        cluster.await(
+                "it has moved",
+                20_000,
+                () -> !from.equals(cluster.layout().shards().get(shard).primary()));
     }
 
     /** A known issue: nothing shows that the earlier processes have ended, so their leases are waited out. */
@@ -322,7 +327,8 @@ final class ElectionTest {
         cluster.nodes().forEach(cluster::cutPower);
         run(60);
         cluster.startAll();
-        assertThat(cluster.await("all are vouched for", 30_000, cluster::allAreVouchedFor)).isGreaterThan(15_000);
+        assertThat(cluster.await("all are vouched for", 30_000, cluster::allAreVouchedFor))
+                .isGreaterThan(15_000);
     }
 
     @Test
