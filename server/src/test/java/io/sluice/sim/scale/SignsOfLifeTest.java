@@ -1,5 +1,6 @@
 package io.sluice.sim.scale;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.format.Keys;
@@ -126,6 +127,33 @@ final class SignsOfLifeTest {
                 10, () -> assertThat(mute.participant.isController()).isFalse());
         assertStayInService(others(leaving));
         assertThat(leaving.participant.isController()).isFalse();
+    }
+
+    /** A known issue: nobody can tell which end is at fault. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPairsControllerKeepsItsOfficeBehindAOneWayCut(boolean mute) {
+        start(2, 1);
+        ElectedNode controller = cluster.controller();
+        cluster.wires.losesCall = (from, to) -> controller.address().equals(mute ? from : to);
+        cluster.world.runFor(30_000);
+        assertThat(controller.participant.isController()).isTrue();
+    }
+
+    /** A known issue. To wait longer for such nodes would delay the failover of one that has really stopped. */
+    @Test
+    void nodesThatAllStallForSecondsCountEachOtherOut() {
+        start(4, 1);
+        for (ElectedNode node : cluster.nodes()) {
+            cluster.world.every(
+                    cluster.world.random().nextLong(4_000, 5_000),
+                    () -> node.sized.fibers.pause(cluster.world.random().nextLong(500, 3_500), false));
+        }
+        cluster.world.runFor(30_000);
+        cluster.await(
+                "one is counted out",
+                60_000,
+                () -> cluster.nodes().stream().anyMatch(node -> !cluster.layout().isAlive(node.name())));
     }
 
     private void assertStayInService(List<ElectedNode> nodes) {
