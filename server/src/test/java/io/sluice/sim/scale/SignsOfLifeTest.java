@@ -1,6 +1,5 @@
 package io.sluice.sim.scale;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.format.Keys;
@@ -9,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** New addresses and one-way cuts, each with a bound on the time to recover. {@code -Dsim.count} runs more seeds. */
 final class SignsOfLifeTest {
@@ -153,7 +153,8 @@ final class SignsOfLifeTest {
         cluster.await(
                 "one is counted out",
                 60_000,
-                () -> cluster.nodes().stream().anyMatch(node -> !cluster.layout().isAlive(node.name())));
+                () -> cluster.nodes().stream()
+                        .anyMatch(node -> !cluster.layout().isAlive(node.name())));
     }
 
     private void assertStayInService(List<ElectedNode> nodes) {
