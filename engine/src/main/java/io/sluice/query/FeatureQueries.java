@@ -37,7 +37,7 @@ record FeatureQueries(QueryScope scope) {
         return MatchNoDocsQuery.INSTANCE;
     }
 
-    private static Query of(MappedFeature mapped, String feature, String kind, JsonOptions function) {
+    private Query of(MappedFeature mapped, String feature, String kind, JsonOptions function) {
         String field = mapped.luceneField();
         if (kind.equals("log") && !mapped.positive())
             throw QueryScope.failure("Cannot use the [log] function with a field that has a negative score impact");
@@ -53,7 +53,7 @@ record FeatureQueries(QueryScope scope) {
                         : FeatureField.newSaturationQuery(field, feature, 1, required(function, "pivot"));
         };
         function.finish();
-        return query;
+        return scope.declaring(query, () -> List.of(mapped.name()));
     }
 
     private static float required(JsonOptions function, String name) {

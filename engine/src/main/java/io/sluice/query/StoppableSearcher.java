@@ -56,7 +56,7 @@ public class StoppableSearcher extends IndexSearcher {
 
     private Weight stoppableWeight(Query query, ScoreMode mode, float boost) throws IOException {
         PhraseWatch watch = watchOf(query);
-        if (watch == null) return query.createWeight(this, mode, boost);
+        if (watch == null) return ExcludingLastWeight.of(query, query.createWeight(this, mode, boost));
         IndexSearcher watched = new IndexSearcher(WatchedPositions.of(getIndexReader(), watch));
         watched.setSimilarity(getSimilarity());
         // A weight remembers its terms' places in every segment that it has seen. Without scores, a new one reads

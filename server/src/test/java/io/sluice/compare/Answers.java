@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Decides whether two engines gave the same answer. */
-final class Answers {
+public final class Answers {
     /** Timings, names and wordings, which no application can rely on. */
     private static final Set<String> IGNORED = Set.of(
             "took",
@@ -34,7 +34,7 @@ final class Answers {
     private Answers() {}
 
     /** The first difference with its place, if there is one. */
-    static Optional<String> difference(String path, JsonNode ours, JsonNode theirs) {
+    public static Optional<String> difference(String path, JsonNode ours, JsonNode theirs) {
         if (ours.isObject() && theirs.isObject()) {
             return Stream.concat(ours.propertyStream(), theirs.propertyStream())
                     .map(Map.Entry::getKey)
@@ -56,7 +56,7 @@ final class Answers {
         }
         if (ours.equals(theirs) || close(ours, theirs) || (path.contains(".sort[") && sameMissingMark(ours, theirs)))
             return Optional.empty();
-        return Optional.of(path + ": Sluice " + shortened(ours) + ", OpenSearch " + shortened(theirs));
+        return Optional.of(path + ": got " + shortened(ours) + ", expected " + shortened(theirs));
     }
 
     static String shortened(JsonNode value) {

@@ -91,6 +91,27 @@ final class HiddenSourceTest {
     }
 
     @Test
+    void onlyAWriterMayGoOnWithAScrollOfTheHiddenSource() {
+        String whole = "scroll_id="
+                + rig.node("client")
+                        .search("scroll=1m", "{'size':1,'hidden_source':true}")
+                        .path("_scroll_id")
+                        .asText();
+        String shown = "scroll_id="
+                + rig.node("client")
+                        .search("scroll=1m", "{'size':1}")
+                        .path("_scroll_id")
+                        .asText();
+        SearchRig.assertFails(nextPage(Role.READ, whole), 403, "needs the write role");
+        assertThat(nextPage(Role.WRITE, whole).toString()).contains("mill");
+        assertThat(ids(nextPage(Role.READ, shown))).containsExactly("1");
+    }
+
+    private JsonNode nextPage(Role role, String parameters) {
+        return RigNode.leave(rig.node("p").send(new User("u", role), "scroll", parameters, ""));
+    }
+
+    @Test
     void aReaderMayLookUpOnlyTermsThatAreShown() {
         String lookup = "{'timeout':'1ms','query':{'terms':{'title':{'index':'items','id':'0','path':'@'}}}}";
         for (String path : List.of("secret", "o.secret"))

@@ -67,11 +67,14 @@ final class RigNode implements LocalCopies, ClusterView, Transport, AutoCloseabl
     private final List<Route> routes;
 
     RigNode(String name, SearchRig rig) {
+        this(name, rig, MemoryLedger.forWholeHeap());
+    }
+
+    RigNode(String name, SearchRig rig, MemoryLedger memory) {
         this.name = name;
         this.rig = rig;
         this.catalog = new LaggingCatalog(rig.catalog);
-        this.service =
-                new SearchService(this, this, this, catalog, new Schemas(catalog), meters, MemoryLedger.forWholeHeap());
+        this.service = new SearchService(this, this, this, catalog, new Schemas(catalog), meters, memory);
         this.routes = new SearchEndpoints(
                         service,
                         new IndexResolver(catalog),

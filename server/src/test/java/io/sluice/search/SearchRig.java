@@ -56,10 +56,14 @@ final class SearchRig implements Closeable {
     }
 
     SearchRig(Path root, int shardCount, int groups, IndexResources resources, String mappings) throws IOException {
+        this(root, groups, resources, new FakeCatalog(shardCount, mappings));
+    }
+
+    SearchRig(Path root, int groups, IndexResources resources, FakeCatalog catalog) throws IOException {
         this.resources = resources;
-        catalog = new FakeCatalog(shardCount, mappings);
+        this.catalog = catalog;
         schema = Schema.of(catalog.index().settings(), catalog.index().mappings());
-        for (int i = 0; i < shardCount; i++) {
+        for (int i = 0; i < catalog.index().shards(); i++) {
             shards.add(new RigShard(root.resolve("shard" + i), resources, schema));
             layout.shards()
                     .put(
@@ -114,6 +118,11 @@ final class SearchRig implements Closeable {
 
     RigNode node(String name) {
         return nodes.get(name);
+    }
+
+    /** Closes the node of the same name. */
+    void replace(RigNode node) {
+        nodes.put(node.name, node).close();
     }
 
     List<RigNode> nodes() {

@@ -13,7 +13,7 @@ import org.apache.lucene.util.BytesRef;
 /** A positive number, or an object of them, kept as a term's frequency so that a search can skip the documents with small ones. */
 public final class MappedFeature extends MappedOpaque {
     /** The Lucene field whose terms are the names of the fields with a single number. */
-    private static final String SINGLES = "_feature.";
+    public static final String SINGLES = "_feature.";
 
     private final boolean positive;
 

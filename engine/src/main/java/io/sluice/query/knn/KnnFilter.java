@@ -3,6 +3,7 @@ package io.sluice.query.knn;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Descent;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.MappedFeature;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.limit.QueryScope;
@@ -44,22 +45,22 @@ import org.jspecify.annotations.Nullable;
 record KnnFilter(
         String level, @Nullable Query ofRoots, @Nullable Query ofObjects) {
     /** Each required clause of a nested vector's filter is about its own object if it names that one's fields, and else about the root. */
-    static KnnFilter of(@Nullable Query filter, String level, Schema schema) {
+    static KnnFilter of(@Nullable Query filter, String level, QueryScope scope) {
         if (filter == null || level.isEmpty()) return new KnnFilter(level, filter, null);
         // As in OpenSearch, a filter that is nothing but a query on these same objects is about the one with the
         // vector.
         if (filter instanceof NestedQuery nested && nested.path().equals(level))
             return new KnnFilter(level, null, nested.children());
-        Set<String> levels = levelsIn(filter, schema);
+        Set<String> levels = levelsIn(filter, scope);
         if (!levels.contains(level)) return new KnnFilter(level, filter, null);
         if (levels.size() == 1) return new KnnFilter(level, null, filter);
-        if (filter instanceof FilterClause clause) return of(clause.query(), level, schema);
+        if (filter instanceof FilterClause clause) return of(clause.query(), level, scope);
         if (!(filter instanceof BooleanQuery all)
                 || !all.getClauses(Occur.SHOULD).isEmpty()) throw mixed(level);
         var roots = new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
         var objects = new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
         for (BooleanClause clause : all) {
-            KnnFilter part = of(clause.query(), level, schema);
+            KnnFilter part = of(clause.query(), level, scope);
             if (clause.isProhibited() && part.ofRoots != null && part.ofObjects != null) throw mixed(level);
             if (part.ofRoots != null) roots.add(part.ofRoots, clause.occur());
             if (part.ofObjects != null) objects.add(part.ofObjects, clause.occur());
@@ -67,18 +68,28 @@ record KnnFilter(
         return new KnnFilter(level, roots.build(), objects.build());
     }
 
+    KnnFilter among(List<Query> filtersOfRoots) {
+        if (filtersOfRoots.isEmpty()) return this;
+        var roots = new BooleanQuery.Builder();
+        if (ofRoots != null) roots.add(ofRoots, Occur.FILTER);
+        for (Query filter : filtersOfRoots) roots.add(filter, Occur.FILTER);
+        return new KnnFilter(level, roots.build(), ofObjects);
+    }
+
     private static SluiceException mixed(String level) {
         return QueryScope.failure("the [filter] of [knn] may join fields of [" + level
                 + "] with others only by [must], [filter] and [must_not]");
     }
 
-    private static Set<String> levelsIn(Query filter, Schema schema) {
+    private static Set<String> levelsIn(Query filter, QueryScope scope) {
+        Schema schema = scope.schema();
         Set<String> levels = new HashSet<>();
         filter.visit(new QueryVisitor() {
             @Override
             public boolean acceptField(String field) {
-                if (!field.equals(MappedField.FIELD_NAMES)) levels.add(schema.levelOf(field));
-                return field.equals(MappedField.FIELD_NAMES);
+                boolean sharedByLevels = field.equals(MappedField.FIELD_NAMES) || field.equals(MappedFeature.SINGLES);
+                if (!sharedByLevels) levels.add(schema.levelOf(field));
+                return sharedByLevels;
             }
 
             @Override
@@ -90,9 +101,8 @@ record KnnFilter(
 
             @Override
             public void visitLeaf(Query leaf) {
-                if (!(leaf instanceof ScriptQuery script)) return;
-                levels.add(script.level());
-                script.namedFields().forEach(this::acceptField);
+                if (leaf instanceof ScriptQuery script) levels.add(script.level());
+                scope.fieldsDeclaredBy(leaf).forEach(this::acceptField);
             }
 
             @Override

@@ -7,6 +7,7 @@ import io.sluice.mapping.field.MappedVector;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.vector.Space;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
@@ -15,6 +16,9 @@ import org.apache.lucene.search.Query;
 public final class KnnParser {
     /** A gatherer of release 0.4.0 adds this option to spare a shard some work. It is ignored, since it changed the hits. */
     private static final String QUOTA = "_quota";
+
+    /** Under this name a {@code hybrid} query adds its filter, which is about whole documents. */
+    public static final String AMONG = "_among";
 
     /** Also the most that a shard finds within a distance. */
     private static final int MAX_K = 10_000;
@@ -51,12 +55,15 @@ public final class KnnParser {
             throw QueryScope.failure("in the space [" + field.space() + "] of [" + name
                     + "], no distance is below 0 and no score above 1");
         String own = scope.schema().levelOf(name);
-        Query query = new KnnQuery(
+        Supplier<Query> nearest = () -> new KnnQuery(
                 field,
                 field.queryVector(vector),
                 reach,
                 enclosing,
-                KnnFilter.of(filter == null ? null : filters.apply(filter), own, scope.schema()));
+                KnnFilter.of(filter == null ? null : filters.apply(filter), own, scope)
+                        .among(KnnCandidates.filters()));
+        JsonNode among = options.get(AMONG);
+        Query query = KnnCandidates.among(among == null ? null : filters.apply(among), nearest);
         return own.equals(level) ? query : MatchNoDocsQuery.INSTANCE;
     }
 

@@ -7,6 +7,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedIndexName;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
@@ -45,6 +46,7 @@ public final class QueryScope {
     private long automatonBytes;
     private final PhraseMemory phrases = new PhraseMemory();
 
+    private final IdentityHashMap<Query, Supplier<List<String>>> declaredFields = new IdentityHashMap<>(0);
     private final boolean compact;
     private boolean spelledOut;
 
@@ -105,6 +107,16 @@ public final class QueryScope {
         if (field == null && name.equals(MappedIndexName.NAME) && !indexNames.isEmpty()) return indexField();
         if (field == null && Schema.isReserved(name)) throw failure("queries on [" + name + "] are not supported");
         return field;
+    }
+
+    /** For a leaf that does not tell a visitor which fields of the mapping it is about. */
+    public Query declaring(Query leaf, Supplier<List<String>> fields) {
+        declaredFields.put(leaf, fields);
+        return leaf;
+    }
+
+    public List<String> fieldsDeclaredBy(Query leaf) {
+        return declaredFields.getOrDefault(leaf, List::of).get();
     }
 
     public Analyzer analyzer(String name) {

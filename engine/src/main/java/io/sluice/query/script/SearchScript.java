@@ -8,12 +8,16 @@ import io.sluice.script.JsonValues;
 import io.sluice.script.Purpose;
 import io.sluice.script.Script;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReader;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +27,10 @@ public final class SearchScript {
     /** Parameters are held as a tree and as maps. */
     private static final int COPIES_OF_PARAMS = 2;
 
-    private static final Pattern USE_OF_DOC = Pattern.compile("\\bdoc\\b(?:\\[['\"]([^'\"]++)['\"]])?");
+    private static final Pattern USE_OF_DOC =
+            Pattern.compile("\\bdoc\\b(?:\\s*+(?:\\[|\\.(?:containsKey|get)\\()\\s*+['\"]([^'\"]++)['\"]\\s*+[\\])])?");
+    private static final Pattern USE_OF_PARAMETER =
+            Pattern.compile("\\bparams(?:(?:\\[|\\.\\w++\\()\\s*+['\"]([^'\"]++)['\"]|\\.(\\w++))");
     private static final Pattern BETWEEN_QUOTES = Pattern.compile("(?<=['\"])[^'\"]++(?=['\"])");
 
     final Compiled compiled;
@@ -61,11 +68,34 @@ public final class SearchScript {
         List<MatchResult> uses = USE_OF_DOC.matcher(script.source()).results().toList();
         Stream<String> names = uses.stream().allMatch(use -> use.group(1) != null)
                 ? uses.stream().map(use -> use.group(1))
-                : BETWEEN_QUOTES
-                        .matcher(script.source() + script.params())
-                        .results()
-                        .map(MatchResult::group);
+                : texts();
         return names.filter(name -> schema.field(name) != null).distinct().toList();
+    }
+
+    /** All that it could use as a value, which the name that it reads a parameter by is not. */
+    private Stream<String> texts() {
+        Matcher parameters = USE_OF_PARAMETER.matcher(script.source());
+        Set<String> readByName = parameters
+                .results()
+                .map(use -> use.group(use.group(1) == null ? 2 : 1))
+                .collect(Collectors.toSet());
+        return Stream.of(
+                        BETWEEN_QUOTES
+                                .matcher(parameters.replaceAll(""))
+                                .results()
+                                .map(MatchResult::group),
+                        params.keySet().stream().filter(name -> !readByName.contains(name)),
+                        textsIn(params.values()))
+                .flatMap(texts -> texts);
+    }
+
+    private static Stream<String> textsIn(@Nullable Object value) {
+        return switch (value) {
+            case String text -> Stream.of(text);
+            case Map<?, ?> map -> Stream.concat(textsIn(map.keySet()), textsIn(map.values()));
+            case Collection<?> values -> values.stream().flatMap(SearchScript::textsIn);
+            case null, default -> Stream.empty();
+        };
     }
 
     /** The listener is told of further memory, or of none, and throws to stop the script. */

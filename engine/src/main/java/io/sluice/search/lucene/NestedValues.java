@@ -27,13 +27,14 @@ import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A field's values in a document's nested objects, as if they were its own. One serves one comparator, on one shard. */
 final class NestedValues {
     /** A {@link NestedOrder} compiled for one index. Threads share it. */
-    record Choice(List<String> paths, Map<String, Query> filters, int maxChildren) {
+    record Choice(List<String> paths, Map<String, Query> filters, int maxChildren, Similarity similarity) {
         static Choice of(NestedOrder order, Schema schema, Function<JsonNode, Query> compiler) {
             Map<String, Query> filters = new HashMap<>();
             for (NestedOrder.Step step : order.steps()) {
@@ -42,7 +43,10 @@ final class NestedValues {
                     filters.put(step.path(), compiler.apply(NestedQueries.within(step.path(), step.filter())));
             }
             return new Choice(
-                    order.steps().stream().map(NestedOrder.Step::path).toList(), filters, order.maxChildren());
+                    order.steps().stream().map(NestedOrder.Step::path).toList(),
+                    filters,
+                    order.maxChildren(),
+                    schema.similarity());
         }
     }
 
@@ -86,6 +90,7 @@ final class NestedValues {
         if (!top.equals(shard)) {
             shard = top;
             StoppableSearcher searcher = new StoppableSearcher(top.reader(), listener);
+            searcher.setSimilarity(choice.similarity());
             for (Map.Entry<String, Query> filter : choice.filters().entrySet())
                 weights.put(
                         filter.getKey(),

@@ -9,6 +9,7 @@ import io.sluice.query.CompiledQuery;
 import io.sluice.query.QueryCompiler;
 import io.sluice.query.clause.FilterClause;
 import io.sluice.query.clause.Queries;
+import io.sluice.query.knn.KnnCandidates;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.request.Rescore;
 import io.sluice.search.request.SearchRequest;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.queries.function.FunctionMatchQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DoubleValuesSource;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
@@ -45,6 +47,7 @@ final class Plan {
     /** What global aggregations count: all that the alias shows. */
     final Query everything;
 
+    private final @Nullable Query aliasFilter;
     final List<SortColumn> sort;
     final @Nullable MappedField collapse;
     final HitRenderer renderer;
@@ -74,13 +77,14 @@ final class Plan {
         this.index = index;
         this.schema = schema;
         this.nowMillis = nowMillis;
-        JsonNode aliasFilter =
+        JsonNode aliasJson =
                 index.filter() == null ? null : Json.parse(index.filter().getBytes(StandardCharsets.UTF_8));
-        this.everything = compile(aliasFilter);
+        this.aliasFilter = aliasJson == null ? null : compile(aliasJson);
+        this.everything = aliasFilter == null ? MatchAllDocsQuery.INSTANCE : new ConstantScoreQuery(aliasFilter);
         this.named = new HashMap<>();
         Query boosted = Queries.boost(
                 compile(request.query(), named), request.refinements().boostOf(index.name()));
-        Query counted = scoringAtLeast(request.minScore(), filtered(boosted, aliasFilter));
+        Query counted = scoringAtLeast(request.minScore(), aliasFilter == null ? boosted : both(boosted, aliasFilter));
         this.rescorers = new ArrayList<>(0);
         for (Rescore rescore : request.refinements().rescores()) rescorers.add(compile(rescore.query(), named));
         this.sort = columns(request);
@@ -107,6 +111,7 @@ final class Plan {
         this.index = search.index;
         this.schema = search.schema;
         this.nowMillis = search.nowMillis;
+        this.aliasFilter = search.aliasFilter;
         this.everything = search.everything;
         this.query = search.query;
         this.hitQuery = search.query;
@@ -150,8 +155,9 @@ final class Plan {
     }
 
     private CompiledQuery uncounted(JsonNode json) {
-        CompiledQuery compiled =
-                QueryCompiler.compile(schema, request.refinements().namesOf(index.name()), json, nowMillis);
+        CompiledQuery compiled = KnnCandidates.among(
+                aliasFilter,
+                () -> QueryCompiler.compile(schema, request.refinements().namesOf(index.name()), json, nowMillis));
         if (compiled.usesNow()) usesClock = true;
         return compiled;
     }
@@ -160,10 +166,6 @@ final class Plan {
         CompiledQuery compiled = uncounted(json);
         phraseBytes.addAndGet(compiled.phraseBytes());
         return compiled;
-    }
-
-    private Query filtered(Query base, @Nullable JsonNode filter) {
-        return filter == null ? base : both(base, compile(filter));
     }
 
     private static Query scoringAtLeast(float minScore, Query base) {

@@ -2,12 +2,15 @@ package io.sluice.search.request;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import io.sluice.query.knn.KnnParser;
 import io.sluice.search.fusion.Fusion;
 import io.sluice.search.syntax.Options;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,14 +60,26 @@ public record Hybrid(List<JsonNode> queries, int depth, float minScore, Fusion f
 
     /** A {@code knn} query takes the filter inside, so that it finds its neighbours among the documents that pass. */
     private static JsonNode filtered(JsonNode query, JsonNode filter) {
+        if (vectorOptionsOf(query) == null) return both(query, filter);
+        JsonNode narrowed = query.deepCopy();
+        ObjectNode options = Objects.requireNonNull(vectorOptionsOf(narrowed));
+        if (query.has("nested")) {
+            // A collapsed search sends this query on, and release 0.4.0 would refuse the option.
+            if (Formats.atLevelTwo()) options.set(KnnParser.AMONG, filter);
+            return both(narrowed, filter);
+        }
+        options.set("filter", options.hasNonNull("filter") ? both(options.get("filter"), filter) : filter);
+        return narrowed;
+    }
+
+    /** Null unless it is a {@code knn} query, alone or inside {@code nested} ones. */
+    private static @Nullable ObjectNode vectorOptionsOf(JsonNode query) {
+        if (query.size() != 1) return null;
+        if (query.has("nested")) return vectorOptionsOf(query.get("nested").path("query"));
         JsonNode byField = query.path("knn");
-        if (query.size() != 1
-                || !byField.isObject()
-                || byField.size() != 1
-                || !(byField.elements().next() instanceof ObjectNode options)) return both(query, filter);
-        ObjectNode narrowed = Json.object().setAll(options);
-        narrowed.set("filter", options.hasNonNull("filter") ? both(options.get("filter"), filter) : filter);
-        return Json.object().set("knn", Json.object().set(byField.fieldNames().next(), narrowed));
+        return byField.isObject() && byField.size() == 1 && byField.elements().next() instanceof ObjectNode options
+                ? options
+                : null;
     }
 
     private static JsonNode both(JsonNode query, JsonNode filter) {

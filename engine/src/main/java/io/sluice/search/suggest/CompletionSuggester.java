@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -57,17 +59,19 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         if (basics.analyzer() != null || !shard.schema().levelOf(field.name()).isEmpty())
             throw SluiceException.illegalArgument(
                     "[completion] does not support [analyzer], or a field of a [nested] object");
-        var best = new Best(basics.size(), distinct, shard.pulse());
         List<BytesRef> forms = field.formsOfPrefix(basics.text(), Meter.forTexts(shard.pulse()));
         FuzzyPrefix near = fuzzy == null || forms.isEmpty() ? null : new FuzzyPrefix(forms, fuzzy);
         if (near != null) shard.pulse().accept(near.terms.ramBytesUsed());
-        for (LeafReaderContext segment : shard.reader().leaves()) {
-            Terms terms = Terms.getTerms(segment.reader(), field.name());
-            if (near != null) best.searchNear(terms, near, segment);
-            else for (BytesRef prefix : forms) best.search(terms.iterator(), prefix, segment);
-        }
+        var best = new Best(basics.size(), distinct, shard.pulse());
+        do {
+            for (LeafReaderContext segment : shard.reader().leaves()) {
+                Terms terms = Terms.getTerms(segment.reader(), field.name());
+                if (near != null) best.searchNear(terms, near, segment);
+                else for (BytesRef prefix : forms) best.search(terms.iterator(), prefix, segment);
+            }
+        } while (!best.settle());
         List<Proposal> options = new ArrayList<>();
-        for (Find find : best.kept) {
+        for (Find find : best.settled) {
             float score = (float) find.score();
             options.add(new Proposal(
                     find.completion().text(), score, 0, null, null, shard.hits().render(find.doc(), score)));
@@ -77,10 +81,13 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         return List.of(suggestion);
     }
 
-    /** The best so far, with at most one for each document, or for each text if those are distinct. */
+    /** The best so far, with at most one for each document, and for each text if those are distinct. */
     private static final class Best {
         private final NavigableSet<Find> kept = new TreeSet<>(BEST_FIRST);
-        private final int size;
+        private final List<Find> settled = new ArrayList<>();
+        private final Set<Integer> settledDocs = new HashSet<>();
+        private final Set<String> settledTexts = new HashSet<>();
+        private int size;
         private final boolean distinct;
         private final LongConsumer pulse;
 
@@ -88,6 +95,21 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
             this.size = size;
             this.distinct = distinct;
             this.pulse = pulse;
+        }
+
+        /**
+         * Takes the finds up to the first whose document has a better one. It returns false if there is such a find: another
+         * document may have that text, so the rest must be searched for again.
+         */
+        boolean settle() {
+            while (!kept.isEmpty() && settledDocs.add(kept.first().doc())) {
+                settledTexts.add(kept.first().completion().text());
+                settled.add(kept.removeFirst());
+                size--;
+            }
+            boolean whole = kept.isEmpty();
+            kept.clear();
+            return whole;
         }
 
         private long leastScore() {
@@ -147,12 +169,13 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         /** Returns false if it is too weak. */
         private boolean offer(Completion completion, long score, TermsEnum terms, LeafReaderContext segment)
                 throws IOException {
+            if (settledTexts.contains(completion.text())) return true;
             Bits live = segment.reader().getLiveDocs();
             PostingsEnum docs = terms.postings(null, PostingsEnum.NONE);
             while (docs.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
                 var find = new Find(completion, score, segment.docBase + docs.docID());
                 if (kept.size() == size && BEST_FIRST.compare(find, kept.last()) > 0) return false;
-                if (live != null && !live.get(docs.docID())) continue;
+                if ((live != null && !live.get(docs.docID())) || settledDocs.contains(find.doc())) continue;
                 keep(find);
                 if (distinct) break;
             }

@@ -127,7 +127,11 @@ final class FixedViewEndpoints {
         long keepAliveMillis =
                 SearchParameters.keepAliveMillis("scroll", keepAlive != null ? keepAlive : request.param("scroll"));
         return Cancellable.map(
-                views.nextPage(id, keepAliveMillis, request.flag("rest_total_hits_as_int", false)),
+                views.nextPage(
+                        id,
+                        keepAliveMillis,
+                        request.flag("rest_total_hits_as_int", false),
+                        request.user().role().includes(Role.WRITE)),
                 page -> RestResponse.json(200, page));
     }
 

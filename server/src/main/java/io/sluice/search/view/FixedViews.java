@@ -103,8 +103,16 @@ public final class FixedViews {
         this.catalog = catalog;
         handle(NEXT_PAGE, in -> {
             OpenView scroll = find(in.string(), Kind.SCROLL);
+            long after = in.number();
+            long keepAliveMillis = in.number();
+            boolean totalAsInt = in.flag();
+            // A node of release 0.4.0 does not say, and shows the hidden source to any reader.
+            boolean maySeeHidden = in.remaining() == 0 || in.flag();
+            if (!maySeeHidden && scroll.showsHiddenSource())
+                throw new SluiceException(
+                        403, "security_exception", "a scroll with [hidden_source] needs the write role");
             MemoryClaim memory = ledger.requests().open();
-            return memory.closeAfter(scroll.nextPage(answers, in.number(), in.number(), in.flag(), memory));
+            return memory.closeAfter(scroll.nextPage(answers, after, keepAliveMillis, totalAsInt, memory));
         });
         handleAtOnce(RELEASE_SECOND, (in, _) -> find(in.string(), Kind.SCROLL).releaseSecondPage());
         handle(SHARDS, in -> {
@@ -222,13 +230,15 @@ public final class FixedViews {
     }
 
     /** The JSON of the page after the one that gave this id. */
-    public CompletableFuture<byte[]> nextPage(String id, long keepAliveMillis, boolean totalAsInt) {
+    public CompletableFuture<byte[]> nextPage(
+            String id, long keepAliveMillis, boolean totalAsInt, boolean maySeeHidden) {
         ScrollId scroll = ScrollId.parse(id);
         Encoder request = new Encoder()
                 .string(scroll.view().toString())
                 .number(scroll.page())
                 .number(keepAliveMillis)
-                .flag(totalAsInt);
+                .flag(totalAsInt)
+                .flag(maySeeHidden);
         CompletableFuture<byte[]> made =
                 callHome(id, Kind.SCROLL, NEXT_PAGE, request, scroll.timeout().plus(PAGE_MARGIN));
         return Cancellable.recover(

@@ -134,6 +134,10 @@ final class OpenView {
         return FixedViews.lease(id, keepAliveMillis, timeout);
     }
 
+    boolean showsHiddenSource() {
+        return task.body().request().contents().hiddenSource();
+    }
+
     /** The scroll moves on only if the page is made, so a page that fails can be asked for again. */
     CompletableFuture<byte[]> nextPage(
             Answers answers, long after, long newKeepAliveMillis, boolean totalAsInt, MemoryClaim memory) {
