@@ -25,6 +25,11 @@ public record NodeStatus(
         List<PrimaryStatus> primaries,
         NodeLoad load,
         List<Problem> problems) {
+    /** If so, its primaries can neither publish nor hand over. */
+    public boolean diskHangs() {
+        return problems.stream().anyMatch(problem -> problem.slow() && problem.stopsWrites());
+    }
+
     /**
      * Something that keeps the node from part of its work, for an operator to read.
      *
@@ -45,6 +50,11 @@ public record NodeStatus(
 
         public static Problem slowness(String reason) {
             return new Problem(reason, false, false, List.of(), true);
+        }
+
+        /** It is both slow and stops writes, which no other problem does. So a controller of 0.4.0 at least tries a hand-over. */
+        public static Problem hungDisk(String reason) {
+            return new Problem(reason, true, true, List.of(), true);
         }
     }
 

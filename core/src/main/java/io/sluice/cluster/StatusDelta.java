@@ -23,6 +23,7 @@ public final class StatusDelta {
             new NodeStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), NodeLoad.UNKNOWN, List.of());
 
     private static final List<NodeStatus.Problem> SLOW = List.of(NodeStatus.Problem.slowness(""));
+    private static final List<NodeStatus.Problem> HUNG = List.of(NodeStatus.Problem.hungDisk(""));
 
     private StatusDelta() {}
 
@@ -48,7 +49,12 @@ public final class StatusDelta {
                                 List.of()))
                         .toList(),
                 status.load(),
-                status.problems().stream().anyMatch(NodeStatus.Problem::slow) ? SLOW : List.of());
+                blurProblems(status));
+    }
+
+    private static List<NodeStatus.Problem> blurProblems(NodeStatus status) {
+        if (status.diskHangs()) return HUNG;
+        return status.problems().stream().anyMatch(NodeStatus.Problem::slow) ? SLOW : List.of();
     }
 
     public static void write(NodeStatus base, NodeStatus status, Encoder out) {

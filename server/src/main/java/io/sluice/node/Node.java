@@ -171,6 +171,8 @@ final class Node {
                 new Retirement(fibers, bucket, this::witnessedSlots)::retire);
         CatalogAccount.open(catalog, ledger, ForkJoinPool.commonPool());
         Schemas schemas = new Schemas(catalog::current, ledger);
+        DiskPulse pulse = new DiskPulse();
+        fibers.start(() -> pulse.watch(fibers, disk::makeAndDropFile));
         StatusBoard status = new StatusBoard(
                 fibers,
                 bucket,
@@ -178,6 +180,7 @@ final class Node {
                 new Problems(
                         bucket.health(),
                         resources.room(),
+                        pulse,
                         resources.segmentMemory(),
                         catalog,
                         schemas,

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 record Problems(
         StoreHealth store,
         DiskRoom room,
+        DiskPulse pulse,
         SegmentMemory segments,
         CatalogService catalogs,
         Schemas schemas,
@@ -55,6 +56,8 @@ record Problems(
                         index.shardIds())));
         String writeRefusal = replication.writeRefusal();
         if (writeRefusal != null) problems.add(new Problem(writeRefusal, false, false));
+        String hung = pulse.problem();
+        if (hung != null) problems.add(Problem.hungDisk(hung));
         String noRoom = room.problem();
         if (noRoom != null) problems.add(new Problem(noRoom, false, false));
         String noHeap = segments.problem();

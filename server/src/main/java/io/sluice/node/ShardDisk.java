@@ -6,6 +6,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -82,6 +83,15 @@ final class ShardDisk {
     void saveLogLengths(byte[] notes) throws IOException {
         try (RandomAccessFile file = new RandomAccessFile(logLengths().toFile(), "rw")) {
             file.write(new Encoder().bytes(notes).toBytes());
+        }
+    }
+
+    /** As a flush does, and unsynced like one, so that a disk which is only busy answers. */
+    void makeAndDropFile() {
+        try {
+            Files.delete(Files.write(shards.resolveSibling("pulse"), new byte[1]));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

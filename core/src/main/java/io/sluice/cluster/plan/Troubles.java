@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the nodes that answer the controller but cannot do a writer's work: they cannot reach the store while others can, or
- * other nodes cannot reach them.
+ * Finds the nodes that answer the controller but cannot do a writer's work: their disk hangs, they cannot reach the store while
+ * others can, or other nodes cannot reach them.
  */
 final class Troubles {
     private static final Logger LOG = LoggerFactory.getLogger(Troubles.class);
@@ -35,6 +35,7 @@ final class Troubles {
     private static final long COMPLAINT_LAG_MILLIS = FailureTimers.COMPLAINT_LAG;
 
     private final Set<NodeState> cutFromStore = new LinkedHashSet<>();
+    private final Set<NodeState> hung = new LinkedHashSet<>();
     private final Map<NodeState, Long> storeSlowAtMillis = new HashMap<>();
     private final Map<NodeState, Long> storeDoubtedAtMillis = new HashMap<>();
     private final Map<NodeState, List<NodeState>> complaints = new LinkedHashMap<>();
@@ -47,6 +48,8 @@ final class Troubles {
         if (failingMillis >= STORE_DOUBT_MILLIS) storeDoubtedAtMillis.put(node, nowMillis);
         if (failingMillis >= STORE_CUT_MILLIS) cutFromStore.add(node);
         else cutFromStore.remove(node);
+        if (node.status.diskHangs()) hung.add(node);
+        else hung.remove(node);
         // Its downloads can fill a small machine, which then reaches nobody, so its return is not over.
         if (nowMillis < node.coldUntilMillis && node.isBehind()) returnedAtMillis.put(node, nowMillis);
     }
@@ -62,6 +65,7 @@ final class Troubles {
 
     void forget(NodeState node) {
         cutFromStore.remove(node);
+        hung.remove(node);
         storeSlowAtMillis.remove(node);
         storeDoubtedAtMillis.remove(node);
         complaints.remove(node);
@@ -76,6 +80,7 @@ final class Troubles {
             cutFromStore.forEach(
                     node -> troubledUntilMillis.merge(node, nowMillis + storePenaltyMillis(node), Math::max));
         }
+        hung.forEach(node -> troubledUntilMillis.merge(node, nowMillis + STORE_PENALTY_MILLIS, Math::max));
         blamedByPeers(nowMillis)
                 .forEach(node -> troubledUntilMillis.merge(node, nowMillis + PEER_PENALTY_MILLIS, Math::max));
         List<NodeState> changed = new ArrayList<>();
@@ -86,7 +91,7 @@ final class Troubles {
                 LOG.warn(
                         "node [{}] is cut off from {}",
                         node.name,
-                        cutFromStore.contains(node) ? "the store" : "other nodes");
+                        hung.contains(node) ? "its disk" : cutFromStore.contains(node) ? "the store" : "other nodes");
             node.troubled = troubled;
         });
         troubledUntilMillis.values().removeIf(until -> until <= nowMillis);

@@ -139,6 +139,25 @@ class FailoverTest {
     }
 
     @Test
+    void aWriterWhoseDiskHangsIsReplacedWithoutItsHelp() {
+        cluster.change(writer, node -> node.diskHangs = true);
+        cluster.run(Duration.ofSeconds(2));
+
+        assertThat(shards)
+                .allSatisfy(shard ->
+                        assertThat(cluster.bucket.owners.get(shard).node().name).isNotEqualTo(writer));
+    }
+
+    @Test
+    void nobodyIsReplacedIfEveryDiskHangs() {
+        var before = cluster.layout().shards();
+        cluster.running.keySet().forEach(name -> cluster.change(name, node -> node.diskHangs = true));
+        cluster.run(Duration.ofSeconds(10));
+
+        assertThat(cluster.layout().shards()).isEqualTo(before);
+    }
+
+    @Test
     void aWriterCutOffFromTheStoreIsReplaced() {
         cluster.change(writer, node -> node.storeFailingMillis = 3_100);
         cluster.settle().assertHealthy();

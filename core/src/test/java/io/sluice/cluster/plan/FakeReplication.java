@@ -48,6 +48,7 @@ public final class FakeReplication {
     final Set<ShardId> disk;
     long storeFailingMillis;
     boolean reportsSlowness;
+    boolean diskHangs;
     long freeDiskBytes = 1L << 50;
     boolean diskFailed;
     boolean primariesFail;
@@ -111,7 +112,9 @@ public final class FakeReplication {
                     copies,
                     primaries,
                     new NodeLoad(warm, coldCopies, 2, costs),
-                    reportsSlowness ? List.of(NodeStatus.Problem.slowness("slow")) : List.of());
+                    diskHangs
+                            ? List.of(NodeStatus.Problem.hungDisk("hung"))
+                            : reportsSlowness ? List.of(NodeStatus.Problem.slowness("slow")) : List.of());
         }
     }
 
@@ -158,7 +161,7 @@ public final class FakeReplication {
 
     private void release(ShardId shard) {
         Owner owner = bucket.owners.get(shard);
-        if (owner != null && equals(owner.node()) && storeFailingMillis == 0)
+        if (owner != null && equals(owner.node()) && storeFailingMillis == 0 && !diskHangs)
             bucket.owners.put(shard, new Owner(owner.term(), this, true));
     }
 
