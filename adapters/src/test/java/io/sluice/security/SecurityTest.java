@@ -45,6 +45,15 @@ class SecurityTest {
     }
 
     @Test
+    void theOnlyPrivateKeyThatIsKeptIsTheNodes() throws IOException {
+        StringBuilder all = new StringBuilder();
+        try (Stream<Path> files = Files.list(security.directory())) {
+            for (Path file : files.toList()) all.append(Files.readString(file));
+        }
+        assertThat(all.toString()).containsOnlyOnce("BEGIN PRIVATE KEY");
+    }
+
+    @Test
     void existingKeysAreNeverReplaced() {
         String before = security.storeSecretKey();
         assertThatThrownBy(() -> SecurityFiles.generate(security.directory(), List.of()))

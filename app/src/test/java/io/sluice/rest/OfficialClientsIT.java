@@ -295,6 +295,13 @@ class OfficialClientsIT {
             ADMIN; PUT; /i /i/_mapping /i/_settings /i/_alias/a
             ADMIN; POST; /_aliases /i/_close /i/_open /i/_forcemerge /_cluster/reroute /_nodes/n/_drain
             ADMIN; DELETE; /i /i/_alias/a /_nodes/n/_drain
+            READ; GET; /_snapshot/bucket/s /i/_history /_scripts/s /_index_template/t /_search/pipeline/p
+            READ; GET; /_cluster/settings /_cluster/feature_level
+            WRITE; POST; /i/_update_by_query /_reindex /_reindex/n:1/_rethrottle
+            ADMIN; PUT; /_snapshot/bucket/s /_scripts/s /_index_template/t /_component_template/t /_template/t
+            ADMIN; PUT; /_search/pipeline/p /_cluster/settings /_cluster/feature_level
+            ADMIN; POST; /_snapshot/bucket/s/_restore /i/_rebuild/t /i/_split/t /i/_shrink/t /i/_rewind/t /i/_clone/t
+            ADMIN; DELETE; /_snapshot/bucket/s /_scripts/s /_index_template/t /_search/pipeline/p
             """)
     void everyEndpointRefusesALesserRole(Role needed, String method, String paths) throws Exception {
         for (String path : paths.split(" ", -1)) {
@@ -361,12 +368,15 @@ class OfficialClientsIT {
     }
 
     @Test
-    void noSecretIsInALogOrACommandLine() throws IOException {
+    void noSecretIsInALogOrACommandLine() throws Exception {
+        for (Role role : Role.values()) call("POST", "/_aliases?probe", role);
         for (var member : CLUSTER.launcher().members()) {
             String exposed = Files.readString(Path.of(member.log()))
                     + member.process().orElseThrow().info().commandLine().orElseThrow();
             assertThat(exposed)
                     .doesNotContain(
+                            security.password("read"),
+                            security.password("write"),
                             security.password("admin"),
                             security.authorization("admin"),
                             security.storeSecretKey(),

@@ -120,6 +120,13 @@ class FanOutTest {
     }
 
     @Test
+    void aPreferenceForOnlySomeCopiesNeverFallsBack() {
+        age(20_000, "p");
+        for (String only : List.of("_primary", "_only_local", "_only_nodes:p"))
+            assertFails(rig.node("p").request("search", "preference=" + only, ""), 503, "p refuses");
+    }
+
+    @Test
     void thePrimaryAnswersOnlyWhenNoReplicaCan() {
         age(10_001, "a1");
         assertThat(nodesAnswering(client, "_shards:0|_prefer_nodes:a1")).containsExactly("a2");

@@ -146,6 +146,20 @@ class JobsIT {
     }
 
     @Test
+    void aBlockOrACloseStopsADeletionThatIsUnderWay() {
+        for (boolean closed : new boolean[] {false, true}) {
+            String index = "halted-" + closed;
+            load(index, 1_200);
+            String task = hold("/" + index + "/_delete_by_query" + HELD, "{'query':{'match_all':{}}}");
+            if (closed) post("/" + index + "/_close", "").ok();
+            else CLUSTER.call("PUT", "/" + index + "/_settings", "{\"blocks.write\":true}").ok();
+            assertThat(release(task).toString()).contains(closed ? "index_closed_exception" : "cluster_block_exception");
+            post("/" + index + "/_open", "").ok();
+            assertThat(count(index, "stock:0")).isEqualTo(200);
+        }
+    }
+
+    @Test
     void aCancelledJobSaysWhatItDid() {
         load("cancelled", 1_200);
         String task = hold("/cancelled/_delete_by_query" + HELD, "{'query':{'match_all':{}}}");

@@ -261,6 +261,35 @@ class DocumentsIT {
     }
 
     @Test
+    void everyBlockRefusesWritesAndOnlyReadOnlyRefusesChangesOfTheIndex() {
+        for (String block : List.of("write", "read_only_allow_delete", "read_only")) {
+            String index = "/barred-" + block;
+            create(index.substring(1), "{'settings':{'blocks." + block + "':true}}");
+            assertError(call("PUT", index + "/_doc/1", "{}"), 403, "cluster_block");
+            assertThat(List.of(
+                            call("PUT", index + "/_mapping", "{'properties':{'n':{'type':'long'}}}"),
+                            call("PUT", index + "/_settings", "{'gc_deletes':'5m'}"),
+                            call("PUT", index + "/_alias/barred", ""),
+                            call("POST", index + "/_close", ""),
+                            call("DELETE", index, "")))
+                    .extracting(Response::status)
+                    .as(block)
+                    .containsOnly(block.equals("read_only") ? 403 : 200);
+        }
+        call("PUT", "/barred-read_only/_settings", "{'blocks.read_only':false}").ok();
+    }
+
+    @Test
+    void anUpdateKeepsTheValuesThatItDoesNotTouchAsWritten() {
+        String untouched = "\"price\":49.90,\"weight\":1E3";
+        call("PUT", "/spelled/_doc/1", "{" + untouched + ",'title':'a'}").ok();
+        for (String update : List.of("{'doc':{'title':'b'}}", "{'script':'ctx._source.title += 1'}")) {
+            call("POST", "/spelled/_update/1", update).ok();
+            assertThat(CLUSTER.get("/spelled/_source/1").body()).contains(untouched);
+        }
+    }
+
+    @Test
     void aReadOnlyIndexTakesOtherSettingsOnlyAsItsBlockIsSetOrLifted() {
         create("kept", "{}");
         String settings = "{'blocks.read_only':%s,'gc_deletes':'%s'}";
