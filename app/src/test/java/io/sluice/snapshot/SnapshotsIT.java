@@ -122,7 +122,8 @@ final class SnapshotsIT {
         CLUSTER.call("PUT", REPOSITORY + "one" + WAIT, "").ok();
         assertRefused("PUT", REPOSITORY + "one", "", 400, "already exists");
         assertRefused("PUT", REPOSITORY + "Two", "", 400, "lowercase");
-        assertRefused("PUT", REPOSITORY + "two", "{\"metadata\": {\"a\": \"" + "x".repeat(1024) + "\"}}", 400, "1024 bytes");
+        assertRefused(
+                "PUT", REPOSITORY + "two", "{\"metadata\": {\"a\": \"" + "x".repeat(1024) + "\"}}", 400, "1024 bytes");
         assertRefused("PUT", REPOSITORY + "two", "{\"indices\": \"absent\"}", 404, "index_not_found");
         assertRefused("PUT", REPOSITORY + "two", "{\"indices\": \"itms*\"}", 404, "itms*");
         for (String lenient : List.of("true", "false"))
@@ -166,7 +167,8 @@ final class SnapshotsIT {
     void aRestoreCreatesAllItsIndicesWithTheirVersionsOrNone() {
         for (String index : List.of("first", "middle", "last")) CLUSTER.createIndex(index, "{}");
         put("first", 0);
-        CLUSTER.call("PUT", "/first/_doc/1?version=70&version_type=external", "{}").ok();
+        CLUSTER.call("PUT", "/first/_doc/1?version=70&version_type=external", "{}")
+                .ok();
         CLUSTER.call("PUT", REPOSITORY + "one" + WAIT, "").ok();
         CLUSTER.call("DELETE", "/first,middle", "").ok();
 
@@ -175,7 +177,11 @@ final class SnapshotsIT {
 
         CLUSTER.call("DELETE", "/last", "").ok();
         restore(CLUSTER, "one", "");
-        assertThat(CLUSTER.get("/_count?preference=_primary").ok().at("/_shards/successful").asInt()).isEqualTo(3);
+        assertThat(CLUSTER.get("/_count?preference=_primary")
+                        .ok()
+                        .at("/_shards/successful")
+                        .asInt())
+                .isEqualTo(3);
         JsonNode document = CLUSTER.get("/first/_doc/1").ok();
         assertThat(document.path("_version").asInt()).isEqualTo(70);
         assertThat(document.path("_seq_no").asInt()).isOne();

@@ -152,8 +152,11 @@ class JobsIT {
             load(index, 1_200);
             String task = hold("/" + index + "/_delete_by_query" + HELD, "{'query':{'match_all':{}}}");
             if (closed) post("/" + index + "/_close", "").ok();
-            else CLUSTER.call("PUT", "/" + index + "/_settings", "{\"blocks.write\":true}").ok();
-            assertThat(release(task).toString()).contains(closed ? "index_closed_exception" : "cluster_block_exception");
+            else
+                CLUSTER.call("PUT", "/" + index + "/_settings", "{\"blocks.write\":true}")
+                        .ok();
+            assertThat(release(task).toString())
+                    .contains(closed ? "index_closed_exception" : "cluster_block_exception");
             post("/" + index + "/_open", "").ok();
             assertThat(count(index, "stock:0")).isEqualTo(200);
         }

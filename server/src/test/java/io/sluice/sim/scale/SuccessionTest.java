@@ -34,7 +34,8 @@ final class SuccessionTest {
     @Test
     void aNodeThatIsCountedOutForAnInstantReadsTheChangeThatPassedItBy() {
         cluster.isolate(List.of(subject), Wires.Fault.REFUSED);
-        cluster.await("it is counted out", 500, () -> !asked.participant.layout().isAlive(subject.name()));
+        cluster.await(
+                "it is counted out", 500, () -> !asked.participant.layout().isAlive(subject.name()));
         long before = asked.catalog.current().version();
         promises.changeCatalogThrough(asked);
         cluster.await("the change is made", 500, () -> asked.catalog.current().version() > before);
@@ -196,8 +197,7 @@ final class SuccessionTest {
         others.forEach(node -> node.sized.storeFaults.unwritable = Keys.ROLL::contains);
         cluster.kill(cluster.controller());
         cluster.await("the first is in office again", 30_000, controller.participant::isController);
-        cluster.world.every(
-                100, () -> assertThat(placed().goal().pin()).isEqualTo(Layout.Pin.NONE));
+        cluster.world.every(100, () -> assertThat(placed().goal().pin()).isEqualTo(Layout.Pin.NONE));
         cluster.world.runFor(210_000);
         assertThat(controller.participant.isController()).isTrue();
     }
@@ -215,13 +215,14 @@ final class SuccessionTest {
 
     private void forbidVerdicts() {
         for (ElectedNode watcher : cluster.nodes()) {
-            watcher.participant.onChange(layout -> cluster.world.after(
-                    0, () -> assertThat(others).allMatch(node -> layout.isAlive(node.name()))));
+            watcher.participant.onChange(layout ->
+                    cluster.world.after(0, () -> assertThat(others).allMatch(node -> layout.isAlive(node.name()))));
         }
     }
 
     private void awaitASuccessor() {
-        cluster.await("there is a new controller", 10_000, () -> cluster.layout().epoch() > epoch);
+        cluster.await(
+                "there is a new controller", 10_000, () -> cluster.layout().epoch() > epoch);
     }
 
     private void order(Directive order, long withinMillis) {
