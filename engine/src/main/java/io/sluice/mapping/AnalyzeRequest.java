@@ -1,5 +1,6 @@
 package io.sluice.mapping;
 
+import java.io.StringReader;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -102,7 +103,7 @@ public final class AnalyzeRequest {
         int position = -1;
         int base = 0;
         for (String text : texts) {
-            try (TokenStream stream = analysis.analyzer().tokenStream("", text)) {
+            try (TokenStream stream = analysis.analyzer().tokenStream("", Meter.current().timed(new StringReader(text)))) {
                 CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
                 OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
                 PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);

@@ -17,6 +17,8 @@ final class CharFilters {
     private static final Pattern ESCAPE = Pattern.compile("\\\\(u[0-9a-fA-F]{4}|.)");
     private static final int MAX_RULE_LENGTH = 256;
     private static final int LONGEST_UNMETERED_MATCH = 8;
+    /** For each tag that is never closed, Lucene looks to the end of the text, which it has read by then. */
+    private static final int HTML_PIECE_LENGTH = 16;
 
     /** A step, and how many times longer it can make a text. */
     record Step(UnaryOperator<Reader> wrap, double growth, Set<Trait> traits) {}
@@ -28,7 +30,7 @@ final class CharFilters {
         return switch (type) {
             case "html_strip" -> {
                 Set<String> kept = Set.copyOf(options.texts("escaped_tags"));
-                yield new Step(reader -> new HTMLStripCharFilter(reader, kept), 1, Set.of(Trait.STRIPS_HTML));
+                yield new Step(reader -> withoutHtml(reader, kept), 1, Set.of(Trait.STRIPS_HTML));
             }
             case "icu_normalizer" -> IcuSteps.charNormalizer(options);
             case "mapping" -> mapping(options);
@@ -39,6 +41,11 @@ final class CharFilters {
                         Set.of(Trait.METERED));
             default -> throw options.error("has the unsupported type [" + type + "]");
         };
+    }
+
+    private static Reader withoutHtml(Reader html, Set<String> keptTags) {
+        Reader plain = new HTMLStripCharFilter(html, keptTags);
+        return html instanceof MeteredText text ? new TimedText(plain, text.meter, HTML_PIECE_LENGTH) : plain;
     }
 
     private static Step mapping(JsonOptions options) {

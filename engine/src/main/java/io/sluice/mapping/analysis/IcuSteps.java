@@ -1,5 +1,6 @@
 package io.sluice.mapping.analysis;
 
+import org.apache.lucene.analysis.core.KeywordTokenizer;
 import com.ibm.icu.text.FilteredNormalizer2;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.Transliterator;
@@ -80,7 +81,11 @@ final class IcuSteps {
         try {
             Transliterator transform =
                     Transliterator.getInstance(id, forward ? Transliterator.FORWARD : Transliterator.REVERSE);
-            return inTokens(in -> new ICUTransformFilter(in, transform)).with(Trait.TRANSLITERATES);
+            // Lucene narrows the transform that it is given to the characters that its rules name.
+            var _ = new ICUTransformFilter(new KeywordTokenizer(), transform);
+            return shifting(in -> new ICUTransformFilter(
+                            MarkRuns.limitedIn(in), new TimedTransform(transform, MeteredTokens.timeCheckOf(in))))
+                    .with(Trait.TRANSLITERATES);
         } catch (IllegalArgumentException e) {
             throw options.error("has an invalid [id]: " + e.getMessage());
         }
@@ -114,7 +119,11 @@ final class IcuSteps {
     }
 
     private static Filter inTokens(UnaryOperator<TokenStream> wrap) {
-        return TokenFilters.normalizing(in -> wrap.apply(MarkRuns.limitedIn(in)))
+        return shifting(in -> wrap.apply(MarkRuns.limitedIn(in)));
+    }
+
+    private static Filter shifting(UnaryOperator<TokenStream> wrap) {
+        return TokenFilters.normalizing(wrap)
                 .with(Trait.MULTIPLIES)
                 .with(Trait.SHIFTS);
     }

@@ -1,5 +1,7 @@
 package io.sluice.mapping.analysis;
 
+import java.time.Duration;
+import java.io.Reader;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryLedger;
 import java.util.HashSet;
@@ -16,11 +18,21 @@ import org.jspecify.annotations.Nullable;
  * Counts what analysis really makes for one document, query or text, since a chain of filters can make any amount of a few words.
  * Work is counted in <em>steps</em>: one for each 4 characters that are scanned, one for each token that a tokenizer or filter
  * yields, and more if that is long, or is made of a long one. For one thread.
+ *
+ * <p>Steps are an estimate, and some texts make a step take a thousand times as long. So the work is also limited in time.
  */
 public final class Meter {
     /** A few seconds of work. */
     public static final long DOCUMENT_STEPS = 200_000_000;
 
+    /** Of a core, for one document, query or text. */
+    public static final Duration MAX_TIME = Duration.ofSeconds(5);
+
+    /** This includes compiling what the rules were analyzed for. */
+    private static final Duration MAX_DEFINITION_TIME = Duration.ofSeconds(30);
+
+    private static final String OUT_OF_TIME = " s of a core in all";
+    private static final int STEPS_BETWEEN_CHECKS = 256;
     private static final long READ_STEPS = 100_000_000;
     private static final long READ_BYTES = 64 << 20;
     private static final int READ_STEPS_PER_CHARACTER = 2_000;
@@ -41,12 +53,16 @@ public final class Meter {
 
     private static final int REPORT_EVERY_BYTES = 256 << 10;
     private static final ScopedValue<Meter> CURRENT = ScopedValue.newInstance();
+    private static final ScopedValue<CoreTime> SHARED_TIME = ScopedValue.newInstance();
     private static final ScopedValue<LongConsumer> SCALE = ScopedValue.newInstance();
 
     private final Use use;
     private final Shared shared;
     private final LongConsumer growth;
     private final Set<Integer> sample = new HashSet<>();
+    private final Duration maxTime;
+    private CoreTime time = new CoreTime();
+    private long checkedSteps;
     private long characters = LEAST_CHARACTERS;
     private long steps;
     private long bytes;
@@ -64,6 +80,9 @@ public final class Meter {
         /** A longer text is always measured. */
         private static final int LONGEST_TRUSTED = 64 << 10;
 
+        /** A step may go over the rest of a word at each of its characters, which is of no account up to this length. */
+        private static final int SHORT_WORD = 64;
+
         private final Set<Integer> sample = ConcurrentHashMap.newKeySet();
         private final AtomicLong trustedCharacters;
 
@@ -74,6 +93,11 @@ public final class Meter {
     }
 
     private Meter(Use use, Shared shared, LongConsumer growth) {
+        this(use, shared, growth, MAX_TIME);
+    }
+
+    private Meter(Use use, Shared shared, LongConsumer growth, Duration maxTime) {
+        this.maxTime = maxTime;
         this.use = use;
         this.shared = shared;
         this.growth = growth;
@@ -84,7 +108,7 @@ public final class Meter {
         return forTexts(_ -> {});
     }
 
-    /** The consumer is told of each further amount of memory that is taken, and may throw. */
+    /** The consumer is told of each further amount of memory that is taken, or now and then of none, and may throw. */
     public static Meter forTexts(LongConsumer claim) {
         AtomicLong claimed = new AtomicLong();
         return new Meter(Use.TEXT, new Shared(0), bytes -> {
@@ -100,7 +124,7 @@ public final class Meter {
             throw SluiceException.illegalArgument(
                     "the analysis settings compile to more than this node's heap has room for."
                             + " Use shorter lists of synonyms, or fewer analyzers that differ ahead of them, or a larger heap");
-        });
+        }, MAX_DEFINITION_TIME);
     }
 
     /** Does work that compiles analysis, and tells the consumer what each step keeps. It limits nothing. */
@@ -118,17 +142,32 @@ public final class Meter {
 
     /** The consumer is told the document's {@link #bytes} as they grow, and throws to refuse it. */
     public static Meter forNewDocument(Shared shared, LongConsumer growth) {
-        return new Meter(Use.NEW_DOCUMENT, shared, growth);
+        return forNewDocument(shared, growth, MAX_TIME);
     }
 
-    /** As {@link #forNewDocument}, but with no limit on steps, since what was acknowledged must be indexed. */
+    public static Meter forNewDocument(Shared shared, LongConsumer growth, Duration maxTime) {
+        return new Meter(Use.NEW_DOCUMENT, shared, growth, maxTime);
+    }
+
+    /** As {@link #forNewDocument}, but with no limit on steps or time, since what was acknowledged must be indexed. */
     public static Meter forAcceptedDocument(Shared shared, LongConsumer growth) {
         return new Meter(Use.ACCEPTED_DOCUMENT, shared, growth);
     }
 
     /** The one that this thread is running under, or else a new one for texts. */
     public static Meter current() {
-        return CURRENT.isBound() ? CURRENT.get() : forTexts();
+        if (CURRENT.isBound()) return CURRENT.get();
+        Meter own = forTexts();
+        if (SHARED_TIME.isBound()) {
+            own.time = SHARED_TIME.get();
+            own.checkTime();
+        }
+        return own;
+    }
+
+    /** Does work in which the texts that have a meter to themselves still take from this one's time. */
+    public <T, E extends Exception> T sharingTime(ScopedValue.CallableOp<T, E> work) throws E {
+        return ScopedValue.where(SHARED_TIME, time).call(work);
     }
 
     public static boolean isRunning() {
@@ -150,8 +189,39 @@ public final class Meter {
     }
 
     /** Whether a text that makes at most a term of each character may go unmeasured. */
-    public boolean trusts(int length) {
-        return length <= Shared.LONGEST_TRUSTED && shared.trustedCharacters.addAndGet(-length) >= 0;
+    public boolean trusts(String text) {
+        return text.length() <= Shared.LONGEST_TRUSTED && shared.trustedCharacters.addAndGet(-weightOf(text)) >= 0;
+    }
+
+    /** The length of a plain text that takes as long as this one may. */
+    private static long weightOf(String text) {
+        long weight = text.length();
+        for (int at = Shared.SHORT_WORD; at < text.length(); at += Shared.SHORT_WORD) {
+            int start = text.lastIndexOf(' ', at) + 1;
+            int space = text.indexOf(' ', at);
+            at = space < 0 ? text.length() : space;
+            long word = at - start;
+            if (word > Shared.SHORT_WORD) weight += word * word / (2 * Shared.SHORT_WORD);
+        }
+        return weight;
+    }
+
+    /** The same text, for an analyzer that may read on for long and yield no token. */
+    public Reader timed(Reader text) {
+        return new TimedText(text, this, Integer.MAX_VALUE);
+    }
+
+    /** Throws a 400 once the time is up. */
+    void checkTime() {
+        if (use == Use.ACCEPTED_DOCUMENT || !time.advance()) return;
+        if (time.nanos() > maxTime.toNanos())
+            throw refusal("has steps that take more than " + maxTime.toSeconds() + OUT_OF_TIME);
+        growth.accept(reportedBytes);
+    }
+
+    /** Unlike the other limits, this one may not be met by another try. */
+    public static boolean ranOutOfTime(RuntimeException failure) {
+        return failure instanceof SluiceException refusal && refusal.reason().contains(OUT_OF_TIME);
     }
 
     /** Counts a term that will be indexed. */
@@ -191,7 +261,7 @@ public final class Meter {
     }
 
     void addScanned(int length) {
-        addSteps(length / SCANNED_CHARACTERS_FOR_A_STEP);
+        addSteps(Math.ceilDiv(length, SCANNED_CHARACTERS_FOR_A_STEP));
     }
 
     /** What a token takes while it is held with all its attributes. */
@@ -208,6 +278,9 @@ public final class Meter {
             case ACCEPTED_DOCUMENT -> Long.MAX_VALUE;
         };
         if (steps > allowed) throw refusal("takes more than " + allowed + " steps");
+        if (steps - checkedSteps < STEPS_BETWEEN_CHECKS) return;
+        checkedSteps = steps;
+        checkTime();
     }
 
     /** For a filter that has made a token far longer than any word of the text. */

@@ -65,6 +65,11 @@ final class MeteredTokens {
                 source);
     }
 
+    /** For a filter that works long on one token of that input: it throws once the time is up, if the input is metered. */
+    static Runnable timeCheckOf(TokenStream input) {
+        return input instanceof Stage stage ? stage::checkTime : () -> {};
+    }
+
     private TokenStream through(
             List<Chain.Filter> filters, Function<Chain.Filter, UnaryOperator<TokenStream>> use, TokenStream source) {
         Stage last = new Stage(source, null, Set.of());
@@ -96,6 +101,10 @@ final class MeteredTokens {
             super(input);
             this.before = before;
             this.remembered = traits.contains(Trait.KEEPS_TOKENS);
+        }
+
+        void checkTime() {
+            meter.checkTime();
         }
 
         void feeds(Set<Trait> next) {

@@ -1,5 +1,6 @@
 package io.sluice.mapping.field;
 
+import java.util.function.Function;
 import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
 import org.apache.lucene.analysis.Analyzer;
@@ -42,20 +43,20 @@ final class IndexingAnalyzer extends AnalyzerWrapper {
         return new Field(name, text, type) {
             @Override
             public TokenStream tokenStream(Analyzer ofWriter, TokenStream reuse) {
-                return tokensOf(IndexingAnalyzer.this, name, text);
+                return tokensOf(IndexingAnalyzer.this, text.length(), used -> used.tokenStream(name, text));
             }
         };
     }
 
-    static TokenStream tokensOf(Analyzer analyzer, String field, String text) {
-        if (text.length() <= MAX_REUSING_LENGTH) return analyzer.tokenStream(field, text);
+    static TokenStream tokensOf(Analyzer analyzer, int length, Function<Analyzer, TokenStream> open) {
+        if (length <= MAX_REUSING_LENGTH) return open.apply(analyzer);
         try (Analyzer once = new AnalyzerWrapper(GLOBAL_REUSE_STRATEGY) {
             @Override
             protected Analyzer getWrappedAnalyzer(String name) {
                 return analyzer;
             }
         }) {
-            return once.tokenStream(field, text);
+            return open.apply(once);
         }
     }
 

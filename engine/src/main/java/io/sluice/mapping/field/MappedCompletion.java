@@ -1,5 +1,6 @@
 package io.sluice.mapping.field;
 
+import java.io.StringReader;
 import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
@@ -191,7 +192,7 @@ public final class MappedCompletion extends MappedOpaque {
     private void visitForms(Analyzer used, String text, int most, Meter meter, Predicate<BytesRef> visitor) {
         meter.addText(used, text.length());
         try (TokenStream paths =
-                new ConcatenateGraphFilter(used.tokenStream(name(), text), keepsSeparators, keepsGaps, most)) {
+                new ConcatenateGraphFilter(used.tokenStream(name(), meter.timed(new StringReader(text))), keepsSeparators, keepsGaps, most)) {
             TermToBytesRefAttribute path = paths.getAttribute(TermToBytesRefAttribute.class);
             paths.reset();
             while (paths.incrementToken()) {

@@ -1,5 +1,6 @@
 package io.sluice.mapping.field;
 
+import java.io.StringReader;
 import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
@@ -135,7 +136,7 @@ public final class MappedText extends MappedTerms {
         }
         // The standard and language analyzers cut long words, so they are spared this second pass.
         boolean mayHaveLongTerm = text.length() > SAFE_LENGTH && !(analyzer instanceof StopwordAnalyzerBase);
-        if (alwaysMeasured || mayHaveLongTerm || !meter.trusts(text.length())) measure(text, meter, _ -> {});
+        if (alwaysMeasured || mayHaveLongTerm || !meter.trusts(text)) measure(text, meter, _ -> {});
         out.add(indexingAnalyzer.field(name(), text, luceneType));
     }
 
@@ -154,7 +155,7 @@ public final class MappedText extends MappedTerms {
 
     private void measure(String text, Meter meter, Consumer<BytesRef> onTerm) {
         meter.addText(analyzer, text.length());
-        try (TokenStream tokens = IndexingAnalyzer.tokensOf(analyzer, name(), text)) {
+        try (TokenStream tokens = IndexingAnalyzer.tokensOf(analyzer, text.length(), used -> used.tokenStream(name(), meter.timed(new StringReader(text))))) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             tokens.reset();
             while (tokens.incrementToken()) {

@@ -1,5 +1,7 @@
 package io.sluice.search.highlight;
 
+import io.sluice.mapping.analysis.Meter;
+import java.io.Reader;
 import io.sluice.error.SluiceException;
 import io.sluice.query.WantedText;
 import java.io.IOException;
@@ -53,6 +55,11 @@ final class CandidateLimit extends AnalyzerWrapper {
     @Override
     protected Analyzer getWrappedAnalyzer(String field) {
         return analyzer;
+    }
+
+    @Override
+    protected Reader wrapReader(String field, Reader text) {
+        return Meter.current().timed(text);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.sluice.search.highlight;
 
+import io.sluice.mapping.analysis.Meter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -108,7 +109,7 @@ public final class Highlighter {
                         "a hit's [" + target.field().name() + "] has more than the " + MAX_TEXT_LENGTH
                                 + " characters that can be highlighted");
             }
-            Passage[] matches = matches(target, text, check);
+            Passage[] matches = Meter.forTexts(_ -> check.run()).run(() -> matches(target, text, check));
             int perMatch = LENGTH_PER_MATCH
                     + target.options().preTag().length()
                     + target.options().postTag().length();

@@ -32,7 +32,7 @@ final class ScriptAccount {
 
     private final MemoryClaim memory;
     private final AtomicLong steps;
-    private final ScriptTime time;
+    private final BusyTime time;
     private final LongFunction<SluiceException> refusal;
 
     ScriptAccount(MemoryClaim memory) {
@@ -40,11 +40,11 @@ final class ScriptAccount {
     }
 
     ScriptAccount(MemoryClaim memory, LongSupplier clock) {
-        this(memory, new AtomicLong(), new ScriptTime(clock), memory::refusalOf);
+        this(memory, new AtomicLong(), new BusyTime(clock), memory::refusalOf);
     }
 
     private ScriptAccount(
-            MemoryClaim memory, AtomicLong steps, ScriptTime time, LongFunction<SluiceException> refusal) {
+            MemoryClaim memory, AtomicLong steps, BusyTime time, LongFunction<SluiceException> refusal) {
         this.memory = memory;
         this.steps = steps;
         this.time = time;

@@ -1,5 +1,8 @@
 package io.sluice.write.primary;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.DocumentParser;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Claims what one batch takes while its documents are parsed, merged, indexed and logged. A write pays for its sources first, and
- * then for what the mapping makes of them, as that is made. Thread-safe.
+ * then for what the mapping makes of them, as that is made. It also ends a batch that has had the shard for too long. Thread-safe.
  */
 final class WriteMemory {
     /** On its way to a turn an operation is claimed this often: twice as a body or a frame, and once as a request. */
@@ -21,6 +24,13 @@ final class WriteMemory {
     /** A batch that makes this much more of its sources than is usual is heavy. */
     private static final int LIGHT_BYTES = 16 << 20;
 
+    /** For deciding a batch's writes. Indexing their texts takes about as long again. */
+    private static final long MAX_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final String TURN_IS_OVER =
+            "this request's writes have taken the shard too long. This item was not applied; send it again";
+
+    private final BusyTime time;
     private final MemoryClaim memory;
     private final ScriptAccount scripts;
     private final Meter.Shared shared;
@@ -28,6 +38,12 @@ final class WriteMemory {
     private final AtomicLong unusualBytes = new AtomicLong();
 
     WriteMemory(MemoryClaim memory, long trustedCharacters) {
+        this(memory, trustedCharacters, System::nanoTime);
+    }
+
+    WriteMemory(MemoryClaim memory, long trustedCharacters, LongSupplier clock) {
+        this.time = new BusyTime(clock);
+        time.onStart();
         this.memory = memory;
         this.scripts = new ScriptAccount(memory);
         this.shared = new Meter.Shared(trustedCharacters);
@@ -39,19 +55,28 @@ final class WriteMemory {
      * @param old the source that it replaces, if that was read
      */
     Decision decide(Operation operation, byte @Nullable [] old, Function<ScriptAccount, Decision> decider) {
+        return decide(operation, old, Meter.MAX_TIME, decider);
+    }
+
+    Decision decide(Operation operation, byte @Nullable [] old, Duration toAnalyze, Function<ScriptAccount, Decision> decider) {
         if (steps.get() > Meter.DOCUMENT_STEPS) {
             return failed(SluiceException.rejected("analyzing this request's documents has taken the shard too long."
                     + " This item was not applied; send it again"));
         }
+        time.onProgress();
+        if (time.nanos() > MAX_NANOS) return failed(SluiceException.rejected(TURN_IS_OVER));
         Bill bill = new Bill(operation, old);
-        Meter meter = Meter.forNewDocument(shared, bill::cover);
+        Meter meter = Meter.forNewDocument(shared, made -> {
+            time.onProgress();
+            bill.cover(made);
+        }, toAnalyze);
         try {
             bill.cover(0);
             Decision decision = meter.run(() -> decider.apply(scripts.refusingWith(bill::refusalOfMore)));
             if (decision instanceof Decision.Answer(Outcome.Failed _)) return bill.cancel(decision);
-            // One that has used up its steps is too costly to try by another mapping.
+            // One that has used up its steps or its time is too costly to try by another mapping.
             if (decision instanceof Decision.Unfit unfit)
-                return bill.cancel(meter.steps() > Meter.DOCUMENT_STEPS ? failed(unfit.cause()) : unfit);
+                return bill.cancel(meter.steps() > Meter.DOCUMENT_STEPS || Meter.ranOutOfTime(unfit.cause()) ? failed(unfit.cause()) : unfit);
             // A script may have made a source far longer than the one that it was given.
             long made = operation.action() instanceof Operation.Scripted ? decision.sourceBytes() : 0;
             bill.cover(meter.bytes() + made);
@@ -63,6 +88,11 @@ final class WriteMemory {
         } finally {
             steps.addAndGet(meter.steps());
         }
+    }
+
+    /** Whether the write was refused only since those before it took so long. */
+    static boolean isForNextTurn(@Nullable Decision decision) {
+        return decision instanceof Decision.Answer(Outcome.Failed(var cause)) && TURN_IS_OVER.equals(cause.reason());
     }
 
     /** Whether it takes much of Lucene's buffer. Each thread that indexed a part of it would buffer the common terms again. */

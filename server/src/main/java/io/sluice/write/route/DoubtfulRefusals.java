@@ -1,5 +1,6 @@
 package io.sluice.write.route;
 
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schemas;
@@ -34,8 +35,8 @@ record DoubtfulRefusals(Schemas schemas) {
                 return DocumentParser.parse(
                                 schemas.of(item.index()), item.operation().id(), source)
                         instanceof ParsedDocument.NeedsMapping;
-            } catch (RuntimeException _) {
-                return false;
+            } catch (RuntimeException e) {
+                return Meter.ranOutOfTime(e);
             }
         });
     }

@@ -1,5 +1,8 @@
 package io.sluice.write.primary;
 
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.TimeUnit;
 import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -93,6 +96,24 @@ class WriteMemoryTest {
                 "{'list':[" + "'abc',".repeat(800_000) + "'x'],'unread':[" + "{'a':1},".repeat(1_400_000) + "{}]}"));
         assertThat(rig.write(Operations.script("a", "ctx._source.list.add('y')", "{}")))
                 .containsExactly("failed 413");
+    }
+
+    @Test
+    void aBatchLeavesForItsNextTurnWhatItHasNoTimeFor() {
+        Decision taken = new Decision.Answer(new Outcome.Missing());
+        for (int writes : List.of(100, 400)) {
+            AtomicLong clock = new AtomicLong();
+            WriteMemory memory = new WriteMemory(MemoryClaim.uncounted(), 0, clock::get);
+            List<Decision> decisions = Stream.generate(() -> memory.decide(index("a", "{}"), null, _ -> {
+                        clock.addAndGet(TimeUnit.MILLISECONDS.toNanos(100));
+                        return taken;
+                    }))
+                    .limit(writes)
+                    .toList();
+
+            assertThat(decisions.subList(0, 51)).containsOnly(taken);
+            assertThat(decisions.subList(51, writes)).allMatch(WriteMemory::isForNextTurn);
+        }
     }
 
     @Test

@@ -3,12 +3,12 @@ package io.sluice.write.primary;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
-/** For how long at least one of a batch's scripts has been running. Thread-safe. */
-final class ScriptTime {
+/** For how long at least one piece of a batch's work has been running. Thread-safe. */
+final class BusyTime {
     /** A longer gap between two readings may be a pause of the whole process. */
     private static final long LONGEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Running scripts report every few microseconds, and should not queue for the lock. */
+    /** Work reports every few microseconds, and should not queue for the lock. */
     private static final long SHORTEST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final LongSupplier clock;
@@ -16,7 +16,7 @@ final class ScriptTime {
     private volatile long readAtNanos;
     private volatile long nanos;
 
-    ScriptTime(LongSupplier clock) {
+    BusyTime(LongSupplier clock) {
         this.clock = clock;
     }
 
