@@ -18,6 +18,10 @@ final class ExpressionTranslator {
     private static final Pattern TOKEN = Pattern.compile(
             "\\s*+((?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][-+]?+\\d++)?+|\\w++|'[^'\\\\]*+'|\"[^\"\\\\]*+\"|[<>=!]=|&&|\\|\\||\\S?+)");
 
+    /** A leading zero would make it octal. */
+    private static final Pattern NUMBER = Pattern.compile("(?!0\\d)\\.?\\d.*");
+
+    private static final Pattern NAME = Pattern.compile("[a-zA-Z_]\\w*");
     /** The loosest first. */
     private static final List<Set<String>> OPERATORS = List.of(
             Set.of("||"),
@@ -42,6 +46,10 @@ final class ExpressionTranslator {
             """;
 
     private record Code(String text, boolean isTest) {
+        String as(boolean test) {
+            return test ? asTest() : asNumber();
+        }
+
         String asNumber() {
             return isTest ? "(" + text + " ? 1.0 : 0.0)" : text;
         }
@@ -82,16 +90,21 @@ final class ExpressionTranslator {
 
     private Code operation(int level) {
         if (level == OPERATORS.size()) return operand();
-        Code left = operation(level + 1);
+        Code first = operation(level + 1);
+        if (!OPERATORS.get(level).contains(token)) return first;
+        StringBuilder chain = new StringBuilder(first.text());
+        boolean isTest = first.isTest();
         while (OPERATORS.get(level).contains(token)) {
             String operator = advance();
-            Code right = operation(level + 1);
-            left = operator.equals("||") || operator.equals("&&")
-                    ? new Code(String.join(" ", left.asTest(), operator, right.asTest()), true)
-                    : new Code(
-                            String.join(" ", left.asNumber(), operator, right.asNumber()), !"+-*/%".contains(operator));
+            boolean joinsTests = operator.equals("||") || operator.equals("&&");
+            if (joinsTests != isTest) chain = new StringBuilder(new Code(chain.toString(), isTest).as(joinsTests));
+            chain.append(' ').append(operator).append(' ').append(operation(level + 1).as(joinsTests));
+            isTest = !"+-*/%".contains(operator);
+            if (chain.length() > Script.MAX_SOURCE_BYTES)
+                throw SluiceException.illegalArgument("an [expression] may come to at most " + Script.MAX_SOURCE_BYTES
+                        + " bytes once it is put into Painless");
         }
-        return left;
+        return new Code(chain.toString(), isTest);
     }
 
     private Code operand() {
@@ -101,9 +114,8 @@ final class ExpressionTranslator {
             return new Code("(" + inner.text() + ")", inner.isTest());
         }
         if (Set.of("!", "-", "+").contains(token)) return signed(advance());
-        // A leading zero would make it octal.
-        if (token.matches("(?!0\\d)\\.?\\d.*")) return new Code(Double.toString(Double.parseDouble(advance())), false);
-        if (!token.matches("[a-zA-Z_]\\w*")) throw unexpected();
+        if (NUMBER.matcher(token).matches()) return new Code(Double.toString(Double.parseDouble(advance())), false);
+        if (!NAME.matcher(token).matches()) throw unexpected();
         String name = advance();
         if (name.equals("doc")) return field();
         if (FUNCTIONS.contains(name) && skip("(")) return call(name.equals("ln") ? "log" : name);
