@@ -141,6 +141,11 @@ public final class Catalog {
         return byUuid.get(uuid);
     }
 
+    /** Of indices and aliases. */
+    public int nameCount() {
+        return byUuid.size() + byAlias.size();
+    }
+
     /** The indices that have that alias, by name. */
     public List<IndexMetadata> byAlias(String alias) {
         return Collections.unmodifiableList(byAlias.getOrDefault(alias, List.of()));

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import java.util.concurrent.atomic.AtomicReference;
 import io.netty.handler.codec.DecoderException;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
@@ -80,7 +81,7 @@ final class Exchange {
     private boolean awaitsContinue;
     private long stallTimer = -1;
     private volatile boolean clientLeft;
-    private volatile @Nullable CompletableFuture<?> cancellable;
+    private final AtomicReference<@Nullable CompletableFuture<?>> cancellable = new AtomicReference<>();
 
     Exchange(Services services, Context context, LoopBacklog backlog, Trail trail, HttpServerRequest http) {
         this.arrival = new Arrival(trail);
@@ -247,8 +248,10 @@ final class Exchange {
                     else refuse(failure);
                 }));
         if (route.role() != Role.READ) return;
-        cancellable = outcome;
+        cancellable.set(outcome);
         if (clientLeft) outcome.cancel(false);
+        // An answer that found no room must not stay in the heap until the loop gets round to saying so.
+        outcome.whenComplete((_, _) -> cancellable.compareAndSet(outcome, null));
     }
 
     /** Most handlers have counted their answers as they made them. */
@@ -274,7 +277,7 @@ final class Exchange {
 
     private void onClientLeft() {
         clientLeft = true;
-        CompletableFuture<?> running = cancellable;
+        CompletableFuture<?> running = cancellable.get();
         if (running != null) running.cancel(false);
         if (stage != Stage.READING) return;
         // A request that has just been resumed still has its body waiting for a turn.

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
@@ -35,12 +36,18 @@ public final class IndexResolver {
     }
 
     public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression) {
-        return lookUp(expression::openTargets);
+        return find(expression, expression::openTargets, Duration.ZERO);
     }
 
     /** For a search. One that has asked for an older view accepts a catalog as old as that. */
     public CompletableFuture<List<IndexTarget>> resolve(IndexExpression expression, Duration maxStaleness) {
-        return lookUp(expression::searchedTargets, maxStaleness);
+        return find(expression, expression::searchedTargets, maxStaleness);
+    }
+
+    private <T> CompletableFuture<T> find(IndexExpression expression, Function<Catalog, T> question, Duration maxStaleness) {
+        if (!Surveys.isNeededFor(expression, cached())) return lookUp(question, maxStaleness);
+        // The catalog is chosen after the wait for a thread, in which it may have changed.
+        return Cancellable.then(Surveys.run(() -> lookUp(question, maxStaleness)), answer -> answer);
     }
 
     /** The one index that a name or alias stands for, to get a document from. */

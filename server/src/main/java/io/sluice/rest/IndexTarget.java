@@ -1,5 +1,7 @@
 package io.sluice.rest;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param aliases the name of each alias that led here; none if the index was named itself
  */
 public record IndexTarget(IndexMetadata index, List<String> aliases) {
+    /** Its place in the list, and in a filter's. */
+    private static final int BYTES_FOR_AN_ALIAS = 16;
+
 
     /** The routing for one document: the alias's if it has one, else the request's. */
     public @Nullable String documentRouting(@Nullable String requested) {
@@ -70,17 +75,30 @@ public record IndexTarget(IndexMetadata index, List<String> aliases) {
 
     /** For a search. The filter's text is claimed as it is written, since a wildcard may join those of all aliases. */
     public IndexRef searched(boolean amongOthers, MemoryClaim memory) {
+        String filter = filterText(memory, UnaryOperator.identity());
+        IndexRef ref = ref(filter, amongOthers);
+        if (filter != null) memory.addOnce(ref, ref.memoryBytes());
+        return ref;
+    }
+
+    /** The {@link #filter} as JSON, with each alias's part as {@code spelling} gives it. The caller claims the text if it keeps it. */
+    public @Nullable String filterText(MemoryClaim memory, UnaryOperator<JsonNode> spelling) {
+        if (aliases.size() > 1) memory.add((long) BYTES_FOR_AN_ALIAS * aliases.size());
         JsonNode filter = filter();
-        if (filter == null) return ref(null, amongOthers);
+        if (filter == null) return null;
         ClaimedOutput out = new ClaimedOutput(memory, 256);
-        try {
-            Json.MAPPER.writeValue(out, filter);
+        try (JsonGenerator json = Json.MAPPER.createGenerator(out)) {
+            json.writeStartObject();
+            json.writeObjectFieldStart("bool");
+            json.writeArrayFieldStart("should");
+            for (JsonNode part : filter.path("bool").path("should")) json.writeTree(spelling.apply(part));
+            json.writeEndArray();
+            json.writeEndObject();
+            json.writeEndObject();
         } catch (IOException e) {
             throw e.getCause() instanceof SluiceException refusal ? refusal : new UncheckedIOException(e);
         }
-        IndexRef ref = ref(new String(out.finishUnclaimed(), StandardCharsets.UTF_8), amongOthers);
-        memory.addOnce(ref, ref.memoryBytes());
-        return ref;
+        return new String(out.finishUnclaimed(), StandardCharsets.UTF_8);
     }
 
     /** Enough to find the index's copies, but not to search them. */

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.sluice.capacity.Cancellable;
 import io.sluice.security.Role;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -63,6 +64,7 @@ public record Route(
         private boolean failsByItem;
         private boolean changes;
         private boolean unrepeatable;
+        private boolean surveys;
         private @Nullable Predicate<RestRequest> hasRoom;
 
         private Builder(String name, Role role) {
@@ -109,6 +111,12 @@ public record Route(
             return this;
         }
 
+        /** For a route whose work grows with the catalog. Its handler is run by {@link Surveys}. */
+        public Builder surveys() {
+            surveys = true;
+            return this;
+        }
+
         /** Its requests get a 429, unread, while there is no room for them or the network thread is behind. */
         public Builder shedUnless(Predicate<RestRequest> room) {
             hasRoom = room;
@@ -126,7 +134,7 @@ public record Route(
                     changes,
                     unrepeatable,
                     hasRoom,
-                    handler);
+                    surveys ? request -> Cancellable.then(Surveys.run(() -> handler.handle(request)), answer -> answer) : handler);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.memory.MemoryClaim;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.catalog.Catalog;
@@ -113,7 +114,7 @@ public final class ByQueryEndpoints {
         // A node that was paused or cut off may not have heard that an alias has moved.
         QueryOrder order =
                 new OrderParser(request, JobMeans.await(means.resolver().latest()), startMillis).parse(verb);
-        Choice choice = choose(order, age);
+        Choice choice = choose(order, age, request.memory());
         for (MatchSource source : choice.sources())
             request.memory().add(source.chosen() == null ? 0 : source.chosen().memoryBytes());
         long needed = Math.min(choice.listing().total(), order.mostMatches());
@@ -155,14 +156,14 @@ public final class ByQueryEndpoints {
     }
 
     /** It starts again from the names if an index is deleted meanwhile. */
-    private Choice choose(QueryOrder order, Supplier<Age> age) {
+    private Choice choose(QueryOrder order, Supplier<Age> age, MemoryClaim memory) {
         while (true) {
             List<IndexTarget> targets = JobMeans.await(
                     order.copy() == null
                             ? means.resolver().resolve(order.indices())
-                            : means.resolver().lookUp(order.indices()::searchedTargets));
+                            : means.resolver().resolve(order.indices(), Duration.ZERO));
             List<MatchSource> sources = targets.stream()
-                    .flatMap(target -> MatchSource.allOf(target, order.routing()))
+                    .flatMap(target -> MatchSource.allOf(target, order.routing(), memory))
                     .toList();
             if (order.copy() == null)
                 targets.forEach(

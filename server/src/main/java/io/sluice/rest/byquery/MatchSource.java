@@ -1,5 +1,6 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.memory.MemoryClaim;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -27,7 +28,8 @@ record MatchSource(
         @Nullable String filter,
         List<String> routing,
         @Nullable SeqNos chosen) {
-    static Stream<MatchSource> allOf(IndexTarget target, List<String> requested) {
+    /** The filter is claimed once as a text, and for each shard as a message. A wildcard may join those of all aliases. */
+    static Stream<MatchSource> allOf(IndexTarget target, List<String> requested, MemoryClaim memory) {
         IndexMetadata index = target.index();
         List<String> keys = target.searchRouting(requested);
         Stream<ShardId> shards = keys.isEmpty()
@@ -35,14 +37,15 @@ record MatchSource(
                 : keys.stream()
                         .map(key -> index.shard(Routing.shardOf(index, key)))
                         .distinct();
-        String filter = filterOf(target);
-        return shards.map(shard -> new MatchSource(index.name(), shard, filter, keys, null));
+        String filter = filterOf(target, memory);
+        List<ShardId> reached = shards.toList();
+        if (filter != null) memory.add((long) filter.length() * (Character.BYTES + reached.size()));
+        return reached.stream().map(shard -> new MatchSource(index.name(), shard, filter, keys, null));
     }
 
     /** It is read back first, since the node that took the alias from a client may hold its numbers in other types. */
-    private static @Nullable String filterOf(IndexTarget target) {
-        JsonNode filter = target.filter();
-        return filter == null ? null : text(Json.parse(Json.toBytes(filter)));
+    private static @Nullable String filterOf(IndexTarget target, MemoryClaim memory) {
+        return target.filterText(memory, part -> Json.parse(Json.toBytes(part)));
     }
 
     static String text(JsonNode json) {
@@ -55,7 +58,7 @@ record MatchSource(
 
     /** Whether the target is reached with the same filter and routing. */
     boolean isSeenAlikeIn(IndexTarget now, QueryOrder order) {
-        return Objects.equals(filterOf(now), filter)
+        return Objects.equals(filterOf(now, MemoryClaim.uncounted()), filter)
                 && now.searchRouting(order.routing()).equals(routing);
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.rest.search;
 
+import io.sluice.rest.Surveys;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -64,7 +65,9 @@ record Searches(
         if (!service.sheds() || !head.has("index")) return true;
         try {
             Preference preference = Preference.parse(head.param("preference"));
-            List<IndexTarget> targets = IndexExpression.of(head).targets(resolver.cached());
+            IndexExpression indices = IndexExpression.of(head);
+            if (Surveys.isNeededFor(indices, resolver.cached())) return true;
+            List<IndexTarget> targets = indices.targets(resolver.cached());
             return !preference.nodes().isEmpty()
                     || service.admits(
                             shards(targets, IndexTarget::unfiltered, head.routingKeys(), preference, Token.EMPTY),

@@ -39,7 +39,7 @@ final class ScriptAccountTest {
 
     @Test
     void scriptsSideBySideCountOnceAndAPauseCountsASecond() {
-        ScriptTime time = new ScriptTime(now::get);
+        BusyTime time = new BusyTime(now::get);
         pass(Duration.ofMinutes(1));
         time.onStart();
         time.onStart();

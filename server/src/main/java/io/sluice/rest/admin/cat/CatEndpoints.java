@@ -46,8 +46,8 @@ public final class CatEndpoints {
                 cat("indices", "{index}")
                         .params("health", "expand_wildcards", "pri")
                         .to(this::indices),
-                cat("count", "{index}").to(this::count),
-                cat("aliases", "{name}").params("expand_wildcards").to(this::aliases),
+                cat("count", "{index}").surveys().to(this::count),
+                cat("aliases", "{name}").surveys().params("expand_wildcards").to(this::aliases),
                 cat("snapshots", "{repository}").params("ignore_unavailable").to(this::snapshots),
                 cat("tasks").params(TaskDirectory.PARAMS).params("detailed").to(this::tasks),
                 cat("nodes").params("full_id").to(this::nodes),

@@ -55,7 +55,7 @@ public final class TemplateEndpoints {
                         .params(kind == TemplateKind.LEGACY ? List.of("order") : List.of())
                         .body()
                         .to(request -> put(kind, request)),
-                Route.named("get_" + noun(kind), Role.READ)
+                Route.named("get_" + noun(kind), Role.READ).surveys()
                         .on("GET", all, one)
                         .on("HEAD", one)
                         .params(CatalogEditor.READ_PARAMS)

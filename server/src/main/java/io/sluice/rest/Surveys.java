@@ -1,0 +1,51 @@
+package io.sluice.rest;
+
+import io.sluice.source.Wildcards;
+import io.sluice.catalog.Catalog;
+import io.sluice.error.SluiceException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The threads for work that goes over the whole catalog, however short its request. They are few, which bounds the heap that such
+ * work takes before its result can be claimed.
+ */
+public final class Surveys {
+    private static final long HEAP_BYTES_FOR_A_THREAD = 1L << 30;
+    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final Executor THREADS = Executors.newFixedThreadPool(
+            1
+                    + Math.clamp(
+                            Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_A_THREAD,
+                            1,
+                            Runtime.getRuntime().availableProcessors()),
+            Thread.ofPlatform().name("catalog-survey-", 0).daemon().factory());
+
+    /** So many take about a millisecond. */
+    private static final int FEW_COMPARISONS = 2_000;
+
+    private Surveys() {}
+
+    /** Whether finding those indices is too much work for a network thread. */
+    public static boolean isNeededFor(IndexExpression expression, Catalog catalog) {
+        long comparisons = 0;
+        for (String part : expression.parts()) comparisons += Wildcards.isPattern(part) ? catalog.nameCount() : 1;
+        return comparisons > FEW_COMPARISONS;
+    }
+
+    /** Fails with a 429 if no thread comes free in time. Work whose future is cancelled by then is left out. */
+    static <T> CompletableFuture<T> run(Supplier<T> work) {
+        long queuedNanos = System.nanoTime();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    if (System.nanoTime() - queuedNanos > MAX_WAIT_NANOS)
+                        throw SluiceException.rejected("too busy: this node has more requests that go over all"
+                                + " indices and aliases than it can take");
+                    return work.get();
+                },
+                THREADS);
+    }
+}
