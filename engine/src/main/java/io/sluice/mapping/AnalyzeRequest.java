@@ -1,6 +1,5 @@
 package io.sluice.mapping;
 
-import java.io.StringReader;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,6 +13,7 @@ import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedText;
 import io.sluice.memory.MemoryClaim;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
@@ -103,7 +103,8 @@ public final class AnalyzeRequest {
         int position = -1;
         int base = 0;
         for (String text : texts) {
-            try (TokenStream stream = analysis.analyzer().tokenStream("", Meter.current().timed(new StringReader(text)))) {
+            try (TokenStream stream =
+                    analysis.analyzer().tokenStream("", Meter.current().timed(new StringReader(text)))) {
                 CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
                 OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
                 PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);

@@ -67,7 +67,8 @@ public final class QueryCompiler {
         var scope = new QueryScope(schema, indexNames, nowMillis, compact);
         var compiler = new QueryCompiler(scope);
         try {
-            Query compiled = Queries.requireFiniteBoosts(scope.meter().sharingTime(() -> Automatons.sharingEffort(() -> compiler.query(query))));
+            Query compiled = Queries.requireFiniteBoosts(
+                    scope.meter().sharingTime(() -> Automatons.sharingEffort(() -> compiler.query(query))));
             if (scope.phrases().mostBytes() > 0)
                 RequestWork.claim(scope.phrases().bytesFor(compiled));
             return new CompiledQuery(

@@ -98,7 +98,10 @@ final class ExpressionTranslator {
             String operator = advance();
             boolean joinsTests = operator.equals("||") || operator.equals("&&");
             if (joinsTests != isTest) chain = new StringBuilder(new Code(chain.toString(), isTest).as(joinsTests));
-            chain.append(' ').append(operator).append(' ').append(operation(level + 1).as(joinsTests));
+            chain.append(' ')
+                    .append(operator)
+                    .append(' ')
+                    .append(operation(level + 1).as(joinsTests));
             isTest = !"+-*/%".contains(operator);
             if (chain.length() > Script.MAX_SOURCE_BYTES)
                 throw SluiceException.illegalArgument("an [expression] may come to at most " + Script.MAX_SOURCE_BYTES

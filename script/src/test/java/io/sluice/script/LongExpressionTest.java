@@ -23,7 +23,8 @@ final class LongExpressionTest {
     private static long bytesToTranslate(int terms) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
-        assertThat(ExpressionTranslator.translate("1+".repeat(terms) + "2", false)).endsWith("1.0 + 2.0");
+        assertThat(ExpressionTranslator.translate("1+".repeat(terms) + "2", false))
+                .endsWith("1.0 + 2.0");
         return threads.getCurrentThreadAllocatedBytes() - before;
     }
 }

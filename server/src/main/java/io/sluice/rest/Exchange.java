@@ -1,6 +1,5 @@
 package io.sluice.rest;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.netty.handler.codec.DecoderException;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
@@ -28,6 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**

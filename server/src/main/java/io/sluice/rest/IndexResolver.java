@@ -44,7 +44,8 @@ public final class IndexResolver {
         return find(expression, expression::searchedTargets, maxStaleness);
     }
 
-    private <T> CompletableFuture<T> find(IndexExpression expression, Function<Catalog, T> question, Duration maxStaleness) {
+    private <T> CompletableFuture<T> find(
+            IndexExpression expression, Function<Catalog, T> question, Duration maxStaleness) {
         if (!Surveys.isNeededFor(expression, cached())) return lookUp(question, maxStaleness);
         // The catalog is chosen after the wait for a thread, in which it may have changed.
         return Cancellable.then(Surveys.run(() -> lookUp(question, maxStaleness)), answer -> answer);

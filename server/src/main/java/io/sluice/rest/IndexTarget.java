@@ -1,7 +1,6 @@
 package io.sluice.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 public record IndexTarget(IndexMetadata index, List<String> aliases) {
     /** Its place in the list, and in a filter's. */
     private static final int BYTES_FOR_AN_ALIAS = 16;
-
 
     /** The routing for one document: the alias's if it has one, else the request's. */
     public @Nullable String documentRouting(@Nullable String requested) {

@@ -134,7 +134,9 @@ public record Route(
                     changes,
                     unrepeatable,
                     hasRoom,
-                    surveys ? request -> Cancellable.then(Surveys.run(() -> handler.handle(request)), answer -> answer) : handler);
+                    surveys
+                            ? request -> Cancellable.then(Surveys.run(() -> handler.handle(request)), answer -> answer)
+                            : handler);
         }
     }
 }

@@ -1,8 +1,8 @@
 package io.sluice.rest;
 
-import io.sluice.source.Wildcards;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
+import io.sluice.source.Wildcards;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;

@@ -41,8 +41,8 @@ final class SurveysTest {
         ObjectNode aliases = Json.object();
         for (int n = 0; n < count; n++) aliases.putObject("as" + n);
         FakeCatalog catalog = new FakeCatalog(1, "{}");
-        var _ = catalog.update(
-                old -> old.with(new IndexMetadata("shop", "u2", 0, 1, 0, 1000, Json.object(), Json.object(), 1, aliases)));
+        var _ = catalog.update(old ->
+                old.with(new IndexMetadata("shop", "u2", 0, 1, 0, 1000, Json.object(), Json.object(), 1, aliases)));
         return new IndexResolver(catalog);
     }
 }

@@ -1,6 +1,5 @@
 package io.sluice.mapping.analysis;
 
-import org.apache.lucene.analysis.core.KeywordTokenizer;
 import com.ibm.icu.text.FilteredNormalizer2;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.Transliterator;
@@ -14,6 +13,7 @@ import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
+import org.apache.lucene.analysis.core.KeywordTokenizer;
 import org.apache.lucene.analysis.icu.ICUFoldingFilter;
 import org.apache.lucene.analysis.icu.ICUNormalizer2CharFilter;
 import org.apache.lucene.analysis.icu.ICUNormalizer2Filter;
@@ -123,8 +123,6 @@ final class IcuSteps {
     }
 
     private static Filter shifting(UnaryOperator<TokenStream> wrap) {
-        return TokenFilters.normalizing(wrap)
-                .with(Trait.MULTIPLIES)
-                .with(Trait.SHIFTS);
+        return TokenFilters.normalizing(wrap).with(Trait.MULTIPLIES).with(Trait.SHIFTS);
     }
 }

@@ -1,9 +1,9 @@
 package io.sluice.mapping.analysis;
 
-import java.time.Duration;
-import java.io.Reader;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryLedger;
+import java.io.Reader;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -119,12 +119,16 @@ public final class Meter {
 
     /** For compiling an index's new analysis, which may take as much for a moment as any request. */
     public static Meter forDefinition(long heapBytes) {
-        return new Meter(Use.DEFINITION, new Shared(0), bytes -> {
-            if (bytes <= MemoryLedger.requestBytesOf(heapBytes)) return;
-            throw SluiceException.illegalArgument(
-                    "the analysis settings compile to more than this node's heap has room for."
-                            + " Use shorter lists of synonyms, or fewer analyzers that differ ahead of them, or a larger heap");
-        }, MAX_DEFINITION_TIME);
+        return new Meter(
+                Use.DEFINITION,
+                new Shared(0),
+                bytes -> {
+                    if (bytes <= MemoryLedger.requestBytesOf(heapBytes)) return;
+                    throw SluiceException.illegalArgument(
+                            "the analysis settings compile to more than this node's heap has room for."
+                                    + " Use shorter lists of synonyms, or fewer analyzers that differ ahead of them, or a larger heap");
+                },
+                MAX_DEFINITION_TIME);
     }
 
     /** Does work that compiles analysis, and tells the consumer what each step keeps. It limits nothing. */
@@ -200,7 +204,7 @@ public final class Meter {
             int start = text.lastIndexOf(' ', at) + 1;
             int space = text.indexOf(' ', at);
             at = space < 0 ? text.length() : space;
-            long word = at - start;
+            long word = (long) at - start;
             if (word > Shared.SHORT_WORD) weight += word * word / (2 * Shared.SHORT_WORD);
         }
         return weight;

@@ -1,8 +1,8 @@
 package io.sluice.mapping.field;
 
-import java.util.function.Function;
 import io.sluice.mapping.analysis.Analyzers;
 import java.io.IOException;
+import java.util.function.Function;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.AnalyzerWrapper;
 import org.apache.lucene.analysis.TokenFilter;

@@ -1,12 +1,12 @@
 package io.sluice.mapping.field;
 
-import java.io.StringReader;
 import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Meter;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -191,8 +191,8 @@ public final class MappedCompletion extends MappedOpaque {
     /** The visitor says whether to go on. It must copy a form to keep it. */
     private void visitForms(Analyzer used, String text, int most, Meter meter, Predicate<BytesRef> visitor) {
         meter.addText(used, text.length());
-        try (TokenStream paths =
-                new ConcatenateGraphFilter(used.tokenStream(name(), meter.timed(new StringReader(text))), keepsSeparators, keepsGaps, most)) {
+        try (TokenStream paths = new ConcatenateGraphFilter(
+                used.tokenStream(name(), meter.timed(new StringReader(text))), keepsSeparators, keepsGaps, most)) {
             TermToBytesRefAttribute path = paths.getAttribute(TermToBytesRefAttribute.class);
             paths.reset();
             while (paths.incrementToken()) {

@@ -1,6 +1,5 @@
 package io.sluice.mapping.field;
 
-import java.io.StringReader;
 import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
@@ -8,6 +7,7 @@ import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.Trait;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -155,7 +155,8 @@ public final class MappedText extends MappedTerms {
 
     private void measure(String text, Meter meter, Consumer<BytesRef> onTerm) {
         meter.addText(analyzer, text.length());
-        try (TokenStream tokens = IndexingAnalyzer.tokensOf(analyzer, text.length(), used -> used.tokenStream(name(), meter.timed(new StringReader(text))))) {
+        try (TokenStream tokens = IndexingAnalyzer.tokensOf(
+                analyzer, text.length(), used -> used.tokenStream(name(), meter.timed(new StringReader(text))))) {
             TermToBytesRefAttribute term = tokens.getAttribute(TermToBytesRefAttribute.class);
             tokens.reset();
             while (tokens.incrementToken()) {

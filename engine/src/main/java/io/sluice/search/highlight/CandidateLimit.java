@@ -1,10 +1,10 @@
 package io.sluice.search.highlight;
 
-import io.sluice.mapping.analysis.Meter;
-import java.io.Reader;
 import io.sluice.error.SluiceException;
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.query.WantedText;
 import java.io.IOException;
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.sluice.search.highlight;
 
-import io.sluice.mapping.analysis.Meter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;

@@ -118,9 +118,11 @@ final class AnalysisTimeTest {
     @Test
     void soDoTheTermsThatItNormalizes() {
         Schema schema = Schema.of(
-                json("{'analysis': {'normalizer': {'n': {'char_filter': [{'type': 'pattern_replace', 'pattern': 'x'}]}}}}"),
+                json(
+                        "{'analysis': {'normalizer': {'n': {'char_filter': [{'type': 'pattern_replace', 'pattern': 'x'}]}}}}"),
                 json("{'properties': {'k': {'type': 'keyword', 'normalizer': 'n'}}}"));
-        JsonNode query = json("{'terms': {'k': " + IntStream.range(0, 100).boxed().toList() + "}}");
+        JsonNode query =
+                json("{'terms': {'k': " + IntStream.range(0, 100).boxed().toList() + "}}");
         looksUntilRefused(() -> QueryCompiler.compile(schema, query, 0));
     }
 
@@ -143,13 +145,15 @@ final class AnalysisTimeTest {
     private static long looksUntilRefused(ScopedValue.CallableOp<Object, IOException> work) {
         AtomicLong looks = new AtomicLong();
         assertThatThrownBy(() -> ticking(looks, SLOW_TICK, work))
-                .isInstanceOfSatisfying(SluiceException.class, refusal -> assertThat(refusal.status()).isEqualTo(400))
+                .isInstanceOfSatisfying(
+                        SluiceException.class,
+                        refusal -> assertThat(refusal.status()).isEqualTo(400))
                 .hasMessageContaining("more than 5 s of a core");
         return looks.get();
     }
 
-    private static <T, E extends Exception> T ticking(AtomicLong looks, Duration tick, ScopedValue.CallableOp<T, E> work)
-            throws E {
+    private static <T, E extends Exception> T ticking(
+            AtomicLong looks, Duration tick, ScopedValue.CallableOp<T, E> work) throws E {
         return CoreTime.by(() -> looks.incrementAndGet() * tick.toNanos(), work);
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.memory.MemoryClaim;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.catalog.Catalog;
@@ -10,6 +9,7 @@ import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
 import io.sluice.job.JobService;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;

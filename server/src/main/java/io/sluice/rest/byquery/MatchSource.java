@@ -1,12 +1,12 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.memory.MemoryClaim;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexTarget;
 import io.sluice.write.Routing;
 import io.sluice.write.SeqNos;

@@ -1,6 +1,5 @@
 package io.sluice.rest.search;
 
-import io.sluice.rest.Surveys;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -15,6 +14,7 @@ import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.Sources;
+import io.sluice.rest.Surveys;
 import io.sluice.runtime.Moment;
 import io.sluice.search.SearchService;
 import io.sluice.search.answer.Answer;

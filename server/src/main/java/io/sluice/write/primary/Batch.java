@@ -2,12 +2,14 @@ package io.sluice.write.primary;
 
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
 import io.sluice.write.WriteCondition;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,6 +36,9 @@ final class Batch {
     static final long MAX_DOCUMENT_BYTES = 32 << 20;
     /** So few take about as much heap as their operation, which its request has claimed. */
     private static final int UNCLAIMED_EDITS = 4;
+
+    /** A rebuild should not fail on a document that a faster machine accepted. */
+    private static final Duration TIME_TO_ANALYZE_A_COPY = Duration.ofSeconds(20);
 
     private static final Logger LOG = LoggerFactory.getLogger(Batch.class);
 
@@ -232,6 +237,8 @@ final class Batch {
             prepared[i] = null;
             // The router sends the rest again, and there this write is the first on its id.
             if (isLaterScript && decision instanceof Decision.NeedsMapping) return;
+            // It does so here too, behind the writes that have been waiting.
+            if (i > 0 && refusal == null && WriteMemory.isForNextTurn(decision)) return;
             Outcome outcome = refusal != null
                     ? refusal
                     : switch (Objects.requireNonNull(decision)) {
@@ -295,7 +302,11 @@ final class Batch {
     private Decision decide(Operation operation, @Nullable Held current) {
         try {
             byte[] old = current == null ? null : current.document().source();
-            Decision decision = memory.decide(operation, old, scripts -> decider.decide(operation, current, scripts));
+            Decision decision = memory.decide(
+                    operation,
+                    old,
+                    decider.copies() == null ? Meter.MAX_TIME : TIME_TO_ANALYZE_A_COPY,
+                    scripts -> decider.decide(operation, current, scripts));
             if (operation.action() instanceof Operation.Scripted)
                 loadedBytes.addAndGet(Math.max(0, decision.sourceBytes() - (old == null ? 0 : old.length)));
             return decision;

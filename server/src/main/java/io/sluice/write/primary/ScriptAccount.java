@@ -43,8 +43,7 @@ final class ScriptAccount {
         this(memory, new AtomicLong(), new BusyTime(clock), memory::refusalOf);
     }
 
-    private ScriptAccount(
-            MemoryClaim memory, AtomicLong steps, BusyTime time, LongFunction<SluiceException> refusal) {
+    private ScriptAccount(MemoryClaim memory, AtomicLong steps, BusyTime time, LongFunction<SluiceException> refusal) {
         this.memory = memory;
         this.steps = steps;
         this.time = time;

@@ -1,8 +1,5 @@
 package io.sluice.write.primary;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.DocumentParser;
@@ -10,8 +7,11 @@ import io.sluice.mapping.analysis.Meter;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,8 @@ final class WriteMemory {
         return decide(operation, old, Meter.MAX_TIME, decider);
     }
 
-    Decision decide(Operation operation, byte @Nullable [] old, Duration toAnalyze, Function<ScriptAccount, Decision> decider) {
+    Decision decide(
+            Operation operation, byte @Nullable [] old, Duration toAnalyze, Function<ScriptAccount, Decision> decider) {
         if (steps.get() > Meter.DOCUMENT_STEPS) {
             return failed(SluiceException.rejected("analyzing this request's documents has taken the shard too long."
                     + " This item was not applied; send it again"));
@@ -66,17 +67,23 @@ final class WriteMemory {
         time.onProgress();
         if (time.nanos() > MAX_NANOS) return failed(SluiceException.rejected(TURN_IS_OVER));
         Bill bill = new Bill(operation, old);
-        Meter meter = Meter.forNewDocument(shared, made -> {
-            time.onProgress();
-            bill.cover(made);
-        }, toAnalyze);
+        Meter meter = Meter.forNewDocument(
+                shared,
+                made -> {
+                    time.onProgress();
+                    bill.cover(made);
+                },
+                toAnalyze);
         try {
             bill.cover(0);
             Decision decision = meter.run(() -> decider.apply(scripts.refusingWith(bill::refusalOfMore)));
             if (decision instanceof Decision.Answer(Outcome.Failed _)) return bill.cancel(decision);
             // One that has used up its steps or its time is too costly to try by another mapping.
             if (decision instanceof Decision.Unfit unfit)
-                return bill.cancel(meter.steps() > Meter.DOCUMENT_STEPS || Meter.ranOutOfTime(unfit.cause()) ? failed(unfit.cause()) : unfit);
+                return bill.cancel(
+                        meter.steps() > Meter.DOCUMENT_STEPS || Meter.ranOutOfTime(unfit.cause())
+                                ? failed(unfit.cause())
+                                : unfit);
             // A script may have made a source far longer than the one that it was given.
             long made = operation.action() instanceof Operation.Scripted ? decision.sourceBytes() : 0;
             bill.cover(meter.bytes() + made);

@@ -1,9 +1,9 @@
 package io.sluice.write.route;
 
-import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schemas;
+import io.sluice.mapping.analysis.Meter;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import java.util.stream.Stream;

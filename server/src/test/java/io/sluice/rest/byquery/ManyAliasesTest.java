@@ -42,14 +42,17 @@ final class ManyAliasesTest {
                 MemoryClaim claim = budget.open()) {
             others.add(13 << 20);
             assertThatThrownBy(() -> MatchSource.allOf(through(20_000), List.of(), claim))
-                    .isInstanceOfSatisfying(SluiceException.class, refusal -> assertThat(refusal.status()).isEqualTo(429));
+                    .isInstanceOfSatisfying(
+                            SluiceException.class,
+                            refusal -> assertThat(refusal.status()).isEqualTo(429));
         }
     }
 
     private static IndexTarget through(int count) {
         List<String> names = IntStream.range(0, count).mapToObj(n -> "as" + n).toList();
         ObjectNode aliases = Json.object();
-        names.forEach(name -> aliases.putObject(name).putObject("filter").putObject("term").put("sku", name));
+        names.forEach(name ->
+                aliases.putObject(name).putObject("filter").putObject("term").put("sku", name));
         return new IndexTarget(
                 new IndexMetadata("shop", "u1", 0, SHARDS, 0, 1000, Json.object(), Json.object(), 1, aliases), names);
     }

@@ -64,7 +64,8 @@ public final class StatsEndpoint {
     }
 
     public List<Route> routes() {
-        return List.of(Route.named("indices.stats", Role.READ).surveys()
+        return List.of(Route.named("indices.stats", Role.READ)
+                .surveys()
                 .on("GET", "/_stats", "/_stats/{metric}", "/{index}/_stats", "/{index}/_stats/{metric}")
                 .params(IndexExpression.PARAMS)
                 .params("level", "forbid_closed_indices")

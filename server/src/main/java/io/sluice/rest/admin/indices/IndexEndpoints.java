@@ -86,7 +86,10 @@ public final class IndexEndpoints {
     }
 
     static Route.Builder reading(String name) {
-        return Route.named(name, Role.READ).surveys().params(IndexExpression.PARAMS).params(CatalogEditor.READ_PARAMS);
+        return Route.named(name, Role.READ)
+                .surveys()
+                .params(IndexExpression.PARAMS)
+                .params(CatalogEditor.READ_PARAMS);
     }
 
     static Route.Builder changing(String name) {

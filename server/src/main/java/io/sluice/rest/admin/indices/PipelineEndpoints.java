@@ -40,7 +40,8 @@ public final class PipelineEndpoints {
                         .params(CatalogEditor.TIMEOUTS)
                         .body()
                         .to(this::put),
-                Route.named("get_search_pipeline", Role.READ).surveys()
+                Route.named("get_search_pipeline", Role.READ)
+                        .surveys()
                         .on("GET", ALL, ONE)
                         .params(CatalogEditor.READ_PARAMS)
                         .to(request -> resolver.lookUp(catalog -> get(request.list("id"), catalog.templates()))),

@@ -55,7 +55,8 @@ public final class TemplateEndpoints {
                         .params(kind == TemplateKind.LEGACY ? List.of("order") : List.of())
                         .body()
                         .to(request -> put(kind, request)),
-                Route.named("get_" + noun(kind), Role.READ).surveys()
+                Route.named("get_" + noun(kind), Role.READ)
+                        .surveys()
                         .on("GET", all, one)
                         .on("HEAD", one)
                         .params(CatalogEditor.READ_PARAMS)
