@@ -8,6 +8,8 @@
 
 **Fix.** `Surveys` is a few threads for work that goes over the catalog: listings, and wildcards that take over 2,000 comparisons. Their number bounds what such work holds before it can be claimed, and a request that waits 5 s for one gets a 429. An exchange drops a finished answer at once. A job writes its filter alias by alias into a claim, and claims it again for each shard.
 
+Crowds of other requests then showed that jobs on `*` held 190 MB more than the ledger knew: each round showed every alias to every shard. The shards now share those views, and the request claims them.
+
 **Cost.** A hop to another thread for those requests. Searches of plain names stay where they were.
 
-**Tests.** `SurveysTest`, `ManyAliasesTest`.
+**Tests.** `SurveysTest`, `ManyAliasesTest`, `MemoryIT.crowdsThatListManyAliasesAreAnsweredInFullOrRefused`.

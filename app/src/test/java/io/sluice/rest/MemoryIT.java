@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -281,6 +282,27 @@ final class MemoryIT {
                 .contains("would be compared with over");
         assertThat(CLUSTER.get("/tenants/_alias").ok().at("/tenants/aliases")).hasSize(10_000);
         CLUSTER.call("DELETE", "/tenants", "").ok();
+    }
+
+    @Test
+    void crowdsThatListManyAliasesAreAnsweredInFullOrRefused() {
+        String alias = "\"a%d\":{\"filter\":{\"term\":{\"k\":\"%02000d\"}}}";
+        CLUSTER.createIndex("listed", joined(2_500, n -> alias.formatted(n, n), "{\"aliases\":{", "}}"));
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            Supplier<Integer> listing = () -> {
+                TestCluster.Response answer =
+                        CLUSTER.callOn(CLUSTER.nodeNames().getFirst(), "GET", "/listed/_alias", "");
+                return answer.status() == 429
+                        ? 0
+                        : answer.ok().at("/listed/aliases").size();
+            };
+            List<CompletableFuture<Integer>> counts = Stream.generate(
+                            () -> CompletableFuture.supplyAsync(listing, threads))
+                    .limit(250)
+                    .toList();
+            assertThat(counts).map(CompletableFuture::join).contains(2_500).isSubsetOf(0, 2_500);
+        }
+        CLUSTER.call("DELETE", "/listed", "").ok();
     }
 
     @Test

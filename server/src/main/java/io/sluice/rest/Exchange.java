@@ -217,7 +217,8 @@ final class Exchange {
 
     private void dispatch(Route route, RestRequest head, RequestBody incoming) {
         try {
-            if (incoming.needsWorker()) services.workers().execute(() -> run(route, head, incoming));
+            if (incoming.needsWorker() || (route.role() == Role.READ && incoming.mayHavePatterns()))
+                services.workers().execute(() -> run(route, head, incoming));
             else run(route, head, incoming);
         } catch (RejectedExecutionException e) {
             refuse(e);

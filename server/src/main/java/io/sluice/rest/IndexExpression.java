@@ -245,7 +245,11 @@ public record IndexExpression(
                     .toList();
         List<Way> matches = new ArrayList<>();
         for (IndexMetadata index : catalog.indices().values()) {
-            if (Wildcards.matches(pattern, index.name())) matches.add(new Way(index.name(), index));
+            if (Wildcards.matches(pattern, index.name())) {
+                // That shows all that its aliases do, and an exclusion that takes it away takes them too.
+                matches.add(new Way(index.name(), index));
+                continue;
+            }
             for (Map.Entry<String, JsonNode> alias : index.aliases().properties()) {
                 if (Wildcards.matches(pattern, alias.getKey())) matches.add(new Way(alias.getKey(), index));
             }

@@ -82,7 +82,7 @@ public record IndexTarget(IndexMetadata index, List<String> aliases) {
 
     /** The {@link #filter} as JSON, with each alias's part as {@code spelling} gives it. The caller claims the text if it keeps it. */
     public @Nullable String filterText(MemoryClaim memory, UnaryOperator<JsonNode> spelling) {
-        if (aliases.size() > 1) memory.add((long) BYTES_FOR_AN_ALIAS * aliases.size());
+        if (aliases.size() > 1) memory.addOnce(aliases, (long) BYTES_FOR_AN_ALIAS * aliases.size());
         JsonNode filter = filter();
         if (filter == null) return null;
         ClaimedOutput out = new ClaimedOutput(memory, 256);

@@ -8,6 +8,7 @@ import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,7 @@ final class RequestBody {
     /** Documents stay bytes. Any other body is parsed into a tree, which is many times larger. */
     private static final int DOCUMENTS_TO_TREE = 8;
 
+    private static final Pattern PATTERN_OPTION = Pattern.compile("\"(?:in|ex)clude\"\\s*+:\\s*+\"");
     private static final Pattern JSON_TYPE = Pattern.compile(
             "application/(vnd\\.(opensearch|elasticsearch)\\+)?(json|x-ndjson)\\s*(;.*)?", Pattern.CASE_INSENSITIVE);
 
@@ -104,6 +106,13 @@ final class RequestBody {
     /** Whether decoding and parsing it would keep an event loop for too long. */
     boolean needsWorker() {
         return size > (gzipped ? 0 : INLINE_BYTES);
+    }
+
+    /** Whether it may have an aggregation's {@code include} or {@code exclude} as a pattern. Parsing compiles those, which can take a second. */
+    boolean mayHavePatterns() {
+        StringBuilder joined = new StringBuilder(size);
+        blocks.forEach(block -> joined.append(block.toString(StandardCharsets.ISO_8859_1)));
+        return joined.indexOf("clude\"") >= 0 && PATTERN_OPTION.matcher(joined).find();
     }
 
     byte[] decode() {

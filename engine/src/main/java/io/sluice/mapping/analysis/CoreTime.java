@@ -10,8 +10,6 @@ final class CoreTime {
     /** Reading a thread's time takes a system call, which short work is spared. */
     private static final long NANOS_BETWEEN_READINGS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    private static final LongSupplier OF_THREAD =
-            () -> ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     private static final ScopedValue<LongSupplier> GIVEN = ScopedValue.newInstance();
 
     private boolean started;
@@ -33,7 +31,7 @@ final class CoreTime {
         started = true;
         if (now - readAtNanos < NANOS_BETWEEN_READINGS) return false;
         readAtNanos = now;
-        long used = GIVEN.orElse(OF_THREAD).getAsLong();
+        long used = GIVEN.orElse(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime).getAsLong();
         if (threadId == Thread.currentThread().threadId()) nanos += used - threadNanos;
         threadId = Thread.currentThread().threadId();
         threadNanos = used;

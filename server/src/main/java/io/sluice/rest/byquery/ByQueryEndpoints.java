@@ -169,6 +169,9 @@ public final class ByQueryEndpoints {
                 targets.forEach(
                         target -> target.requireWritableIn(means.resolver().cached()));
             else Copying.requireFit(order.copy().index(), means.resolver().cached(), sources);
+            if (order.copy() == null)
+                targets.forEach(target -> memory.add(InPlace.bytesOfViews(
+                        target.index(), order.indices().parts(), target.index().shards())));
             BooleanSupplier whole = () -> sources.stream().allMatch(source -> means.indexOf(source.shard()) != null);
             try {
                 MatchListing listing = new MatchListing(means, order, sources, age.get());

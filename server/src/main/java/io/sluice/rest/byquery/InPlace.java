@@ -4,6 +4,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.rest.IndexTarget;
 import io.sluice.script.Script;
+import io.sluice.source.Wildcards;
 import io.sluice.write.Document;
 import io.sluice.write.JobCounts;
 import io.sluice.write.Operation;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
 
 /** Updates or deletes each match on its own primary, if it has not changed since it was chosen. No source travels. */
 record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements Treatment {
+    private static final int BYTES_FOR_A_VIEW = 300;
+    private static final int BYTES_FOR_A_SENT_VIEW = 32;
     private static final byte[] NO_CHANGES = "{}".getBytes(StandardCharsets.UTF_8);
 
     private record Way(IndexMetadata index, List<Addressing.View> views) {}
@@ -29,11 +32,12 @@ record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements 
         Catalog catalog = means.resolver().cached();
         List<IndexTarget> targets = places.targetsIn(catalog);
         Map<Integer, Optional<Way>> ways = new HashMap<>();
+        Map<String, Way> byIndex = new HashMap<>();
         List<PlacedWrite> writes = new ArrayList<>(matches.size());
         for (int i = 0; i < matches.size(); i++) {
             if (matches.get(i).isDone()) continue;
             MatchSource source = places.sourceOf(matches.get(i));
-            Way way = ways.computeIfAbsent(matches.get(i).source(), _ -> wayTo(source, catalog, targets))
+            Way way = ways.computeIfAbsent(matches.get(i).source(), _ -> wayTo(source, catalog, targets, byIndex))
                     .orElse(null);
             if (way == null) continue;
             Document match = matches.get(i).document();
@@ -48,18 +52,36 @@ record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements 
     }
 
     /** None if the index is gone, and its documents with it. The primary checks that the aliases stay as they are now. */
-    private Optional<Way> wayTo(MatchSource source, Catalog catalog, List<IndexTarget> targets) {
+    private Optional<Way> wayTo(
+            MatchSource source, Catalog catalog, List<IndexTarget> targets, Map<String, Way> byIndex) {
         if (catalog.byUuid(places.uuidOf(source)) == null) {
             places.requireGone(source, catalog);
             return Optional.empty();
         }
         IndexTarget now = places.among(targets, source);
+        return Optional.of(byIndex.computeIfAbsent(now.index().uuid(), _ -> wayThrough(now)));
+    }
+
+    private Way wayThrough(IndexTarget now) {
         Stream<String> aliases = now.aliases().isEmpty() ? places.namedAliasesOf(now.index()) : now.aliases().stream();
-        return Optional.of(new Way(
+        return new Way(
                 now.index(),
                 Stream.concat(aliases, order.indices().excludingPatterns())
                         .map(alias -> Addressing.View.of(now.index(), alias))
-                        .toList()));
+                        .toList());
+    }
+
+    /** About what a round takes to show the aliases that lead to an index to that many of its shards. */
+    static long bytesOfViews(IndexMetadata index, List<String> names, long shards) {
+        long aliases = 0;
+        for (String name : names) {
+            if (!Wildcards.isPattern(name)) continue;
+            aliases += index.aliases()
+                    .propertyStream()
+                    .filter(alias -> Wildcards.matches(name, alias.getKey()))
+                    .count();
+        }
+        return aliases * (BYTES_FOR_A_VIEW + shards * BYTES_FOR_A_SENT_VIEW);
     }
 
     private Operation.Action action(IndexMetadata index, long position) {
