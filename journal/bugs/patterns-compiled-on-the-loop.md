@@ -10,4 +10,4 @@
 
 **Cost.** One scan of each short body that is not a write's.
 
-**Test.** `RestServerTest.shortRequestsForMuchWorkLeaveTheEventLoop`.
+**Test.** `SurveysTest.shortRequestsForMuchWorkLeaveTheEventLoop`.

@@ -286,8 +286,8 @@ final class MemoryIT {
 
     @Test
     void crowdsThatListManyAliasesAreAnsweredInFullOrRefused() {
-        String alias = "\"a%d\":{\"filter\":{\"term\":{\"k\":\"%02000d\"}}}";
-        CLUSTER.createIndex("listed", joined(2_500, n -> alias.formatted(n, n), "{\"aliases\":{", "}}"));
+        IntFunction<String> alias = n -> "\"a%d\":{\"filter\":{\"term\":{\"k\":\"%02000d\"}}}".formatted(n, n);
+        CLUSTER.createIndex("listed", joined(2_500, alias, "{\"aliases\":{", "}}"));
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             Supplier<Integer> listing = () -> {
                 TestCluster.Response answer =

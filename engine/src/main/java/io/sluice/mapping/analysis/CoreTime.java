@@ -31,7 +31,8 @@ final class CoreTime {
         started = true;
         if (now - readAtNanos < NANOS_BETWEEN_READINGS) return false;
         readAtNanos = now;
-        long used = GIVEN.orElse(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime).getAsLong();
+        long used = GIVEN.orElse(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime)
+                .getAsLong();
         if (threadId == Thread.currentThread().threadId()) nanos += used - threadNanos;
         threadId = Thread.currentThread().threadId();
         threadNanos = used;
