@@ -6,7 +6,7 @@
 
 **Cause.** The fields were read back from Lucene's query, where all single features share one field. In a script, `doc.containsKey` passed for a computed name, and then every quoted text counted, the parameters' names too.
 
-**Fix.** Such a leaf declares its fields to the `QueryScope` as it is compiled. The name by which a script reads a parameter is no field. Leaving out every key would have been wrong, since a script can loop over a map of fields.
+**Fix.** A feature declares its field to the `QueryScope` as it is compiled. The name by which a script reads a parameter is no field. Leaving out every key would have been wrong, since a script can loop over a map of fields.
 
 **Cost.** None. A script that computes its names still has each of its other texts taken for a field, if one has that name.
 

@@ -72,8 +72,13 @@ public record RandomIndex(
     private static RandomIndex types(Dice dice) {
         var types = new RandomTypes(dice);
         String several = types.field();
+        List<String> optional = dice.some(2, 6, types::field);
         return new RandomIndex(
-                object(), types.mappings(), _ -> types.document(several), _ -> types.change(), List.of(types::search));
+                object(),
+                types.mappings(),
+                _ -> types.document(several, optional),
+                _ -> types.change(),
+                List.of(types::search));
     }
 
     private static RandomIndex finding(Dice dice) {

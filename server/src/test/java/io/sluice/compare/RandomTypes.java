@@ -24,11 +24,11 @@ record RandomTypes(Dice dice) {
         return object("properties", fields);
     }
 
-    /** Columns of single values have paths of their own, so only the field given may have several. */
-    ObjectNode document(String several) {
+    /** Columns with one value for each document have paths of their own, so only the fields given may have several or none. */
+    ObjectNode document(String several, List<String> optional) {
         ObjectNode document = object("vector", vector());
         for (String type : TYPES) {
-            if (!dice.oneIn(8))
+            if (!optional.contains(type) || !dice.oneIn(8))
                 document.setAll(object(type, type.equals(several) ? dice.some(0, 3, () -> value(type)) : value(type)));
         }
         return document;
@@ -38,9 +38,10 @@ record RandomTypes(Dice dice) {
         return dice.among(TYPES);
     }
 
+    /** Most are to a value that no column has yet. */
     ObjectNode change() {
         String field = field();
-        return object(field, value(field));
+        return object(field, value(field, dice.between(SMALL_NUMBERS.contains(field) ? -60 : 0, 63)));
     }
 
     ObjectNode search() {
@@ -67,7 +68,10 @@ record RandomTypes(Dice dice) {
     }
 
     private Object value(String type) {
-        int n = dice.between(0, 40);
+        return value(type, dice.between(0, 40));
+    }
+
+    private Object value(String type, int n) {
         return switch (type) {
             case "long", "integer", "short", "byte" -> n - 10;
             case "unsigned_long" -> BigInteger.valueOf(n).shiftLeft(dice.pick(0, 58));
@@ -99,8 +103,11 @@ record RandomTypes(Dice dice) {
     private ObjectNode composite() {
         return clause(
                 "composite",
+                "size",
+                dice.pick(10, 500),
                 "sources",
                 Stream.of("x", "y")
+                        .limit(dice.between(1, 2))
                         .map(name -> object(
                                 name,
                                 clause(

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -177,6 +178,12 @@ class QueryPlacesTest {
                 hit -> hit.at("/sort/0").asLong() > 0,
                 "0",
                 "2");
+    }
+
+    @Test
+    void oneScriptAboutBothLevelsIsRefusedInTheFilterOfNestedVectors() {
+        String body = NESTED_KNN.replace("#", "{'script':{'script':'doc[\\'n\\'].size() == doc[\\'o.n\\'].size()'}}");
+        SearchRig.assertFails(rig.node("client").request("search", "", body), 400, "may join fields");
     }
 
     @ParameterizedTest

@@ -46,7 +46,7 @@ class ShortcutsTest {
     private List<ObjectNode> searches;
 
     static LongStream seeds() {
-        long first = Long.getLong("shortcuts.first", 0);
+        long first = Long.getLong("shortcuts.first", 8);
         return LongStream.range(first, first + Long.getLong("shortcuts.seeds", 4));
     }
 

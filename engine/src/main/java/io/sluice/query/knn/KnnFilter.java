@@ -101,7 +101,10 @@ record KnnFilter(
 
             @Override
             public void visitLeaf(Query leaf) {
-                if (leaf instanceof ScriptQuery script) levels.add(script.level());
+                if (leaf instanceof ScriptQuery script) {
+                    levels.add(script.level());
+                    script.namedFields().forEach(this::acceptField);
+                }
                 scope.fieldsDeclaredBy(leaf).forEach(this::acceptField);
             }
 
