@@ -105,7 +105,10 @@ final class SuccessionTest {
     @Test
     void aPauseOfTheWholeMachineIsNobodysSilence() {
         forbidVerdicts();
-        cluster.nodes().forEach(node -> node.sized.fibers.pause(60_000, false));
+        // Probes are then on their way, and the controller wakes before their answers can come.
+        others.forEach(node -> node.sized.fibers.pause(61_000, false));
+        cluster.world.runFor(600);
+        controller.sized.fibers.pause(60_000, false);
         cluster.world.runFor(80_000);
         assertThat(cluster.allAreVouchedFor()).isTrue();
     }
@@ -118,6 +121,14 @@ final class SuccessionTest {
         cluster.wires.delay =
                 _ -> cluster.world.now() < until ? cluster.world.random().nextLong(600, 1_900) : 0;
         cluster.world.runFor(30_000);
+        assertThat(cluster.allAreVouchedFor()).isTrue();
+    }
+
+    @Test
+    void theLastToBeHeardAfterAStallOfAllIsNotGone() {
+        forbidVerdicts();
+        others.forEach(node -> node.sized.fibers.pause(node.equals(asked) ? 2_900 : 1_450, false));
+        cluster.world.runFor(15_000);
         assertThat(cluster.allAreVouchedFor()).isTrue();
     }
 
