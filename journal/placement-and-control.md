@@ -56,7 +56,7 @@ while it hears a majority. Two controllers would be safe, but they would take sh
 
 ## A controller's own slowness
 
-At 300 nodes a new controller [convicted 24 live ones](many-machines.md#14-a-new-controller-at-300). `NewControllerTest` runs
+At 300 nodes a new controller [convicted 24 live ones](many-machines.md#14-a-new-controller-at-300). A test, [since replaced](successors-of-deleted-tests.md), ran
 real controllers and agents on a test's clock, and reproduced two causes. Nodes that had not yet registered with the restarted
 coordinator needed no witnesses, so 3 s of handshakes convicted all 291 of them. And when connections stalled and came back
 one by one over 4 s, the first to return were witnesses against the last 23.

@@ -10,4 +10,4 @@
 
 **Cost.** With no controller, every change but a plain creation takes 1.5 s.
 
-**Test.** `StandingTest.aNodeThatIsNotProbedKnowsTheMembersOnlyByAFreshRollOfItsOwnLayout`.
+**Test.** `SuccessionTest.aNodeOutOfReachOfTheOthersAcknowledgesNothingAndLeavesThemTheOffice` and `FootingTest`.

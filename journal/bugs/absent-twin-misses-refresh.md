@@ -10,4 +10,4 @@
 
 **Cost.** None beyond that wait.
 
-**Test.** `ReadmissionTest.alsoIfThatProcessHadTheNameFirst`.
+**Test.** `ElectionTest.aSecondProcessWithALiveNameEndsAndOneWithADeadNameJoins` and `ElectionFaultsTest`.

@@ -12,4 +12,4 @@ The first fix let the path's words match apart, which [gave wrong hits](own-word
 
 **Cost.** On such a field each path of several words is analyzed once more, and may add a phrase. A path with a stop word inside gets none.
 
-**Test.** `SynonymsAfterFiltersTest.aSynonymThatIndexingTearsApartIsFoundButNotItsWordsInAnotherOrder`. Its text is not found without the fix.
+**Test.** `SynonymsAfterFiltersTest.aSynonymThatIndexingTearsApartIsFoundButItsWordsInAnotherOrderAreNoPhrase`.

@@ -12,4 +12,4 @@ A fourth was in both memberships. A node that was counted out and in again withi
 
 **Cost.** One more read of the catalog on a node that loses its controller.
 
-**Test.** `FootingTest`, `AgentTest`, `StandingTest`, and `ElectionFaultsTest` with a few hundred seeds.
+**Test.** `FootingTest`, `SubordinateTest` and `ElectionFaultsTest`.

@@ -11,4 +11,4 @@ A greeting checks only the node's name, and the cluster's uuid is the same in a 
 
 **Cost.** None.
 
-**Test.** `OrdersIT.aNewClusterDoesNotCallANodeThatItKnowsOnlyFromAnOrder`.
+**Test.** `BucketCopyIT` and `SameBucketTest`.

@@ -12,4 +12,4 @@
 
 **Cost.** If all nodes are lost at once, the next start waits 8 s after a reboot or with a wiped disk, and always on systems other than Linux.
 
-**Test.** `RollCallTest.aCloneWaitsWhileItsOriginalRunsAndCallsNobodyOnACopyOfTheBucket`, `IncarnationsTest`.
+**Test.** `SuccessionTest.aCloneDoesNotTakeAnOutageOfTheStoreForTheEndOfItsCluster` and `IncarnationsTest`.

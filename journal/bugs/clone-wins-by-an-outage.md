@@ -10,4 +10,4 @@
 
 **Cost.** One more write of the roll. A start during an outage takes up to 30 s longer.
 
-**Test.** `RollCallTest.aCloneDoesNotWinByAnOutageOfTheStore`.
+**Test.** `SuccessionTest.aCloneDoesNotTakeAnOutageOfTheStoreForTheEndOfItsCluster`.

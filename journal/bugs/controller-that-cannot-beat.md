@@ -10,4 +10,4 @@
 
 **Cost.** The majority is not ready until the partition heals.
 
-**Test.** `NewControllerTest.aControllerThatHasNeitherCoordinatorNorStoreLearnsOfItsRivalFromItsNodes`, `StandingTest.aControllerIsSupersededOnceAnotherHasKeptTheRollForALease`.
+**Test.** `ElectionTest.aControllerThatAloneCannotWriteTheRollPassesTheOfficeOn` and `ElectionFaultsTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** `filter_path` no longer shortens such an answer.
 
-**Test.** `DeletionFailuresTest`.
+**Test.** `JobAnswersTest.anyStatusButAConflictsHasAnErrorBesideTheCounts`.

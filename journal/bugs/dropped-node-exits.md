@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RollCallTest.aDroppedNodeWaitsForAClusterThatLacksItsCoordinator`.
+**Test.** `SuccessionTest.aNodeOutOfReachOfTheOthersAcknowledgesNothingAndLeavesThemTheOffice`.

@@ -12,4 +12,4 @@
 
 **Cost.** One new call between nodes, once a second from a dropped one.
 
-**Test.** `ReadmissionTest`, whose `oneThatHasHadALaterControllerWaitsForTheCoordinator` asserts what remains.
+**Test.** `SuccessionTest.aNodeOutOfReachOfTheOthersAcknowledgesNothingAndLeavesThemTheOffice`.

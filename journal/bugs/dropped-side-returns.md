@@ -10,4 +10,4 @@
 
 **Cost.** The dropped side is not ready until the partition heals, even if it is the larger.
 
-**Test.** `StandingTest.aControllerThatHasLostTheRollLeavesTheNameToTheRoll`, `RollCallTest.aDroppedNodeThatHoldsTheElectionTakesOfficeOnceItHearsTheOthers`, `NewControllerTest.aControllerLeavesOfficeOnceTheBucketHasPassedToOthers`.
+**Test.** `SuccessionTest.aNodeOutOfReachOfTheOthersAcknowledgesNothingAndLeavesThemTheOffice` and `ElectionFaultsTest`.

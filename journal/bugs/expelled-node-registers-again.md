@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `MembershipTest.anExpelledNodeDoesNotTakeItsNameBackWhileItStops`.
+**Test.** `ElectionTest.aSecondProcessWithALiveNameEndsAndOneWithADeadNameJoins`.

@@ -8,4 +8,4 @@
 
 **Fix.** The roll has [three keys](roll-has-one-key.md). Ending the wait after a fixed time was considered, and is unsafe: without the roll, [a second controller](failing-roll-two-controllers.md) can back the predecessor for as long as a partition lasts.
 
-**Test.** `RollCallTest.aRestartedNodeIsNamedWhileAKeyFails`.
+**Test.** `SuccessionTest.oneFailingKeyStopsNoElectionNoRestartAndNoSearch`.

@@ -10,4 +10,4 @@
 
 That left a controller that was paused for 8 s while the key failed, which cannot know whether another cluster has started. The roll has since got [three keys](roll-has-one-key.md), and the catalog [no longer stands in](roll-fails-on-one-side.md).
 
-**Test.** `RollCallTest.aControllerWhoseLeaseHasLapsedRegainsItWhileAKeyFails`.
+**Test.** `SuccessionTest.oneFailingKeyStopsNoElectionNoRestartAndNoSearch`.

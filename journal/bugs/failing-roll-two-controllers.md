@@ -12,4 +12,4 @@ Both controllers still stayed in office and took the primaries from each other, 
 
 **Cost.** From 8 s after the key begins to fail, changes take 1.5 s, and nodes read the list of indices when it is that old.
 
-**Test.** `RollCallTest.aControllerThatIsOnlyExcusedVouchesForNobody`.
+**Test.** `ElectionTest.theSidesOfAPartitionDoNotTakeTurns` and `ElectionFaultsTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `RollCallTest.aControllerThatWakesDoesNotTakeBackARollThatHasDroppedIt`.
+**Test.** `SuccessionTest.aControllerThatWakesUndoesNoOrderOfItsSuccessor`.

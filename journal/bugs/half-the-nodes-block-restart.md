@@ -10,4 +10,4 @@
 
 **Cost.** Such a start takes 23 s, where a restarted majority took 15 s. A restarted node that is cut off with the coordinator now takes the shards from nodes that have no controller, as one that has not restarted does.
 
-**Test.** `RollCallTest`: `aRestartedNodeDoesNotWaitForGoodForNodesThatCanElectNobody`, `aMarkThatOnlyAControllerUndoesLetsNoStrangerIn`. `NewControllerTest.aRestartedNodeTakesOnTheNodesThatCannotReachTheCoordinator`.
+**Test.** None any more: [the fault needed the coordinator](../successors-of-deleted-tests.md).

@@ -10,4 +10,4 @@
 
 **Cost.** A byte in each report.
 
-**Test.** `OrdersTest.aDrainOutlastsTheReturnOfANodeThatHeldOfficeAlone`.
+**Test.** `SuccessionTest.aControllerThatWakesUndoesNoOrderOfItsSuccessor`.

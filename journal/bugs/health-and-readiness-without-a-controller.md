@@ -10,4 +10,4 @@
 
 **Cost.** With no controller each node reads the roll once a second.
 
-**Test.** `StandingTest.theRollTellsACutFromAMissingController` and `MembersIT.withNoControllerHealthIsRedAndTheWorkGoesOn`.
+**Test.** `SuccessionTest.aNodeOutOfReachOfTheOthersAcknowledgesNothingAndLeavesThemTheOffice` and `MembersIT.withNoControllerHealthIsRedAndTheWorkGoesOn`.

@@ -16,4 +16,4 @@ Accepting any term of each position would find phrases that no document has. `cr
 
 **Cost.** A field whose analyzer has synonyms or `word_delimiter_graph` analyzes each query's text once or twice more, and a text that branches gets one more phrase. Not measured.
 
-**Test.** `RandomSynonymsTest.aTextFindsItself` and `FurtherReadingTest.aTangledTextFindsItselfAcrossFields`, which fail without the fix.
+**Test.** `RandomSynonymsTest.aTextFindsItself`. The case of a tangled text went when that part was [taken back](../two-rules-for-text.md).

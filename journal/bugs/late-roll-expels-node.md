@@ -10,4 +10,4 @@
 
 **Cost.** A late write makes such a start up to 8 s longer.
 
-**Test.** `RollCallTest.aLateWriteOfADeadClusterIsNoRival`.
+**Test.** A node now joins whichever cluster runs on its bucket. `SecondClusterIT` and `ElectionTest.nodesWithNewNamesTakeOverTheBucketOfAClusterThatHasGone` cover what is left.

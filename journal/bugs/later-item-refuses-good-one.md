@@ -14,4 +14,4 @@ field. The router sends the rest as a new batch.
 
 **Cost.** Each cut takes a change of the catalog and a slot of the log: a bulk with 150 such fields took 51 s. Other indices pay nothing.
 
-**Test.** `BatchAgainstSinglesTest.aLaterFieldDoesNotRefuseAValueThatWasIgnored` and `aRandomBatchKeepsTheValuesThatNoTemplateTakes`.
+**Test.** `BatchAgainstSinglesTest.aLaterFieldDoesNotRefuseAValueThatWasIgnored` and `aRandomBatchIgnoresTheValuesThatSingleWritesWould`.

@@ -10,4 +10,4 @@
 
 **Cost.** A node's name and 8 bytes in such a ticket.
 
-**Test.** `OrdersTest`: `ofTwoAbandonedOrdersTooCloseToDateTheOneReadLastStands`, and for the other side `anOrderThatMayPrecedeAnAcknowledgedOneGivesWayThoughAnAbandonedOneCameBetween`.
+**Test.** Since 0.4.0 [such an order may be dropped](../successors-of-deleted-tests.md). `ElectionTest.anOrderThatWasHeldUpUndoesNoLaterOne` shows that it undoes no later one.

@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix has been tried. The nodes would have to learn that the campaign has ended for good, or an acknowledged order could be lost.
 
-**Test.** `OrdersTest.afterALostCampaignNoOrderIsAcknowledgedUntilTheCoordinatorReturns` asserts the miss.
+**Test.** None any more: [the fault needed the coordinator](../successors-of-deleted-tests.md).

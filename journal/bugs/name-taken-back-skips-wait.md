@@ -10,4 +10,4 @@
 
 **Cost.** One more flag in a probe. Refreshes of that node's shards wait up to 5 s, as after a restart.
 
-**Test.** `RollCallTest.aProcessOutlastsOneThatTookItsNameAfterItsStart`, `ReadmissionTest.aProcessIsToldOnceThatItHasDisplacedAnother`.
+**Test.** `ElectionTest.aSecondProcessWithALiveNameEndsAndOneWithADeadNameJoins` and `ElectionFaultsTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `GetRequestTest`, `LaneTest`.
+**Test.** `GetRequestTest` and `SearchThreadsTest.aJobHoldsNoMemoryByTheTimeThatItsResultIsSeen`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `MembershipTest.aNodeOfAnEarlierReleaseDoesNotHoldUpTheElection`.
+**Test.** None any more: [the fault needed the coordinator](../successors-of-deleted-tests.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `StandingTest.aRollThatWasReadBeforeAControllerCalledIsNoNews`.
+**Test.** `SubordinateTest.aRollThatWasReadBeforeAControllerCalledIsNoNews`.

@@ -10,4 +10,4 @@
 
 **Cost.** That start takes 15 s longer. The third node is out until it reaches the coordinator. It did not help if half of the nodes were cut off from the coordinator, and [one rule for both](half-the-nodes-block-restart.md) has replaced it.
 
-**Test.** `RollCallTest.aRestartedNodeDoesNotWaitForGoodForNodesThatCanElectNobody`.
+**Test.** None any more: [the fault needed the coordinator](../successors-of-deleted-tests.md).

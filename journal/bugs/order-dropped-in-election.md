@@ -12,4 +12,4 @@ A successor that started after the order was given, or heard of the subject's pr
 
 **Cost.** An entry in the layout for each node name and living shard that has had an order. An order that changes nothing now makes a new layout too.
 
-**Test.** `OrdersTest`: `anOrderWhoseClientHasLeftOutlastsAnElectionDespiteEarlierAndUnrelatedOnes`, and for the other side `aSuccessorThatWasAwayForALaterOrderLetsNoneUndoIt`. `aSuccessorThatWasAwayForAnEarlierOrderDropsAnAbandonedOne` shows what remains.
+**Test.** Since 0.4.0 [such an order may be dropped](../successors-of-deleted-tests.md). `ElectionTest.anOrderThatWasHeldUpUndoesNoLaterOne` shows that it undoes no later one.

@@ -12,4 +12,4 @@ After a pause of 0.2 s, 2 of 15 abandoned drains still undid their end. A ticket
 
 **Cost.** One more call for such an order, and 16 bytes in a ticket. An order that met a change of controller [needed a second fix](order-dropped-in-election.md).
 
-**Test.** `OrdersTest`: `anOrderWhoseClientHasLeftRunsDespiteEarlierAndUnrelatedOnes`, `theLaterOfTwoOrdersWhoseClientsHaveLeftStands`, `anOrderWhoseClientHasLeftUndoesNoneThatAnotherControllerTook`.
+**Test.** Since 0.4.0 [such an order may be dropped](../successors-of-deleted-tests.md). `ElectionTest.anOrderThatWasHeldUpUndoesNoLaterOne` shows that it undoes no later one.

@@ -12,4 +12,4 @@ A deadline, as [writes have](write-held-on-a-link.md), would not do: an order wh
 
 **Cost.** One more call between nodes for each order.
 
-**Test.** `OrdersTest`: `aDrainThatWasHeldUpDoesNotUndoItsEnd`, `aMoveThatWasHeldUpForAWholeTermIsNotMade`, `anOrderThatWasOvertakenIsSentAgainWhileItsSenderWaits`.
+**Test.** `ElectionTest.anOrderThatWasHeldUpUndoesNoLaterOne`, `SuccessionTest.aMoveThatWasHeldUpForAWholeTermIsNotMade` and `SuccessionTest.anOrderThatWasOvertakenIsSentAgainWhileItsSenderWaits`.

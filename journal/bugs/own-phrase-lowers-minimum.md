@@ -11,4 +11,4 @@ Also, [the check for too few words](own-words-meet-any-minimum.md) counted a syn
 
 **Cost.** With a minimum above one, a query string with several such runs of words finds them as they were indexed only all together.
 
-**Test.** `inAQueryStringTheTextAsIndexedCountsForAllItsWords` and `aTextWhoseOwnWordIsDroppedFindsItselfUnlessTooFewAreLeft` in `FurtherReadingTest`, which fail without the fix.
+**Test.** `FurtherReadingTest.inAQueryStringTheTextAsIndexedLowersNoMinimum`.

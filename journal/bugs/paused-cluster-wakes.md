@@ -19,4 +19,4 @@ That left [a clone](clone-skips-the-lease.md), and a lease that reads of the cat
 
 **Cost.** The controller reads the roll every 2 s, not 5, and before each write of it. While it cannot reach the store, every node reads the roll each second.
 
-**Test.** `SecondClusterIT`. `RollCallTest`: `aClusterThatWakesLeavesTheBucketToItsSuccessorForAsLongAsThatRuns`, `aRollThatCannotBeReadEndsTheLease`. `StandingTest.aControllerThatHasLostTheRollLeavesTheNameToTheRoll`.
+**Test.** `SecondClusterIT` and `SuccessionTest.aControllerThatWakesUndoesNoOrderOfItsSuccessor`.

@@ -12,4 +12,4 @@
 
 **What it rests on.** The node sees the connection close. A proxy that keeps its own open hides that. After a pause of under 2 s, a node that is not on Linux must read the close before the ticket arrives.
 
-**Test.** `PausedRouterIT.aDrainThatWaitedOutAPauseDoesNotUndoItsEnd`, `OrdersTest.anOrderWhoseClientHasLeftUndoesNoLaterOne`.
+**Test.** `PausedRouterIT.aDrainThatWaitedOutAPauseDoesNotUndoItsEnd` and `ElectionTest.anOrderThatWasHeldUpUndoesNoLaterOne`.

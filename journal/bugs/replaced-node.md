@@ -10,4 +10,4 @@
 
 **Cost.** A woken node's copies refuse until it has been probed twice or has read the roll. A twin that never paused needed [one more step](twin-missed-a-refresh.md).
 
-**Test.** `StandingTest` and `MembershipTest.aRestartedNodeDisplacesItsOldSessionButALiveOneIsRefused`.
+**Test.** `ElectionTest.aSecondProcessWithALiveNameEndsAndOneWithADeadNameJoins`.

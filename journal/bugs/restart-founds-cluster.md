@@ -12,4 +12,4 @@ The first fix had only that second part. An independent test of it showed that t
 
 **Cost.** A restart of the whole cluster waits up to 8 s for a node that is missing, and changes then take 1.5 s for 4 s.
 
-**Test.** `RollCallTest`: `aNodeThatRestartsOutOfReachOfTheOthersLeavesThemTheRoll`, `aRestartOfTheWholeClusterWaitsOnlyForNodesThatAreMissing`.
+**Test.** `SuccessionTest.aNodeOutOfReachOfTheOthersAcknowledgesNothingAndLeavesThemTheOffice`.

@@ -10,4 +10,4 @@
 
 **Cost.** If two of the three keys cannot be read, searches are refused after 10 to 12 s.
 
-**Test.** `RollCallTest`: `aRollThatCannotBeReadEndsTheLease`, `aMarkThatCannotBeUndoneEndsTheLease`, `aStoreThatTakesNoWritesEndsNoLeaseOfTheSameCluster`.
+**Test.** `ElectionTest.aControllerThatAloneCannotWriteTheRollPassesTheOfficeOn` and `ElectionFaultsTest`.

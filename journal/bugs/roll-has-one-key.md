@@ -23,4 +23,4 @@ No rule over these keys is safe and does better. A key can fail for one node and
 
 **Cost.** A read of the roll is two requests, where it was one. That is one read a second for an idle cluster, and two a second for each node while there is no controller.
 
-**Test.** `StoredRollTest`. `RollCallTest`: `oneSideOfAPartitionStaysInOfficeWhileAKeyFails`, `aControllerWhoseLeaseHasLapsedRegainsItWhileAKeyFails`, `aRestartedNodeIsNamedWhileAKeyFails`. The three cases with `WhileTwoKeys` in their names assert what remains.
+**Test.** `StoredRollTest` and `SuccessionTest.oneFailingKeyStopsNoElectionNoRestartAndNoSearch`.

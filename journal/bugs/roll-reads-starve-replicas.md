@@ -10,4 +10,4 @@
 
 **Cost.** With no controller and a store that refuses requests, a change to the catalog can take half a second longer to be acknowledged.
 
-**Test.** `RollCallTest.aNodeThatTheStoreRefusesReadsTheRollHalfAsOftenAndKeepsItsName`.
+**Test.** `ElectionTest.anElectionEndsUnderAThirdOfTheRequestsThatTheNodesNeed`.

@@ -12,4 +12,4 @@ That left [a cluster that is paused as a whole](paused-cluster-wakes.md).
 
 **Cost.** A controller that has met a stranger writes the roll every second for the rest of its term.
 
-**Test.** `RollCallTest`: `aClusterWithNoControllerIsFoundToo`, `ofTwoClustersThatBothRunTheOneWithTheRollStays`.
+**Test.** A node now joins whichever cluster runs on its bucket. `SecondClusterIT` and `ElectionTest.nodesWithNewNamesTakeOverTheBucketOfAClusterThatHasGone` cover what is left.

@@ -11,6 +11,6 @@ A `match` runs with and without that clause, and `minimum_should_match` counts e
 
 **Cost.** `it jobs` finds every `jobs`, as it does without the rule. With `and`, such a query has up to twice the clauses.
 
-**Test.** `SynonymPathsTest.aStopWordWithASynonymIsAGapOrThatSynonym` and `RandomSynonymsTest`, which fail without the fix.
+**Test.** `SynonymPathsTest.aStopWordWithASynonymAsksForThatSynonym` has the rule that took its place.
 
 **Since [taken back](../two-rules-for-text.md):** such a hit lacks the word in every form.

@@ -10,4 +10,4 @@
 
 **Cost.** After any restart, refreshes of the node's shards wait until 4 to 5 s after it has joined (4.7 s measured), and at most the 10 s for which a silent copy holds them. Other writes and searches do not wait. A starting node reads the roll once, or every second until it is named.
 
-**Test.** `RollCallTest.aProcessOutlastsWhatItsPredecessorLastRead`, `NodeStandingTest.aRefreshWaitsWhileACopyMayHaveATwin`, `StandingTest.aNodeThatTheRollHasDroppedHoldsNoName`.
+**Test.** `ElectionTest.aSecondProcessWithALiveNameEndsAndOneWithADeadNameJoins` and `NodeStandingTest.aRefreshWaitsWhileACopyMayHaveATwin`.

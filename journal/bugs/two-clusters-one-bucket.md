@@ -10,4 +10,4 @@
 
 **Cost.** One read every 5 s for the cluster, and a write when its members change. A start on a used bucket with new names, addresses or disks waits 8 s. Clusters that this misses have [their own entry](second-cluster-unnoticed.md).
 
-**Test.** `RollCallTest`.
+**Test.** A node now joins whichever cluster runs on its bucket. `SecondClusterIT` and `ElectionTest.nodesWithNewNamesTakeOverTheBucketOfAClusterThatHasGone` cover what is left.

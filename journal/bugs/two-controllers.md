@@ -14,4 +14,4 @@ Letting the higher epoch win was simpler, but gave every shard to the one node a
 
 **Cost.** While the coordinator is down or most nodes are absent, each busy node reads the catalog every 1.5 s, and changes take that long. If the store is down as well, searches are refused after 1.5 s and not 10. A controller without the coordinator makes two requests a second.
 
-**Test.** `NewControllerTest.aNodeThatIsCutOffWithTheCoordinatorLeavesTheOfficeToTheMajority`, `RollCallTest.aControllerWithoutTheCoordinatorShowsThatItIsAtWork`, `StandingTest.aControllerThatMayHaveARivalDoesNotVouchForTheCatalog`.
+**Test.** `ElectionTest.theSidesOfAPartitionDoNotTakeTurns` and `ElectionFaultsTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** The first start on a bucket of an earlier release takes 15 s longer.
 
-**Test.** `FormatGateTest.anOlderNodeHasTimeToReturnToACoordinatorThatHasJustStarted` and `aCoordinatorThatStartsAgainMeanwhileGivesThemThatTimeAgain`.
+**Test.** `FormatGateTest` and `EarlyFormatGateTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** That undoing is a second later.
 
-**Test.** `RollCallTest.aControllerThatWakesLeavesItsSuccessorsRollAlone`.
+**Test.** `SuccessionTest.aControllerThatWakesUndoesNoOrderOfItsSuccessor`.

@@ -10,4 +10,4 @@
 
 **Cost.** While a node is absent, changes other than a plain creation take 1.5 s. With no controller each busy node reads the catalog every 1.5 s, and if the store is down as well it refuses after 1.5 s, not 10 s, unless the search gives `max_staleness`. Each request reads the clocks a few times more.
 
-**Test.** A closed index and a new alias filter were later tried on a woken node too, and it answered by both. `StandingTest` and `MembersIT.aNodeThatWakesUsesNoAliasThatWasSwappedMeanwhile`.
+**Test.** A closed index and a new alias filter were later tried on a woken node too, and it answered by both. `MembersIT.aNodeThatWakesUsesNoAliasThatWasSwappedMeanwhile`.

@@ -13,9 +13,9 @@ import io.sluice.transport.AddressBook;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -23,12 +23,26 @@ final class SubordinateTest {
     private static final Surroundings INERT = (Surroundings) Proxy.newProxyInstance(
             Surroundings.class.getClassLoader(), new Class<?>[] {Surroundings.class}, (_, _, _) -> null);
 
+    private final World world = new World(1);
     private final MemberSettings settings =
             new MemberSettings(new Registration("self", "", "", "here:1", 7), 1, 1, 1, 100, Duration.ofMinutes(1));
-    private final MemberContext node = new MemberContext(
-            settings, new SimFibers(new World(1)), null, null, null, new AddressBook(), INERT, Set.of());
+    private final MemberContext node =
+            new MemberContext(settings, new SimFibers(world), null, null, null, new AddressBook(), INERT, Set.of());
     private final Leases leases = new Leases(node);
     private final Subordinate subordinate = new Subordinate(node, leases);
+
+    @Test
+    void aRollThatWasReadBeforeAControllerCalledIsNoNews() {
+        Moment readAt = Moment.now(node.fibers());
+        world.runFor(100);
+        probe(whole(1));
+        assertThat(staysAMemberThrough(step(2, true))).isTrue();
+
+        leases.onRoll(null, readAt);
+        assertThat(leases.mayHaveTwin()).isFalse();
+        leases.onRoll(null, Moment.now(node.fibers()));
+        assertThat(leases.mayHaveTwin()).isTrue();
+    }
 
     @Test
     void itNoticesAnAbsenceThatBeginsAndEndsInOneProbe() {
@@ -36,7 +50,9 @@ final class SubordinateTest {
         assertThat(staysAMemberThrough(step(2, true))).isTrue();
         assertThat(staysAMemberThrough(step(3, false), step(4, true))).isFalse();
         assertThat(subordinate.layout().isAlive("self")).isTrue();
-        assertThat(staysAMemberThrough(whole(9))).as("a whole layout does not say what came before it").isFalse();
+        assertThat(staysAMemberThrough(whole(9)))
+                .as("a whole layout does not say what came before it")
+                .isFalse();
     }
 
     private boolean staysAMemberThrough(LayoutDelta... deltas) {
@@ -56,12 +72,18 @@ final class SubordinateTest {
     }
 
     private static LayoutDelta whole(long version) {
-        return LayoutDelta.whole(new Layout(1, version, "other", new TreeMap<>(Map.of("self", member(true))), new TreeMap<>()));
+        return LayoutDelta.whole(
+                new Layout(1, version, "other", new TreeMap<>(Map.of("self", member(true))), new TreeMap<>()));
     }
 
     private static LayoutDelta step(long version, boolean alive) {
         LayoutDelta empty = LayoutDelta.whole(Layout.NONE);
-        return new LayoutDelta(new Stamp(1, version - 1), new Stamp(1, version), "other",
-                new TreeMap<>(Map.of("self", Optional.of(member(alive)))), empty.shards(), empty.lastOrders());
+        return new LayoutDelta(
+                new Stamp(1, version - 1),
+                new Stamp(1, version),
+                "other",
+                new TreeMap<>(Map.of("self", Optional.of(member(alive)))),
+                empty.shards(),
+                empty.lastOrders());
     }
 }
