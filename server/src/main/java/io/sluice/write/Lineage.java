@@ -84,6 +84,20 @@ public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
         return target.with(new Definition(target.mappingVersion(), settings, target.mappings()));
     }
 
+    /** A target that was begun at feature level 1 names its source only from its switch on. It has carried no markers. */
+    public static IndexMetadata adopt(IndexMetadata source, IndexMetadata target) {
+        ObjectNode settings = target.settings().deepCopy().put(SETTING, source.uuid());
+        return target.with(new Definition(target.mappingVersion() + 1, settings, target.mappings()));
+    }
+
+    /** Whether its documents may have come from the other index, by rebuilds, splits or shrinks, finished or not. */
+    public static boolean mayStemFrom(IndexMetadata index, IndexMetadata other, Catalog catalog) {
+        if (index.definition().damage() != null || other.definition().damage() != null) return false;
+        if (!index.settings().has(SETTING)) return FirstSeqNo.follows(other, index);
+        IndexMetadata source = catalog.byUuid(of(index).sourceUuid);
+        return source != null && (source.uuid().equals(other.uuid()) || mayStemFrom(source, other, catalog));
+    }
+
     public boolean carriesMarkersOf(IndexMetadata source) {
         return merged.contains(Routing.Spread.of(source));
     }

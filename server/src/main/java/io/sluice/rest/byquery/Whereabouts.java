@@ -52,14 +52,23 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
     /** Throws unless one of the targets still shows the source's documents. */
     IndexTarget among(List<IndexTarget> targets, MatchSource source) {
         return targets.stream()
-                .filter(now -> now.index().uuid().equals(uuidOf(source)) && source.isSeenAlikeIn(now, order))
+                .filter(now -> now.index().uuid().equals(uuidOf(source)) && isSeenAlike(source, now))
                 .findFirst()
                 .orElseThrow(() -> changed(source));
     }
 
+    /** A pattern that matches an index's own name passes by its aliases' filters, and may match only one of a rebuild's two names. */
+    private boolean isSeenAlike(MatchSource source, IndexTarget now) {
+        if (source.isSeenAlikeIn(now, order)) return true;
+        List<String> aliases = namedAliasesOf(now.index()).toList();
+        if (aliases.isEmpty() || now.index().uuid().equals(source.shard().indexUuid())) return false;
+        boolean byOwnName = Wildcards.matchesAny(order.indices().parts(), source.index());
+        return source.isSeenAlikeIn(new IndexTarget(now.index(), byOwnName ? List.of() : aliases), order);
+    }
+
     /** The matches of a deleted index count as gone with it, unless the job's names have come to lead to another that may have them. */
     void requireGone(MatchSource source, Catalog catalog) {
-        Set<String> known = sources.stream().map(this::uuidOf).collect(Collectors.toSet());
+        Set<String> known = ownUuids();
         for (IndexTarget now : order.indices().targets(catalog)) {
             String name = now.index().name();
             boolean mayHaveThem = !now.aliases().isEmpty()
@@ -91,7 +100,7 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
             List<IndexTarget> targets = order.indices().targets(catalog);
             Map<String, IndexMetadata> reached =
                     targets.stream().collect(Collectors.toMap(now -> now.index().uuid(), IndexTarget::index));
-            Set<String> own = sources.stream().map(this::uuidOf).collect(Collectors.toSet());
+            Set<String> own = ownUuids();
             for (IndexTarget now : targets) {
                 String parent = Lineage.forebears(now.index(), catalog).stream()
                         .filter(own::contains)
@@ -102,7 +111,7 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
                 IndexMetadata old = reached.get(parent);
                 if (old != null && !aliasesWentOver(old, now.index())) continue;
                 for (MatchSource source : sources) {
-                    if (uuidOf(source).equals(parent) && source.isSeenAlikeIn(now, order))
+                    if (uuidOf(source).equals(parent) && isSeenAlike(source, now))
                         found.put(source.shard().indexUuid(), uuid);
                 }
             }
@@ -137,13 +146,42 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
                         && !parts.contains("-" + alias));
     }
 
-    /** What the job's names lead to. Throws if it has a switch to follow first. */
+    /** What the job's names lead to. Throws if it has a switch to follow first, or if an alias has left it behind. */
     List<IndexTarget> targetsIn(Catalog catalog) {
         Map<String, String> newHeirs = newHeirsIn(catalog);
         for (MatchSource source : sources) {
             if (newHeirs.containsKey(source.shard().indexUuid())) throw changed(source);
         }
-        return order.indices().targets(catalog);
+        List<IndexTarget> targets = order.indices().targets(catalog);
+        Set<String> own = ownUuids();
+        for (IndexMetadata index : order.indices().andClosed().indices(catalog)) {
+            if (own.contains(index.uuid()) || namedAliasesOf(index).findAny().isEmpty()) continue;
+            for (MatchSource source : sources) {
+                if (mayHaveMatchesOf(source, index, catalog)) throw changed(source);
+            }
+        }
+        return targets;
+    }
+
+    /** If so, the work would be missing where an alias leads, though a pattern may still reach the job's index by its name. */
+    private boolean mayHaveMatchesOf(MatchSource source, IndexMetadata aliased, Catalog catalog) {
+        IndexMetadata present = catalog.byUuid(uuidOf(source));
+        if (present == null) return false;
+        List<String> earlier = Lineage.forebears(present, catalog);
+        // A closed index may have had its alias from the start, and been passed over.
+        if (aliased.closed())
+            return namedAliasesOf(present).findAny().isEmpty()
+                    && (earlier.contains(aliased.uuid())
+                            || Lineage.forebears(aliased, catalog).contains(present.uuid()));
+        return earlier.contains(aliased.uuid())
+                || Stream.concat(
+                                Stream.of(present),
+                                earlier.stream().map(catalog::byUuid).filter(Objects::nonNull))
+                        .anyMatch(held -> Lineage.mayStemFrom(aliased, held, catalog));
+    }
+
+    private Set<String> ownUuids() {
+        return sources.stream().map(this::uuidOf).collect(Collectors.toSet());
     }
 
     SluiceException changed(MatchSource source) {

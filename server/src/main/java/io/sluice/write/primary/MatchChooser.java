@@ -58,9 +58,10 @@ final class MatchChooser {
     private long workingBytes;
 
     private long newestSeqNo = -1;
+    private long oldestSparedSeqNo = Long.MAX_VALUE;
 
     /** The numbers are there only if they were asked for. */
-    record Picked(FixedBitSet docs, long newestSeqNo, SeqNos seqNos) {}
+    record Picked(FixedBitSet docs, long newestSeqNo, long oldestSparedSeqNo, SeqNos seqNos) {}
 
     /** @param indexNames gives the name and aliases of the index, and may block */
     MatchChooser(IndexReader reader, Supplier<List<String>> indexNames, long lastSeqNo, MemoryClaim memory) {
@@ -89,7 +90,7 @@ final class MatchChooser {
             memory.release(workingBytes);
         }
         memory.add(COPIES * chosen.memoryBytes());
-        return new Picked(picked, newestSeqNo, chosen);
+        return new Picked(picked, newestSeqNo, oldestSparedSeqNo, chosen);
     }
 
     /** It asks for scores, as a search does. Lucene drops the boosts of a query that does not, though a {@code min_score} needs them. */
@@ -98,7 +99,8 @@ final class MatchChooser {
         BooleanQuery.Builder shown = new BooleanQuery.Builder();
         switch (wanted) {
             case PublishedMatches.OfQuery matches -> {
-                shown.add(compile(matches.query(), matches, schema), Occur.MUST);
+                shown.add(compile(matches.query(), matches, schema.hidingNothing()), Occur.MUST);
+                // An alias stands for the documents that a search through it shows.
                 if (matches.filter() != null) shown.add(compile(matches.filter(), matches, schema), Occur.FILTER);
             }
             case PublishedMatches.Numbered numbered -> {
@@ -117,7 +119,7 @@ final class MatchChooser {
         byte[] json = text.getBytes(StandardCharsets.UTF_8);
         hold(JsonSize.of(json).treeBytes());
         List<String> names = IndexFieldTexts.mayBeIn(text) ? indexNames.get() : List.of();
-        return QueryCompiler.compile(schema.hidingNothing(), names, Json.parse(json), matches.nowMillis())
+        return QueryCompiler.compile(schema, names, Json.parse(json), matches.nowMillis())
                 .query();
     }
 
@@ -133,7 +135,10 @@ final class MatchChooser {
             if (++visited % DOCS_BETWEEN_CHECKS == 0) requireTime();
             if ((live != null && !live.get(doc)) || !seqNos.advanceExact(doc)) continue;
             long seqNo = seqNos.longValue();
-            if (seqNo > lastSeqNo) continue;
+            if (seqNo > lastSeqNo) {
+                oldestSparedSeqNo = Math.min(oldestSparedSeqNo, seqNo);
+                continue;
+            }
             picked.set(segment.docBase + doc);
             newestSeqNo = Math.max(newestSeqNo, seqNo);
             if (numbered) add(seqNo);

@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
@@ -7,6 +8,7 @@ import io.sluice.index.writer.ShardWriter;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.shard.PrimaryLink;
+import io.sluice.write.LastCopies;
 import io.sluice.write.MatchPage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -44,14 +46,14 @@ record PrimaryRequests(
     }
 
     /** Blocks while it searches. However long a query was held up, it chooses only what was published when its request began. */
-    CompletableFuture<ShardReply> find(ShardRequest.Find find, long begunMillis, MemoryClaim memory)
+    CompletableFuture<ShardReply> find(int shard, ShardRequest.Find find, long begunMillis, MemoryClaim memory)
             throws IOException {
         Schema schema = mappings.require(find.mappingVersion()).schema();
         try {
             if (find.matches() instanceof PublishedMatches.Further further)
                 return CompletableFuture.completedFuture(
                         new ShardReply.Chosen(SeqNos.NONE, choices.page(further, memory), Long.MAX_VALUE));
-            return choose(find.matches(), schema, begunMillis, memory);
+            return choose(shard, find.matches(), schema, begunMillis, memory);
         } catch (SluiceException e) {
             if (e.status() == 429) return CompletableFuture.completedFuture(new ShardReply.Refused(e.reason()));
             return primary.after(link.confirm(), List.of(new Outcome.Failed(e)));
@@ -62,7 +64,8 @@ record PrimaryRequests(
     }
 
     private CompletableFuture<ShardReply> choose(
-            PublishedMatches matches, Schema schema, long begunMillis, MemoryClaim memory) throws IOException {
+            int shard, PublishedMatches matches, Schema schema, long begunMillis, MemoryClaim memory)
+            throws IOException {
         ShardView published = storage.acquire();
         if (published == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         boolean evenIfNewer = matches instanceof PublishedMatches.OfQuery query && !query.forDeletion();
@@ -72,9 +75,11 @@ record PrimaryRequests(
             // A replica may have opened that checkpoint before this node knows that it is published.
             if (!primary.isActive() || published.maxSeqNo() < lastSeqNo)
                 return CompletableFuture.completedFuture(new ShardReply.NotHere());
-            picked = new MatchChooser(
+            MatchChooser.Picked found = new MatchChooser(
                             published.reader(), mappings::latestNames, evenIfNewer ? Long.MAX_VALUE : lastSeqNo, memory)
                     .choose(matches, schema);
+            if (isCopy(shard, found.oldestSparedSeqNo())) throw LastCopies.cameAfterTheRequest();
+            picked = found;
         } finally {
             if (picked == null) published.close();
         }
@@ -83,6 +88,11 @@ record PrimaryRequests(
         // Numbers were dated when a query chose them.
         long newest = evenIfNewer || matches instanceof PublishedMatches.Numbered ? -1 : picked.newestSeqNo();
         return link.confirm().thenApply(_ -> new ShardReply.Chosen(seqNos, page, leastAgeMillis(newest)));
+    }
+
+    private boolean isCopy(int shard, long seqNo) {
+        IndexMetadata index = mappings.index();
+        return index != null && seqNo <= LastCopies.of(index).inShard(shard);
     }
 
     /** A replica that has become the primary knows more of what it inherited from when it first served that. */

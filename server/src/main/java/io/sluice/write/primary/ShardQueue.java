@@ -267,7 +267,7 @@ final class ShardQueue {
                 finds,
                 () -> isGivenUp(envelope)
                         ? CompletableFuture.completedFuture(new ShardReply.NotHere())
-                        : primary.requests().find(find, begunMillis, memory));
+                        : primary.requests().find(envelope.shard().number(), find, begunMillis, memory));
     }
 
     private CompletableFuture<ShardReply> merge(ShardRequest.Merge merge) {

@@ -1,14 +1,22 @@
 package io.sluice.write.rebuild;
 
+import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.Failures;
+import io.sluice.id.ShardId;
+import io.sluice.write.LastCopies;
 import io.sluice.write.message.FeedState;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
+import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
@@ -50,8 +58,12 @@ public record Switch(
         TOO_SLOW
     }
 
-    /** The refusals are complete only if the feeds had caught up. */
-    public record Attempt(Result result, List<FeedState.Refusal> refused) {}
+    /** The refusals are complete only if the feeds had caught up. The last copies are known only if the target shows them. */
+    public record Attempt(Result result, List<FeedState.Refusal> refused, LastCopies copies) {
+        Attempt(Result result, List<FeedState.Refusal> refused) {
+            this(result, refused, new LastCopies(List.of()));
+        }
+    }
 
     /** Throws what the catalog or the change throws. */
     public Attempt attempt() {
@@ -64,7 +76,7 @@ public record Switch(
             Parties held = hold();
             if (held == null) return new Attempt(Result.TOO_SLOW, List.of());
             Attempt last = level(held, ShardRequest.Feed.Aim.CATCH_UP);
-            return last.result() == Result.SWITCHED && commit(held.rebuild())
+            return last.result() == Result.SWITCHED && commit(held.rebuild(), last.copies())
                     ? last
                     : new Attempt(Result.TOO_SLOW, List.of());
         } finally {
@@ -85,15 +97,24 @@ public record Switch(
         if (aim == ShardRequest.Feed.Aim.CATCH_UP && refused.stream().anyMatch(FeedState.Refusal::collides))
             return level(parties, ShardRequest.Feed.Aim.RETRY_COLLISIONS);
         if (!refused.isEmpty() && !acceptsLoss) return new Attempt(Result.REFUSED_DOCUMENTS, refused);
-        CompletableFuture<Boolean> shown =
-                means.router().refresh(List.of(parties.target())).handle((_, failure) -> failure == null);
-        return new Attempt(
-                means.scheduler()
-                                .completeOnTimeout(shown, false, Math.max(REFRESH_MILLIS, maxWait.toMillis()))
-                                .join()
-                        ? Result.SWITCHED
-                        : Result.TOO_SLOW,
-                refused);
+        Attempt tooSlow = new Attempt(Result.TOO_SLOW, refused);
+        CompletableFuture<Attempt> shown = show(parties.target())
+                .handle((copies, failure) -> failure == null ? new Attempt(Result.SWITCHED, refused, copies) : tooSlow);
+        return means.scheduler()
+                .completeOnTimeout(shown, tooSlow, Math.max(REFRESH_MILLIS, maxWait.toMillis()))
+                .join();
+    }
+
+    private CompletableFuture<LastCopies> show(IndexMetadata target) {
+        Map<ShardId, List<ShardRequest.Refresh>> requests = new LinkedHashMap<>();
+        target.shardIds().forEach(shard -> requests.put(shard, List.of(new ShardRequest.Refresh())));
+        List<CompletableFuture<ShardReply>> replies = new TreeMap<>(
+                        means.router().send(target, requests, WriteRouter.MAX_WAIT))
+                .values().stream().map(List::getFirst).toList();
+        return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> new LastCopies(replies.stream()
+                        .map(reply -> ((ShardReply.Done) reply.join()).maxSeqNo())
+                        .toList()));
     }
 
     /** Null if the hold is over already. */
@@ -115,7 +136,7 @@ public record Switch(
     }
 
     /** Under a later hold than that one, the source may have taken more writes. */
-    private boolean commit(Rebuild held) {
+    private boolean commit(Rebuild held, LastCopies copies) {
         Rebuild switched = held.at(Rebuild.Stage.SWITCHED);
         AtomicBoolean applied = new AtomicBoolean();
         BooleanSupplier isStored =
@@ -123,9 +144,12 @@ public record Switch(
         return store(
                         catalog -> {
                             applied.set(held.equals(catalog.rebuild(job)));
-                            return applied.get()
-                                    ? change.apply(catalog.with(switched), Parties.require(catalog, job))
+                            if (!applied.get()) return catalog;
+                            Catalog noted = Formats.atLevelTwo()
+                                    ? catalog.with(copies.notedIn(
+                                            Parties.require(catalog, job).target()))
                                     : catalog;
+                            return change.apply(noted.with(switched), Parties.require(noted, job));
                         },
                         isStored)
                 || applied.get();

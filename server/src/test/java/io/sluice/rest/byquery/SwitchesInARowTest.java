@@ -1,6 +1,7 @@
 package io.sluice.rest.byquery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -46,8 +47,7 @@ final class SwitchesInARowTest {
         return progress;
     }
 
-    @Test
-    void aJobOnAPatternGoesToTheLastTarget() {
+    private static Whereabouts jobOnAPattern(Map<String, String> heirs) {
         var order = new QueryOrder(
                 QueryOrder.Verb.DELETE,
                 IndexExpression.of(List.of("items*")),
@@ -62,7 +62,44 @@ final class SwitchesInARowTest {
                 0,
                 null);
         var source = new MatchSource("items-1", index("items-1").shard(0), null, List.of(), null);
-        var places = new Whereabouts(order, List.of(source), Map.of());
+        return new Whereabouts(order, List.of(source), heirs);
+    }
+
+    @Test
+    void aJobOnAPatternStopsIfItsAliasIsMovedBack() {
+        switchTwice();
+        Whereabouts places = jobOnAPattern(Map.of("items-1", "items-3"));
+        assertThat(places.targetsIn(catalog)).hasSize(3);
+        for (String earlier : List.of("items-2", "items-1")) {
+            moveAliasTo(earlier);
+            assertThatThrownBy(() -> places.targetsIn(catalog)).hasMessageContaining("no longer stands for");
+        }
+    }
+
+    @Test
+    void aJobOnAPatternGoesOnIfItsAliasRollsOverToAnEmptyIndex() {
+        catalog = catalog.with(index("items-2"));
+        moveAliasTo("items-2");
+        assertThat(jobOnAPattern(Map.of()).targetsIn(catalog)).hasSize(2);
+    }
+
+    @Test
+    void aJobOnAPatternFollowsAFilteredAliasToANameThatItDoesNotMatch() {
+        rebuild("items-1", "other");
+        moveAliasTo("other");
+        var aliases = Json.object();
+        aliases.withObject("/items/filter/match_all");
+        catalog = catalog.with(catalog.byUuid("other").withAliases(aliases));
+        Whereabouts places = jobOnAPattern(jobOnAPattern(Map.of()).newHeirsIn(catalog));
+        assertThat(places.among(places.targetsIn(catalog), places.sources().getFirst())
+                        .index()
+                        .name())
+                .isEqualTo("other");
+    }
+
+    @Test
+    void aJobOnAPatternGoesToTheLastTarget() {
+        Whereabouts places = jobOnAPattern(Map.of());
         switchTwice();
         assertThat(places.newHeirsIn(catalog)).isEqualTo(Map.of("items-1", "items-3"));
         assertThat(places.neededIn(catalog)).containsExactly("items-2", "items-1");

@@ -45,7 +45,7 @@ class MatchChooserTest {
     private ShardReply find(PublishedMatches matches, MemoryClaim memory) throws IOException {
         return rig.primary
                 .requests()
-                .find(new ShardRequest.Find(1, matches), Long.MAX_VALUE, memory)
+                .find(0, new ShardRequest.Find(1, matches), Long.MAX_VALUE, memory)
                 .join();
     }
 
@@ -96,7 +96,7 @@ class MatchChooserTest {
                     new PublishedMatches.Paging(1, 300), "{\"match_all\":{}}", null, 0, forDeletion);
             var chosen = (ShardReply.Chosen) rig.primary
                     .requests()
-                    .find(new ShardRequest.Find(1, all), 1_000, MemoryClaim.uncounted())
+                    .find(0, new ShardRequest.Find(1, all), 1_000, MemoryClaim.uncounted())
                     .join();
             assertThat(chosen.page().documents()).hasSize(forDeletion ? 299 : 300);
             assertThat(chosen.isOlderThan(1_000)).isTrue();
@@ -120,7 +120,7 @@ class MatchChooserTest {
     }
 
     @Test
-    void aScriptSeesWhatTheMappingHides(@TempDir Path folder) throws IOException {
+    void theQuerySeesWhatTheMappingHidesAndAnAliasesFilterDoesNot(@TempDir Path folder) throws IOException {
         rig.close();
         rig = new ShardRig(folder, "{'_source':{'excludes':['n']},'properties':{'n':{'type':'long'}}}", 1 << 30);
         rig.write(index("with", "{'n':41}"), index("without", "{}"));
@@ -128,5 +128,8 @@ class MatchChooserTest {
         var chosen = (ShardReply.Chosen)
                 find(query("{'script':{'script':'params._source.n == null'}}"), MemoryClaim.uncounted());
         assertThat(chosen.matches().toArray()).containsExactly(1L);
+        var filtered = new PublishedMatches.OfQuery(
+                "{\"match_all\":{}}", "{\"script\":{\"script\":\"params._source.n == 41\"}}", 0);
+        assertThat(page(filtered).documents()).isEmpty();
     }
 }

@@ -28,7 +28,7 @@ class NearestThroughAliasTest {
                     false);
             var chosen = (ShardReply.Chosen) rig.primary
                     .requests()
-                    .find(new ShardRequest.Find(1, nearest), Long.MAX_VALUE, MemoryClaim.uncounted())
+                    .find(0, new ShardRequest.Find(1, nearest), Long.MAX_VALUE, MemoryClaim.uncounted())
                     .join();
             assertThat(chosen.page().documents()).isEmpty();
         }

@@ -171,7 +171,7 @@ final class RotTest {
             rot(largestSegment(), NEEDLE);
             ShardRequest.Find find =
                     new ShardRequest.Find(1, new PublishedMatches.OfQuery("{\"exists\":{\"field\":\"tag\"}}", null, 0));
-            assertThatThrownBy(() -> rig.primary.requests().find(find, Long.MAX_VALUE, MemoryClaim.uncounted()))
+            assertThatThrownBy(() -> rig.primary.requests().find(0, find, Long.MAX_VALUE, MemoryClaim.uncounted()))
                     .isInstanceOf(CorruptIndexException.class);
             assertThat(rig.link.failures).isNotEmpty();
         }

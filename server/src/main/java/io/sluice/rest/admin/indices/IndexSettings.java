@@ -16,6 +16,7 @@ import io.sluice.mapping.analysis.Meter;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.source.Wildcards;
 import io.sluice.write.FirstSeqNo;
+import io.sluice.write.LastCopies;
 import io.sluice.write.Lineage;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,12 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
     private static final String PREFIX = "index.";
     private static final int MAX_NAME_PARTS = 10;
     private static final List<String> HIDDEN = List.of(
-            Edition.SETTING, FirstSeqNo.SETTING, Lineage.SETTING, IndexMetadata.UNFINISHED, PassedSettings.ASKED);
+            Edition.SETTING,
+            FirstSeqNo.SETTING,
+            Lineage.SETTING,
+            LastCopies.SETTING,
+            IndexMetadata.UNFINISHED,
+            PassedSettings.ASKED);
 
     /** Reads any mix of nested and dotted names, and refuses unknown names and bad values. */
     static IndexSettings parse(JsonNode tree) {

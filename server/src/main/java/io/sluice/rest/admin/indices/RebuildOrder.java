@@ -138,9 +138,13 @@ public record RebuildOrder(
         // Its aliases would lead to an open index.
         SluiceException closed = source.closedRefusal();
         if (movesAliases && closed != null) throw closed;
+        Catalog next = catalog;
+        if (movesAliases && Formats.atLevelTwo() && Lineage.of(target).equals(Lineage.NONE)) {
+            target = Lineage.adopt(source, target);
+            next = next.with(target);
+        }
         // A history begins here, and only a new definition makes an idle shard notice.
-        Catalog next =
-                target.closed() || target.retentionMillis() > 0 ? catalog.with(target.withClosed(false)) : catalog;
+        if (target.closed() || target.retentionMillis() > 0) next = next.with(target.withClosed(false));
         ObjectNode aliases = Json.object();
         if (movesAliases && !source.aliases().isEmpty()) {
             aliases.setAll(source.aliases());

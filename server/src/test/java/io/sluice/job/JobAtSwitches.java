@@ -1,0 +1,275 @@
+package io.sluice.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.json.Json;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
+import io.sluice.runtime.Moment;
+import io.sluice.sim.InstantStore;
+import io.sluice.write.Operation;
+import io.sluice.write.Operations;
+import io.sluice.write.Outcome;
+import io.sluice.write.WriteCondition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * One update or deletion of every document, with a client's, an operator's and the runners' deeds between its steps. It keeps a model of
+ * what the client has written to each index, and judges the end by that. One thread drives it.
+ */
+final class JobAtSwitches implements AutoCloseable {
+    static final int DOCUMENTS = 12;
+
+    private static final String ORIGINAL = "{\"n\":0}";
+    private static final String ABSENT = "absent";
+    private static final long PATIENCE_MILLIS = 120_000;
+
+    /** Longer than a throttled job takes to notice a change. */
+    private static final long IDLE_MILLIS = 3 * JobRun.WAKE_MILLIS;
+
+    final RebuiltShop shop;
+
+    private final boolean deletes;
+    private final InstantStore store = new InstantStore();
+    private final JobService tasks;
+    private final BlockingDeque<SteppedRunner.Step> steps = new LinkedBlockingDeque<>();
+    private final List<SteppedRunner> runners = new ArrayList<>();
+    private final Map<SteppedRunner, List<SteppedRunner.Step>> paused = new HashMap<>();
+
+    /** By index and id. */
+    private final Map<String, Map<Integer, String>> written = new TreeMap<>();
+
+    /** Where the alias has led since the job last wrote. A move after that is as good as one after its end. */
+    private final Set<String> lastPlaces = new TreeSet<>();
+
+    private CompletableFuture<JsonNode> answer = new CompletableFuture<>();
+    private boolean hasWritten;
+    private boolean mayStop;
+
+    JobAtSwitches(Path folder, int shards, boolean deletes) throws IOException {
+        this.deletes = deletes;
+        shop = new RebuiltShop(folder, shards);
+        tasks = SteppedRunner.serviceOn(shop, store);
+        for (int id = 0; id < DOCUMENTS; id++) shop.send(present(), Operations.index("" + id, ORIGINAL));
+        shop.refresh();
+        written.put(present(), new TreeMap<>());
+        // A deletion takes only what is measurably older than its request.
+        JobRun.sleep(IDLE_MILLIS);
+    }
+
+    private String present() {
+        return shop.present().name();
+    }
+
+    /** One that has a task waits after a third of its matches, until {@link #unthrottle}. */
+    void start(String names, boolean hasTask) {
+        runners.add(new SteppedRunner(shop, store, steps));
+        Map<String, String> params = new HashMap<>(Map.of("index", names, "conflicts", "proceed"));
+        if (hasTask)
+            params.putAll(Map.of(
+                    "wait_for_completion", "false", "requests_per_second", "0.001", "scroll_size", "" + DOCUMENTS / 3));
+        answer = deletes
+                ? runners.getFirst().post("delete_by_query", params, "{'query':{'match_all':{}}}")
+                : runners.getFirst().post("update_by_query", params, "{'script':'ctx._source.n += 1'}");
+    }
+
+    boolean hasChosen() {
+        return hasWritten || answer.isDone();
+    }
+
+    private Optional<Long> task() {
+        if (!answer.isDone() || !answer.join().has("task")) return Optional.empty();
+        return Optional.of(Long.valueOf(answer.join().get("task").asText().replaceFirst(".*:", "")));
+    }
+
+    Optional<JsonNode> response() {
+        if (!answer.isDone()) return Optional.empty();
+        if (task().isEmpty()) return Optional.of(answer.join());
+        return task().map(id ->
+                        JobRecord.decode(store.bytes("jobs/records/" + id)).ending())
+                .map(ending -> ending.result().path("response"));
+    }
+
+    /** Says whether a runner has come to a step, which then waits. */
+    boolean awaitStep() throws InterruptedException {
+        SteppedRunner.Step next = steps.poll(IDLE_MILLIS, TimeUnit.MILLISECONDS);
+        if (next != null) steps.addFirst(next);
+        return next != null;
+    }
+
+    /** Says whether there was one. */
+    boolean step() throws InterruptedException {
+        if (!awaitStep()) return false;
+        SteppedRunner.Step step = steps.remove();
+        if (paused.containsKey(step.runner())) return paused.get(step.runner()).add(step);
+        if (step.writesDocuments() && step.runner().equals(runners.getLast())) lastPlaces.clear();
+        hasWritten |= step.writesDocuments();
+        lastPlaces.add(present());
+        step.take().run();
+        return true;
+    }
+
+    void stepUntil(BooleanSupplier condition) throws InterruptedException {
+        for (Moment began = Moment.now(Clock.SYSTEM); !condition.getAsBoolean(); step())
+            assertThat(began.ageMillis()).as("the job's time").isLessThan(PATIENCE_MILLIS);
+    }
+
+    /** Another node takes the job over, if it has a task. */
+    void loseRunner(boolean forGood) {
+        if (task().isEmpty()) return;
+        if (forGood) runners.getLast().close();
+        else paused.put(runners.getLast(), new ArrayList<>());
+        runners.add(new SteppedRunner(shop, store, steps));
+        runners.getLast().takeOver();
+    }
+
+    void wakeRunners() {
+        paused.values().forEach(steps::addAll);
+        paused.clear();
+    }
+
+    void unthrottle() {
+        task().ifPresent(id -> tasks.wish(
+                id, Deadline.NONE, old -> new JobRecord.Wishes(JobRecord.Wishes.UNLIMITED, old.cancelled())));
+    }
+
+    void cancel() {
+        mayStop = true;
+        task().ifPresent(id -> tasks.wish(id, Deadline.NONE, old -> new JobRecord.Wishes(old.rate(), true)));
+    }
+
+    void rewrite(int id) {
+        write(id, Operations.index("" + id, "{'n':50}"), "{\"n\":50}");
+    }
+
+    /** With the version and the source that the job chose. */
+    void resend(int id) {
+        shop.forgetDeletes();
+        write(
+                id,
+                Operations.index("" + id, ORIGINAL, new WriteCondition(WriteCondition.Kind.EXTERNAL_GTE, 1, 0)),
+                ORIGINAL);
+    }
+
+    void delete(int id) {
+        write(id, Operations.delete("" + id, WriteCondition.NONE), ABSENT);
+    }
+
+    private void write(int id, Operation operation, String result) {
+        // Until its list is stored, an update that loses its runner starts again from its query.
+        if (!hasWritten) return;
+        shop.setClosed(false);
+        Outcome outcome = shop.send(present(), operation);
+        assertThat(outcome).isNotInstanceOf(Outcome.Failed.class);
+        if (!(outcome instanceof Outcome.Conflict)) written.get(present()).put(id, result);
+    }
+
+    void rebuild(int shards, boolean switches) throws IOException {
+        shop.setClosed(false);
+        if (!shop.beginRebuild(shards)) return;
+        Map<Integer, String> copied = new TreeMap<>(written.get(present()));
+        if (switches) shop.switchOver();
+        else shop.useUnfinishedTarget();
+        mayStop |= !switches;
+        written.put(present(), copied);
+    }
+
+    /** To the index with that place among those that it has led to, counting round. */
+    void moveAlias(int place) {
+        mayStop = true;
+        shop.setClosed(false);
+        if (!shop.isRebuilding()) shop.moveAliasTo(List.copyOf(written.keySet()).get(place % written.size()));
+    }
+
+    /** Until the next deed that needs it. A pattern rightly passes over a closed target that never took the alias by a switch. */
+    void closeIndex() {
+        mayStop = true;
+        shop.setClosed(shop.catalog.current().indices().values().stream()
+                .noneMatch(index -> index.settings().has(IndexMetadata.UNFINISHED)));
+    }
+
+    private String read(String index, int id) {
+        Outcome outcome = shop.send(index, Operations.get("" + id));
+        assertThat(outcome).isNotInstanceOf(Outcome.Failed.class);
+        return outcome instanceof Outcome.Found found
+                ? Json.parse(found.document().source()).toString()
+                : ABSENT;
+    }
+
+    private String treated() {
+        return deletes ? ABSENT : "{\"n\":1}";
+    }
+
+    boolean hasDoneAThird() {
+        return IntStream.range(0, DOCUMENTS)
+                        .filter(id -> read(present(), id).equals(treated()))
+                        .count()
+                >= DOCUMENTS / 3;
+    }
+
+    /** Lets the job end, and gives its response if the model allows that and all that the indices hold. */
+    JsonNode finishAndJudge() throws InterruptedException {
+        wakeRunners();
+        stepUntil(() -> answer.isDone());
+        unthrottle();
+        stepUntil(() -> response().isPresent());
+        Set<String> places = Set.copyOf(lastPlaces);
+        // Runners that were replaced must do no harm after the end.
+        while (!steps.isEmpty()) step();
+        shop.setClosed(false);
+        written.forEach(this::judgeDocuments);
+
+        JsonNode response = response().orElseThrow();
+        if (response.has("canceled") || !response.required("failures").isEmpty()) {
+            assertThat(mayStop)
+                    .as("whether it had a cause to stop with %s", response)
+                    .isTrue();
+            return response;
+        }
+        List<Integer> untouched = IntStream.range(0, DOCUMENTS)
+                .boxed()
+                .filter(id -> written.values().stream().noneMatch(own -> own.containsKey(id)))
+                .toList();
+        assertThat(mayStop ? places : Set.of(present()))
+                .as("an index that has all the work of %s", response)
+                .anyMatch(index ->
+                        untouched.stream().allMatch(id -> read(index, id).equals(treated())));
+        int done = response.path(deletes ? "deleted" : "updated").asInt();
+        assertThat(done)
+                .as("the writes in %s", response)
+                .isGreaterThanOrEqualTo(untouched.size())
+                .isEqualTo(DOCUMENTS - response.path("version_conflicts").asInt());
+        return response;
+    }
+
+    private void judgeDocuments(String index, Map<Integer, String> byClient) {
+        for (int id = 0; id < DOCUMENTS; id++)
+            assertThat(read(index, id))
+                    .as("document %d of %s", id, index)
+                    .isIn(byClient.containsKey(id) ? List.of(byClient.get(id)) : List.of(ORIGINAL, treated()));
+    }
+
+    @Override
+    public void close() throws IOException {
+        runners.forEach(SteppedRunner::close);
+        tasks.close();
+        shop.close();
+    }
+}

@@ -1,0 +1,152 @@
+package io.sluice.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.binary.AtFeatureLevel;
+import io.sluice.binary.Formats;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A job that reports success has done all its work where its names lead. It never touches what was written since its start, and stops
+ * only with a cause. {@code -Djobs.first=S -Djobs.count=N} runs other seeds. A seed fixes the deeds, but not the order of a runner's threads.
+ */
+final class JobAtSwitchesTest {
+    @TempDir
+    Path folder;
+
+    static LongStream seeds() {
+        return LongStream.iterate(Long.getLong("jobs.first", 0), seed -> seed + 1)
+                .limit(Long.getLong("jobs.count", 20));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void anyDeedMayComeAfterAnyStep(long seed) throws Exception {
+        SplittableRandom random = new SplittableRandom(seed);
+        try (var job = new JobAtSwitches(folder, anyShards(random), random.nextBoolean())) {
+            boolean isPattern = random.nextBoolean();
+            job.start(isPattern ? "items*" : "items", random.nextInt(4) > 0);
+            job.stepUntil(job::hasChosen);
+            boolean mayStopIt = random.nextBoolean();
+            for (int turn = 0; turn < 40 && job.response().isEmpty(); turn++) {
+                for (int deeds = random.nextInt(-3, 4); deeds > 0; deeds--) act(job, random, mayStopIt);
+                if (job.step()) continue;
+                job.rebuild(anyShards(random), true);
+                job.wakeRunners();
+                job.unthrottle();
+            }
+            job.finishAndJudge();
+        }
+    }
+
+    private static int anyShards(SplittableRandom random) {
+        return 1 + random.nextInt(RebuiltShop.MOST_SHARDS);
+    }
+
+    private static void act(JobAtSwitches job, SplittableRandom random, boolean mayStopIt) throws IOException {
+        int id = random.nextInt(JobAtSwitches.DOCUMENTS);
+        switch (random.nextInt(mayStopIt ? 16 : 12)) {
+            case 0 -> job.rewrite(id);
+            case 1 -> job.delete(id);
+            case 2, 3, 4 -> job.resend(id);
+            case 5, 6 -> job.rebuild(anyShards(random), true);
+            case 7 -> job.loseRunner(true);
+            case 8 -> job.loseRunner(false);
+            case 9 -> job.wakeRunners();
+            case 10 -> job.unthrottle();
+            case 11 -> job.shop.setClosed(false);
+            case 12, 13, 14 -> job.moveAlias(id);
+            default -> {
+                if (id % 3 == 0) job.cancel();
+                else if (id % 3 == 1) job.closeIndex();
+                else job.rebuild(anyShards(random), false);
+            }
+        }
+    }
+
+    private JobAtSwitches deletionAtAThird(String names) throws Exception {
+        var job = new JobAtSwitches(folder, 2, true);
+        job.start(names, true);
+        job.stepUntil(job::hasDoneAThird);
+        return job;
+    }
+
+    private static void assertStops(JobAtSwitches job) throws InterruptedException {
+        assertThat(job.finishAndJudge().at("/failures/0/cause/type").asText()).isEqualTo("alias_changed_exception");
+    }
+
+    /** Those that were deleted begin again at version 1, and the others keep their version and source. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatIsSentAgainAfterASwitchStaysAndStopsNothing(boolean switchesAgain) throws Exception {
+        try (var job = deletionAtAThird("items")) {
+            job.rebuild(3, true);
+            IntStream.range(0, JobAtSwitches.DOCUMENTS).forEach(job::resend);
+            if (switchesAgain) job.rebuild(1, true);
+            assertThat(job.hasDoneAThird())
+                    .as("whether the deleted ones are still gone")
+                    .isFalse();
+            assertThat(job.finishAndJudge().path("deleted").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS / 3);
+        }
+    }
+
+    private JobAtSwitches overtakenDeletion(boolean hasTask) throws Exception {
+        var job = new JobAtSwitches(folder, 2, true);
+        job.shop.beginRebuild(3);
+        job.start("items", hasTask);
+        while (!job.awaitStep()) Thread.onSpinWait();
+        job.rebuild(3, true);
+        return job;
+    }
+
+    @Test
+    void aDeletionThatASwitchOvertakesIsRefused() throws Exception {
+        try (var job = overtakenDeletion(false)) {
+            assertThatThrownBy(job::finishAndJudge).hasMessageContaining("nothing was deleted");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJobOnAPatternStopsOnceItsAliasLeadsWhereItCannotFollow(boolean switches) throws Exception {
+        try (var job = deletionAtAThird("items*")) {
+            job.loseRunner(true);
+            job.rebuild(1, switches);
+            if (switches) job.closeIndex();
+            assertStops(job);
+        }
+    }
+
+    @Test
+    @AtFeatureLevel(1)
+    void aJobFollowsARebuildThatBeganBeforeTheLevelWasRaised() throws Exception {
+        try (var job = deletionAtAThird("items")) {
+            job.shop.beginRebuild(3);
+            Formats.learnOfLevel(2);
+            job.rebuild(3, true);
+            assertThat(job.finishAndJudge().path("deleted").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS);
+        }
+    }
+
+    /** A known issue: the job should go on. A node of release 0.4.0 may take it over, and would not know where it has gone. */
+    @ParameterizedTest
+    @ValueSource(strings = {"items", "items*"})
+    @AtFeatureLevel(1)
+    void aSwitchAtFeatureLevelOneStopsAJob(String names) throws Exception {
+        try (var job = deletionAtAThird(names)) {
+            job.rebuild(3, true);
+            assertThatThrownBy(job::finishAndJudge)
+                    .hasMessageContainingAll("a cause to stop", "alias_changed_exception");
+        }
+    }
+}
