@@ -10,7 +10,7 @@
 
 **Cause.** Nothing recorded which of a target's documents were copies. `Relisting` guessed from versions and sources. A primary went by when a document was published, and for a copy that is the time of the switch.
 
-**Fix.** The switch notes each shard's last sequence number in the target's settings (`LastCopies`). A match carries over only if it is still a copy in every index since, and only a copy can lack a job's write. A primary that would spare a copy refuses the deletion.
+**Fix.** The switch notes each shard's last sequence number in the target's settings (`LastCopies`). A match carries over only if it is still a copy in every index since, and only a copy can lack a job's write. A primary that would spare a copy refuses the deletion, which then chooses in the source and goes over (`OvertakenDeletion`).
 
 A rebuild that began at feature level 1 now names its source at the switch, so jobs follow it if the level has been raised by then.
 

@@ -35,7 +35,13 @@ final class JobAtSwitchesTest {
         SplittableRandom random = new SplittableRandom(seed);
         try (var job = new JobAtSwitches(folder, anyShards(random), random.nextBoolean())) {
             boolean isPattern = random.nextBoolean();
+            boolean isOvertaken = !isPattern && random.nextBoolean() && job.shop.beginRebuild(anyShards(random));
             job.start(isPattern ? "items*" : "items", random.nextInt(4) > 0);
+            if (isOvertaken) {
+                while (!job.awaitStep()) Thread.onSpinWait();
+                for (int steps = random.nextInt(3); steps > 0; steps--) job.step();
+                job.rebuild(1, true);
+            }
             job.stepUntil(job::hasChosen);
             boolean mayStopIt = random.nextBoolean();
             for (int turn = 0; turn < 40 && job.response().isEmpty(); turn++) {
@@ -109,8 +115,17 @@ final class JobAtSwitchesTest {
         return job;
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDeletionThatASwitchOvertakesTakesAllItsMatches(boolean hasTask) throws Exception {
+        try (var job = overtakenDeletion(hasTask)) {
+            assertThat(job.finishAndJudge().path("deleted").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS);
+        }
+    }
+
     @Test
-    void aDeletionThatASwitchOvertakesIsRefused() throws Exception {
+    @AtFeatureLevel(1)
+    void atFeatureLevelOneSuchADeletionIsRefused() throws Exception {
         try (var job = overtakenDeletion(false)) {
             assertThatThrownBy(job::finishAndJudge).hasMessageContaining("nothing was deleted");
         }

@@ -111,10 +111,11 @@ public final class ByQueryEndpoints {
         Hold hold = new Hold(
                 request.duration("timeout", WriteRouter.MAX_WAIT),
                 request.arrival().deadline());
+        Catalog atArrival = means.resolver().cached();
         // A node that was paused or cut off may not have heard that an alias has moved.
         QueryOrder order =
                 new OrderParser(request, JobMeans.await(means.resolver().latest()), startMillis).parse(verb);
-        Choice choice = choose(order, age, request.memory());
+        Choice choice = choose(order, atArrival, age, request.memory());
         for (MatchSource source : choice.sources())
             request.memory().add(source.chosen() == null ? 0 : source.chosen().memoryBytes());
         long needed = Math.min(choice.listing().total(), order.mostMatches());
@@ -155,16 +156,29 @@ public final class ByQueryEndpoints {
                 : RestResponse.ok(Json.object().put("task", job.label().taskId()));
     }
 
+    private static List<MatchSource> sourcesOf(List<IndexTarget> targets, QueryOrder order, MemoryClaim memory) {
+        return targets.stream()
+                .flatMap(target -> MatchSource.allOf(target, order.routing(), memory))
+                .toList();
+    }
+
+    private Choice numbered(QueryOrder order, List<MatchSource> sources, Age age) {
+        MatchListing listing = new MatchListing(means, order, sources, age);
+        // A deleted index lists nothing, which must not pass for all of its matches.
+        for (MatchSource source : sources) {
+            if (means.indexOf(source.shard()) == null) throw SluiceException.indexNotFound(source.index());
+        }
+        return new Choice(listing.numberedSources(), listing);
+    }
+
     /** It starts again from the names if an index is deleted meanwhile. */
-    private Choice choose(QueryOrder order, Supplier<Age> age, MemoryClaim memory) {
+    private Choice choose(QueryOrder order, Catalog atArrival, Supplier<Age> age, MemoryClaim memory) {
         while (true) {
             List<IndexTarget> targets = JobMeans.await(
                     order.copy() == null
                             ? means.resolver().resolve(order.indices())
                             : means.resolver().resolve(order.indices(), Duration.ZERO));
-            List<MatchSource> sources = targets.stream()
-                    .flatMap(target -> MatchSource.allOf(target, order.routing(), memory))
-                    .toList();
+            List<MatchSource> sources = sourcesOf(targets, order, memory);
             if (order.copy() == null)
                 targets.forEach(
                         target -> target.requireWritableIn(means.resolver().cached()));
@@ -174,9 +188,14 @@ public final class ByQueryEndpoints {
                         target.index(), order.indices().parts(), target.index().shards())));
             BooleanSupplier whole = () -> sources.stream().allMatch(source -> means.indexOf(source.shard()) != null);
             try {
-                MatchListing listing = new MatchListing(means, order, sources, age.get());
-                if (whole.getAsBoolean())
-                    return new Choice(order.verb() == Verb.DELETE ? listing.numberedSources() : sources, listing);
+                Choice choice = order.verb() != Verb.DELETE
+                        ? new Choice(sources, new MatchListing(means, order, sources, age.get()))
+                        : new OvertakenDeletion(atArrival, means.resolver().cached())
+                                .choose(
+                                        targets,
+                                        () -> numbered(order, sources, age.get()),
+                                        earlier -> numbered(order, sourcesOf(earlier, order, memory), age.get()));
+                if (whole.getAsBoolean()) return choice;
             } catch (SluiceException e) {
                 if (whole.getAsBoolean() || age.get().leastMillis() > WriteRouter.MAX_WAIT.toMillis()) throw e;
             }
