@@ -12,26 +12,24 @@ import io.sluice.runtime.Moment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
 /** One of the roll's keys, as it was at some time after {@code sentAt}. For fibers only. */
-record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt) {
+record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKeys seen) {
     /** A ballot is one above a promise that its node has seen, so none is this far ahead of two keys. */
     private static final long FENCE_BALLOTS = 1 << 20;
 
-    /** @param written the keys that this node has found before, to which it adds. One of those that is missing has been lost */
-    static RollKey fetch(Fibers fibers, Requests requests, String key, Set<String> written) {
-        boolean existed = written.contains(key);
+    static RollKey fetch(Fibers fibers, Requests requests, String key, SeenKeys seen) {
+        boolean existed = seen.existed(key);
         Moment firstSentAt = Moment.now(fibers);
         Requests.Dated<Blob> read = requests.getDated(key);
         if (read == null) {
-            RollKey blank = new RollKey(key, Vote.BLANK, Condition.ABSENT, firstSentAt);
+            RollKey blank = new RollKey(key, Vote.BLANK, Condition.ABSENT, firstSentAt, seen);
             return existed ? blank.rebuilt(fibers, requests) : blank;
         }
-        written.add(key);
-        return whole(fibers, requests, key, read.value(), read.sentAt());
+        seen.onFound(key);
+        return whole(fibers, requests, key, read.value(), read.sentAt(), seen);
     }
 
     /** The highest promise and the newest version among them. */
@@ -48,24 +46,27 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt) {
     /** Applies a rule to the key in one atomic step. A rule that leaves a vote alone must leave all later ones alone too. */
     RollKey update(Fibers fibers, Requests requests, UnaryOperator<Vote> rule) {
         Vote next = rule.apply(vote);
-        return next.equals(vote)
-                ? this
-                : write(fibers, requests, key, next, unchanged, sentAt).update(fibers, requests, rule);
+        return next.equals(vote) ? this : write(fibers, requests, next).update(fibers, requests, rule);
     }
 
     /** Returns what the key then holds, which may be another node's vote. */
-    private static RollKey write(
-            Fibers fibers, Requests requests, String key, Vote vote, Condition condition, Moment sentAt) {
-        return switch (requests.write(key, vote.encode(), condition)) {
-            case Requests.Outcome.Won won -> new RollKey(key, vote, new Condition.Matches(won.etag()), sentAt);
-            case Requests.Outcome.Lost lost -> whole(fibers, requests, key, lost.stored(), sentAt);
+    private RollKey write(Fibers fibers, Requests requests, Vote next) {
+        return switch (requests.write(key, next.encode(), unchanged)) {
+            case Requests.Outcome.Won won -> {
+                seen.onWhole(key);
+                yield new RollKey(key, next, new Condition.Matches(won.etag()), sentAt, seen);
+            }
+            case Requests.Outcome.Lost lost -> whole(fibers, requests, key, lost.stored(), sentAt, seen);
         };
     }
 
-    private static RollKey whole(Fibers fibers, Requests requests, String key, Blob blob, Moment sentAt) {
+    private static RollKey whole(
+            Fibers fibers, Requests requests, String key, Blob blob, Moment sentAt, SeenKeys seen) {
         Optional<Vote> vote = decode(blob);
-        RollKey found = new RollKey(key, vote.orElse(Vote.BLANK), new Condition.Matches(blob.etag()), sentAt);
-        return vote.isPresent() ? found : found.rebuilt(fibers, requests);
+        RollKey found = new RollKey(key, vote.orElse(Vote.BLANK), new Condition.Matches(blob.etag()), sentAt, seen);
+        if (vote.isEmpty()) return found.rebuilt(fibers, requests);
+        seen.onWhole(key);
+        return found;
     }
 
     /**
@@ -78,13 +79,11 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt) {
         List<RollKey> others = fibers.map(names, names.size(), other -> readIfWhole(requests, other)).stream()
                 .flatMap(Optional::stream)
                 .toList();
-        if (others.isEmpty())
-            return unchanged.equals(Condition.ABSENT)
-                    ? this
-                    : write(fibers, requests, key, Vote.BLANK, unchanged, sentAt);
-        long fence = furthest(others.stream().map(RollKey::vote).toList()).promised() + FENCE_BALLOTS;
+        if (others.isEmpty()) return unchanged.equals(Condition.ABSENT) ? this : write(fibers, requests, Vote.BLANK);
+        long fence = seen.fenceFor(
+                key, furthest(others.stream().map(RollKey::vote).toList()).promised() + FENCE_BALLOTS);
         List<Vote> votes = fibers.map(others, others.size(), other -> other.voteAfterFence(fibers, requests, fence));
-        return write(fibers, requests, key, furthest(votes), unchanged, sentAt);
+        return write(fibers, requests, furthest(votes));
     }
 
     /** A key that is slow to take it is only read again. The repair must end with the round that began it, or each would end the next. */
@@ -103,7 +102,8 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt) {
         Blob blob = requests.get(other);
         return blob == null
                 ? Optional.empty()
-                : decode(blob).map(found -> new RollKey(other, found, new Condition.Matches(blob.etag()), sentAt));
+                : decode(blob)
+                        .map(found -> new RollKey(other, found, new Condition.Matches(blob.etag()), sentAt, seen));
     }
 
     private static Optional<Vote> decode(Blob blob) {

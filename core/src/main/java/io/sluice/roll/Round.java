@@ -11,7 +11,6 @@ import io.sluice.runtime.Fibers;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
@@ -26,19 +25,19 @@ final class Round implements AutoCloseable {
     private final Map<String, CompletableFuture<RollKey>> latest = new LinkedHashMap<>();
     private boolean over;
 
-    /** {@code onKeptUp} is told in the end whether each key has answered. {@code written} is for {@link RollKey#fetch}. */
+    /** {@code onKeptUp} is told in the end whether each key has answered. */
     Round(
             Fibers fibers,
             Requests requests,
             List<RollKey> known,
-            Set<String> written,
+            SeenKeys seenKeys,
             BiConsumer<String, Boolean> onKeptUp) {
         this.fibers = fibers;
         this.requests = requests.onlyWhile(() -> !over);
         this.onKeptUp = onKeptUp;
         for (RollKey copy : known) latest.put(copy.key(), CompletableFuture.completedFuture(copy));
         for (String key : Keys.ROLL)
-            latest.computeIfAbsent(key, _ -> fibers.supply(() -> RollKey.fetch(fibers, this.requests, key, written)));
+            latest.computeIfAbsent(key, _ -> fibers.supply(() -> RollKey.fetch(fibers, this.requests, key, seenKeys)));
     }
 
     /** The majority that has promised this node the ballot, or none. A key promises each once, so no two nodes get the same. */

@@ -67,7 +67,7 @@ public final class StoredRoll {
     private List<String> preferred = Keys.ROLL;
 
     private final Set<String> failing = new HashSet<>();
-    private final Set<String> written = new HashSet<>();
+    private final SeenKeys seenKeys = new SeenKeys();
     private long readCount;
 
     /** The highest promise that a bid has met. It may be under the key that reads leave out. */
@@ -96,7 +96,7 @@ public final class StoredRoll {
 
     /** False if another node has changed it since, or is trying to. This change may take effect even so. */
     public boolean replace(Requests requests, Found found, Roll next) {
-        try (Round round = new Round(fibers, requests, found.copies, written, this::noteOutcome)) {
+        try (Round round = new Round(fibers, requests, found.copies, seenKeys, this::noteOutcome)) {
             Version present = prepare(round, requests, found.copies);
             if (present == null) return false;
             if (Objects.equals(present.roll(), found.roll())) return round.offer(new Version(present.ballot(), next));
@@ -112,14 +112,14 @@ public final class StoredRoll {
         Version newest = furthest.accepted();
         if (newest.ballot() == 0) return newest;
         if (furthest.promised() == newest.ballot()) return passOn(requests, newest, copies) ? newest : null;
-        try (Round round = new Round(fibers, requests, copies, written, this::noteOutcome)) {
+        try (Round round = new Round(fibers, requests, copies, seenKeys, this::noteOutcome)) {
             Version present = prepare(round, requests, copies);
             return present != null && round.offer(present) ? present : null;
         }
     }
 
     private boolean passOn(Requests requests, Version version, List<RollKey> known) {
-        try (Round round = new Round(fibers, requests, known, written, this::noteOutcome)) {
+        try (Round round = new Round(fibers, requests, known, seenKeys, this::noteOutcome)) {
             return round.offer(version);
         }
     }
@@ -147,10 +147,10 @@ public final class StoredRoll {
         List<CompletableFuture<RollKey>> reads = new ArrayList<>();
         try {
             for (String key : keys.subList(0, MAJORITY))
-                reads.add(fibers.supply(() -> RollKey.fetch(fibers, untilDone, key, written)));
+                reads.add(fibers.supply(() -> RollKey.fetch(fibers, untilDone, key, seenKeys)));
             fibers.waitFor(CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)), slowMillis(requests));
             if (agreeing(answers(reads)).isEmpty())
-                reads.add(fibers.supply(() -> RollKey.fetch(fibers, untilDone, keys.getLast(), written)));
+                reads.add(fibers.supply(() -> RollKey.fetch(fibers, untilDone, keys.getLast(), seenKeys)));
             Quorum.await(fibers, reads);
             if (agreeing(answers(reads)).isEmpty()) reads.forEach(read -> fibers.waitFor(read, SLOW_MILLIS));
             return answers(reads);

@@ -291,6 +291,23 @@ final class StoredRollTest {
     }
 
     @Test
+    void twoKeysGoOnBesideOneThatCannotBeMended() {
+        write(1);
+        damage(0);
+        faults.unwritable = Keys.ROLL.getFirst()::equals;
+        CompletableFuture<Integer> refusals = start((stored, requests) -> {
+            int refused = 0;
+            for (int version = 2; version <= 20; version++)
+                if (!stored.replace(requests, stored.read(requests), roll(version))) refused++;
+            return refused;
+        });
+
+        assertThat(world.runUntil(refusals::isDone, 60_000)).isTrue();
+        assertThat(refusals.join()).isLessThanOrEqualTo(1);
+        assertThat(read()).isEqualTo(20);
+    }
+
+    @Test
     void aRoundThatCountedOnADamagedKeyCannotWin() {
         assertThat(aWonChangeIsMissed(new SimStore.Faults())).isFalse();
     }
@@ -315,7 +332,7 @@ final class StoredRollTest {
         var _ = start(
                 fibers,
                 ofRepair,
-                (_, requests) -> RollKey.fetch(fibers, requests, Keys.ROLL.getFirst(), new HashSet<>()));
+                (_, requests) -> RollKey.fetch(fibers, requests, Keys.ROLL.getFirst(), new SeenKeys()));
         world.runFor(2_000);
         faults.unwritable = Keys.ROLL.get(1)::equals;
         world.runFor(10_000);
