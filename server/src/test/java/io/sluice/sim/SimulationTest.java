@@ -25,6 +25,11 @@ final class SimulationTest {
         requireNoFailure(Math.ceilDiv(COUNT, 5), seed -> new Simulation(seed).withRequestsToSpare());
     }
 
+    @Test
+    void aScheduleThatOnceBrokeARefreshKeepsThem() {
+        assertThat(failureOf(1_007_212, Simulation::new)).isEmpty();
+    }
+
     private static void requireNoFailure(long count, LongFunction<Simulation> schedules) {
         List<AssertionError> failures = LongStream.range(FIRST, FIRST + count)
                 .parallel()

@@ -45,7 +45,7 @@ public final class Copy {
     private final ShardId shard;
     private final SliceFetcher sliceFetcher;
     private final Source source = new Source();
-    private final Proofs proofs = new Proofs();
+    private final Proofs proofs;
     private final Lag lag = new Lag();
     private final Changes changes;
     private volatile @Nullable CheckpointLoader loader;
@@ -63,6 +63,7 @@ public final class Copy {
         this.node = node;
         this.shard = shard;
         this.sliceFetcher = sliceFetcher;
+        this.proofs = new Proofs(node.now());
         this.changes = new Changes(node.fibers());
     }
 

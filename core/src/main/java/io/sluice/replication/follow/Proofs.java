@@ -21,11 +21,18 @@ final class Proofs {
     private record Proof(CheckpointId latest, Moment sentAt) {}
 
     private final Deque<Proof> waiting = new ArrayDeque<>();
+    private final long openedAt;
     private CheckpointId applied = CheckpointId.NONE;
     private CheckpointId floor = CheckpointId.NONE;
     private volatile @Nullable Moment proven;
 
+    Proofs(long openedAt) {
+        this.openedAt = openedAt;
+    }
+
     void onRead(CheckpointId latest, Moment sentAt) {
+        // Until the copy was opened, its node told every refresh that there was nothing to wait for.
+        if (sentAt.millis() < openedAt) return;
         if (waiting.size() == MAX_WAITING) waiting.removeFirst();
         waiting.add(new Proof(latest, sentAt));
         redeem();

@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class ProofsTest implements Clock {
-    private final Proofs proofs = new Proofs();
+    private final Proofs proofs = new Proofs(0);
     private long millis;
     private long wallMillis;
 
@@ -37,6 +37,17 @@ final class ProofsTest implements Clock {
             if (proofs.needsRoom()) askingSeconds.add(millis / 1_000);
         }
         assertThat(askingSeconds).contains(5L, 19L, 125L).doesNotContain(4L).hasSizeLessThanOrEqualTo(100);
+    }
+
+    @Test
+    void aReadFromBeforeTheCopyWasOpenedProvesNothing() {
+        Moment early = Moment.now(this);
+        Proofs reopened = new Proofs(++millis);
+        reopened.onRead(id(1), early);
+        reopened.onApplied(id(1));
+        assertThat(reopened.serving()).isFalse();
+        reopened.onRead(id(1), Moment.now(this));
+        assertThat(reopened.serving()).isTrue();
     }
 
     @Test
