@@ -1,5 +1,6 @@
 package io.sluice.sim;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -318,6 +319,26 @@ final class HistoryFaultsTest {
         assertThat(rig.problems()).anyMatch(problem -> problem.contains(uuid));
         rig.change(catalog -> catalog.with(Holds.NONE));
         rig.await("cleanup", () -> chapters().isEmpty());
+    }
+
+    @Test
+    void aRetentionThatGoesWhileANewPrimaryReadsTheListCanComeBack() {
+        retain("1h");
+        writeFor(4);
+        AtomicBoolean reading = new AtomicBoolean();
+        rig.restartAfter(() -> rig.node.storeFaults().refused = key -> {
+            if (key.equals(LIST)) reading.set(true);
+            return key.equals(LIST);
+        });
+        rig.await("a read of the list", reading::get);
+        retain("-1");
+        rig.node.storeFaults().refused = _ -> false;
+        awaitPrimary();
+        instants.clear();
+        retain("1h");
+        rig.world.runFor(10_000);
+        writeFor(4);
+        instants.forEach(this::rewind);
     }
 
     private void retain(String retention) {

@@ -40,6 +40,9 @@ final class HistoryObject {
     /** From then on this term cannot go back, since the spare wins a tie. */
     private boolean sentToSpare;
 
+    /** A reading that was cancelled may have seen only one place, and has not worked out which counts. */
+    private boolean readToTheEnd;
+
     HistoryObject(Fibers fibers, ShardId shard, long term) {
         this.fibers = fibers;
         this.shard = shard;
@@ -87,7 +90,7 @@ final class HistoryObject {
 
     /** The change may wait, and may run again. Throws {@link CancellationException} once a later term has the history. */
     void update(Requests requests, UnaryOperator<Chronicle> change) {
-        if (!spare.isKnown()) read(requests);
+        if (!readToTheEnd || !spare.isKnown()) read(requests);
         for (; ; read(requests)) {
             requireNoLaterTerm();
             Chronicle changed = change.apply(known);
@@ -158,6 +161,7 @@ final class HistoryObject {
 
     /** What this term has stored stands, whatever damage or an old copy has put in its place. */
     private void read(Requests requests) {
+        readToTheEnd = false;
         spare = spare.read(fibers, requests);
         // An earlier term may be moving the list, and so have had it in neither place when that was read.
         for (HistoryPlace before = null; !spare.equals(before); spare = spare.read(fibers, requests)) {
@@ -171,6 +175,7 @@ final class HistoryObject {
             inSpare = spareCounts ? known.lacksStart() : usualIsLost;
         }
         inSpare |= sentToSpare || !usual.isKnown();
+        readToTheEnd = true;
     }
 
     private HistoryPlace readUnlessRefused(HistoryPlace place, Requests requests) {
