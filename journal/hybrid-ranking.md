@@ -14,7 +14,7 @@ Every other search here knows a hit's score inside its shard, and the merging of
 | **One call, in which the node plans each query as a search of its own on the same open readers** | One checkpoint by construction. Each part keeps its skipping, kept leaders and filter caches. Totals and facets use the ordinary counting, on a `bool` of the parts | Each part is compiled twice. The `knn` runs once, since a shard remembers what it expanded to |
 
 A candidate travels as an ordinary hit whose sort value is the number of its query, so messages and relays needed no change. A node that has the whole search fuses and fetches
-at once. Any other holds its views for a second round. That includes a search's last try, which for other searches fetches everything at once: a hybrid search fails if two nodes in a row die between its rounds.
+at once. Any other holds its views for a second round. That includes a search's last try, which for other searches fetches everything at once. So it [may start again more than once](bugs/hybrid-search-loses-two-nodes.md).
 
 ## Whose depth?
 

@@ -1,5 +1,7 @@
 package io.sluice.search;
 
+import io.sluice.transport.UnreachableException;
+import java.util.concurrent.CompletableFuture;
 import static io.sluice.search.SearchRig.assertFails;
 import static io.sluice.search.SearchRig.ids;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -161,6 +163,19 @@ class HybridSearchTest {
         assertThat(hits.path("max_score")).isEqualTo(hits.at("/hits/0/_score"));
         for (int repeat = 0; repeat < 3; repeat++)
             assertThat(search("", hybrid("", rest)).path("hits")).isEqualTo(hits);
+    }
+
+    @Test
+    void itOutlivesTwoNodesThatAreLostInTurnBetweenItsRounds(@TempDir Path root) throws IOException {
+        try (SearchRig failing = new SearchRig(root, 2)) {
+            failing.load("{'price':200}", "{'price':100}");
+            for (String node : List.of("a1", "a2"))
+                failing.node(node).gate = _ -> failing.node(node).received.contains("search/fetch")
+                        ? CompletableFuture.failedFuture(new UnreachableException("closed", false))
+                        : CompletableFuture.completedFuture(null);
+            assertThat(ids(failing.node("client").search("", hybrid("", "'size':2")))).containsExactly("0", "1");
+            assertThat(List.of("a1", "a2", "p")).allMatch(node -> failing.node(node).received.contains("search/fetch"));
+        }
     }
 
     @ParameterizedTest

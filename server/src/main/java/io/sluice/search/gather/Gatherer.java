@@ -1,5 +1,6 @@
 package io.sluice.search.gather;
 
+import io.sluice.transport.UnreachableException;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.Failures;
@@ -26,6 +27,9 @@ public final class Gatherer {
 
     /** How long a search waits for a shard that has no copy ready, since the layout reaches nodes at different times. */
     private static final long PATIENCE_NANOS = 2_000_000_000;
+
+    /** Later tries fetch along with the query, but a hybrid search cannot, and so may lose another node between its rounds. */
+    private static final int MOST_FRESH_STARTS = 4;
 
     private static final Executor SOON = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
 
@@ -111,7 +115,7 @@ public final class Gatherer {
         private final CompletableFuture<Gathered> result = new CompletableFuture<>();
         private final long startNanos = peers.now();
         private final long deadlineNanos;
-        private volatile boolean lastTry;
+        private final AtomicInteger freshStarts = new AtomicInteger();
         private volatile boolean fullCounts;
 
         Run(Search search) {
@@ -121,7 +125,7 @@ public final class Gatherer {
 
         void query() {
             FanOut fanOut =
-                    new FanOut(search, chooser, peers, deadlineNanos, CallWording.of(search, lastTry, fullCounts));
+                    new FanOut(search, chooser, peers, deadlineNanos, CallWording.of(search, freshStarts.get() > 0, fullCounts));
             Sections sections = chooser.sectionsOf(search);
             step(
                     sections == null ? fanOut.run() : fanOut.runThrough(sections),
@@ -178,11 +182,11 @@ public final class Gatherer {
         private void startOver(Throwable failure) {
             boolean pointless = failure instanceof SluiceException known
                     && (known.status() == 400 || known.status() == 413 || known.status() == 429);
-            if (lastTry || pointless || result.isDone() || peers.now() - deadlineNanos >= 0) {
+            int allowed = failure instanceof UnreachableException ? MOST_FRESH_STARTS : 1;
+            if (freshStarts.incrementAndGet() > allowed || pointless || result.isDone() || peers.now() - deadlineNanos >= 0) {
                 result.completeExceptionally(failure);
                 return;
             }
-            lastTry = true;
             query();
         }
 
