@@ -46,6 +46,7 @@ final class Link {
 
     private long waitingBytes;
     private @Nullable OutboundConnection current;
+    private int certificateLoads;
     private boolean ticking;
     private boolean watchingIdleness;
     private long usedAtNanos;
@@ -119,7 +120,9 @@ final class Link {
 
     private OutboundConnection connection() {
         String address = Objects.requireNonNull(addresses.addressOf(node));
-        if (current != null && !current.address().equals(address)) retire(current);
+        int loads = wiring.tls() == null ? 0 : wiring.tls().loads();
+        if (current != null && (!current.address().equals(address) || loads != certificateLoads)) retire(current);
+        certificateLoads = loads;
         if (current == null) current = new OutboundConnection(this, wiring, loop, node, address);
         if (!ticking) scheduleTick();
         return current;

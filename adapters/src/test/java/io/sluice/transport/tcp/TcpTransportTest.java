@@ -220,6 +220,49 @@ class TcpTransportTest {
         }
     }
 
+    @Test
+    void aRemovedAuthorityEndsTheOpenConnectionsOfItsCertificates(@TempDir Path directory) throws IOException {
+        Security changing = SecurityFiles.generate(directory.resolve("changing"), List.of());
+        Security old = SecurityFiles.generate(directory.resolve("old"), List.of());
+        copyCertificates(old, changing);
+        TcpTransport secure = start("secure", changing);
+        TcpTransport former = start("former", old);
+        List<Action> echoes = Stream.of(Lane.values()).map(lane -> new Action(ECHO.name(), lane)).toList();
+        for (Action echo : echoes) {
+            assertThat(former.call("secure", echo, HELLO, PATIENCE).join()).isEqualTo(HELLO);
+            assertThat(secure.call("former", echo, HELLO, PATIENCE).join()).isEqualTo(HELLO);
+        }
+
+        copyCertificates(SecurityFiles.generate(directory.resolve("next"), List.of()), changing);
+        for (Action echo : echoes) {
+            eventually(() -> assertThat(former.call("secure", echo, HELLO, PATIENCE)).failsWithin(PATIENCE));
+            eventually(() -> assertThat(secure.call("former", echo, HELLO, PATIENCE)).failsWithin(PATIENCE));
+        }
+    }
+
+    @Test
+    void aRemovedAuthorityFailsNoCallBetweenThoseWhoAreStillTrusted(@TempDir Path directory) throws IOException {
+        Security ours = SecurityFiles.generate(directory.resolve("ours"), List.of());
+        Security old = SecurityFiles.generate(directory.resolve("old"), List.of());
+        String authority = Files.readString(ours.authorityFile());
+        String both = authority + Files.readString(old.authorityFile());
+        for (Security folder : List.of(ours, old)) Files.writeString(folder.authorityFile(), both);
+        start("secure", ours);
+        TcpTransport friend = start("friend", ours);
+        TcpTransport former = start("former", old);
+        former.call("secure", ECHO, HELLO, PATIENCE).join();
+        // The second lane resumes the first one's session.
+        friend.call("secure", new Action(ECHO.name(), Lane.WRITE), HELLO, PATIENCE).join();
+        CompletableFuture<byte[]> underWay = friend.call("secure", HANG, HELLO, PATIENCE);
+        eventually(() -> assertThat(hanging).hasSize(1));
+
+        Files.writeString(ours.authorityFile(), authority);
+        eventually(() -> assertThat(former.call("secure", ECHO, HELLO, PATIENCE)).failsWithin(PATIENCE));
+        assertThat(friend.call("secure", ECHO, HELLO, PATIENCE).join()).isEqualTo(HELLO);
+        hanging.getFirst().complete(HELLO);
+        assertThat(underWay.join()).isEqualTo(HELLO);
+    }
+
     private static void copyCertificates(Security from, Security to) throws IOException {
         Files.copy(from.authorityFile(), to.authorityFile(), StandardCopyOption.REPLACE_EXISTING);
         Files.copy(from.identityFile(), to.identityFile(), StandardCopyOption.REPLACE_EXISTING);
