@@ -24,6 +24,11 @@ public interface Scheduler extends Clock {
     /** Makes threads that do not keep the process alive. */
     ThreadFactory threads(String name);
 
+    /** How many of those threads can run at once. */
+    default int processors() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
     /** A number that no other process draws. */
     long uniqueNumber();
 

@@ -49,10 +49,10 @@ public final class IndexResources implements AutoCloseable {
     }
 
     /** Merges and releases run on these threads, as a simulation needs. */
-    public IndexResources(ThreadFactory threads) {
+    public IndexResources(ThreadFactory threads, int processors) {
         this(
                 Limits.standard(),
-                merge -> threads.newThread(merge).start(),
+                new MergeLanes(processors, merge -> threads.newThread(merge).start()),
                 threads,
                 MemoryLedger.forWholeHeap(),
                 ResidentMemory.NONE);
@@ -63,16 +63,16 @@ public final class IndexResources implements AutoCloseable {
     }
 
     IndexResources(Limits limits, ResidentMemory resident) {
-        this(limits, LowPriority.threads("merge-"), daemons("index-release"), MemoryLedger.forWholeHeap(), resident);
+        this(limits, lanesOfThisMachine(), daemons("index-release"), MemoryLedger.forWholeHeap(), resident);
     }
 
     private IndexResources(Limits limits, MemoryLedger memory) {
-        this(limits, LowPriority.threads("merge-"), daemons("index-release"), memory, residentBeside(memory));
+        this(limits, lanesOfThisMachine(), daemons("index-release"), memory, residentBeside(memory));
     }
 
     private IndexResources(
             Limits limits,
-            Executor mergeThreads,
+            MergeLanes mergeLanes,
             ThreadFactory releaseThreads,
             MemoryLedger memory,
             ResidentMemory resident) {
@@ -87,7 +87,7 @@ public final class IndexResources implements AutoCloseable {
                 new ArrayBlockingQueue<>(MAX_QUEUED_RELEASES),
                 releaseThreads,
                 (task, _) -> task.run());
-        this.mergeLanes = new MergeLanes(Runtime.getRuntime().availableProcessors(), mergeThreads);
+        this.mergeLanes = mergeLanes;
         this.limits = limits;
         long pause = limits.auditInterval().toMillis();
         watcher.scheduleWithFixedDelay(() -> audits.forEach(FileAudit::watch), pause, pause, TimeUnit.MILLISECONDS);
@@ -109,6 +109,10 @@ public final class IndexResources implements AutoCloseable {
         return new ResidentMemory(
                 megabytes << 20,
                 new ThreadPoolExecutor(0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), daemons("resident")));
+    }
+
+    private static MergeLanes lanesOfThisMachine() {
+        return new MergeLanes(Runtime.getRuntime().availableProcessors(), LowPriority.threads("merge-"));
     }
 
     private static ThreadFactory daemons(String name) {

@@ -139,7 +139,7 @@ final class LuceneNode implements Machine {
             MemoryLedger ledger = new MemoryLedger(1 << 30);
             MemoryBudget memory = new MemoryBudget(256 << 20);
             primaries = new Primaries(catalog, new Schemas(catalog), view, transport, scheduler, ledger);
-            resources = new IndexResources(scheduler.threads("index"));
+            resources = new IndexResources(scheduler.threads("index"), scheduler.processors());
             ShardHost host = notingStorages(LuceneHosts.on(directory, resources, catalog, primaries));
             NodeContext context = new NodeContext(
                     fibers,

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class SimThreads {
     private static final long MONITOR_WAIT_MILLIS = 200;
 
+    /** Pools are sized by it, and each thread that starts draws a number. So it must not be the machine's. */
+    private static final int PROCESSORS = 32;
+
     /** The JDK has no public way to give a virtual thread a scheduler. */
     private static final Constructor<?> BUILDER = builder();
 
@@ -48,6 +51,11 @@ final class SimThreads {
             @Override
             public ThreadFactory threads(String name) {
                 return body -> new Task(process, name, body).thread;
+            }
+
+            @Override
+            public int processors() {
+                return PROCESSORS;
             }
 
             @Override

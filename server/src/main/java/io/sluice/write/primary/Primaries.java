@@ -72,9 +72,9 @@ public final class Primaries implements AutoCloseable {
         this.memory = new PrimaryMemory(ledger);
         this.scheduler = scheduler;
         this.postmarks = new PostmarkClock(scheduler);
-        this.capacity = new WriteCapacity(scheduler, Runtime.getRuntime().availableProcessors(), budget.limitBytes());
+        this.capacity = new WriteCapacity(scheduler, scheduler.processors(), budget.limitBytes());
         this.helpers = new HelperPool(
-                scheduler.threads("write-helper"), Runtime.getRuntime().availableProcessors());
+                scheduler.threads("write-helper"), scheduler.processors());
         this.catalog = catalog;
         this.schemas = schemas;
         this.cluster = cluster;
