@@ -24,8 +24,8 @@ final class BusyClusterTest {
         assertThat(steady.callsPerNode("search/ping")).isLessThan(0.1 * steady.callsPerNode("search/query"));
         assertThat(paused.routed.millis(99)).isLessThan(50);
         for (Tally tally : List.of(steady, paused)) {
-            assertThat(tally.routed.answered()).isOne();
-            assertThat(tally.catalog.answered()).isOne();
+            assertThat(tally.routed.answeredOfAll()).isOne();
+            assertThat(tally.catalog.answeredOfAll()).isOne();
         }
     }
 
@@ -40,8 +40,8 @@ final class BusyClusterTest {
 
         assertThat(paused.callsPerNode("search/relay")).isBetween(4.0, 6.0);
         assertThat(paused.catalog.millis(100)).as("the wait for a silent relay").isBetween(250.0, 1_000.0);
-        assertThat(paused.catalog.answered()).isOne();
-        assertThat(lost.catalog.answered()).isOne();
+        assertThat(paused.catalog.answeredOfAll()).isOne();
+        assertThat(lost.catalog.answeredOfAll()).isOne();
     }
 
     /** The hosts are as fast as those on which a lost zone once had a third of these searches refused. */
@@ -50,10 +50,20 @@ final class BusyClusterTest {
     void twoNodesCarryAGroupThatHasLostAZone(int nodes, int seed) {
         Tally lost = withoutAZone(nodes, seed);
 
-        assertThat(lost.routed.answered()).isOne();
-        assertThat(lost.catalog.answered()).isOne();
+        assertThat(lost.routed.answeredOfAll()).isOne();
+        assertThat(lost.catalog.answeredOfAll()).isOne();
         assertThat(lost.routed.millis(99)).isLessThan(50);
         assertThat(lost.catalog.millis(99)).isLessThan(300);
+    }
+
+    /** A seed also draws the hosts' speeds. These leave a replica whose network thread cannot keep up with its clients. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 12})
+    void aSlowSurvivorMakesSearchesWaitForSeconds(int seed) {
+        Tally lost = withoutAZone(24, seed);
+        assertThat(lost.catalog.millis(99))
+                .as("an expected failure. If it is fixed, add the seed to the test above")
+                .isGreaterThan(300);
     }
 
     /** Among many groups some pair is too slow, and each whole-catalog search needs it. */

@@ -89,6 +89,11 @@ final class ElectedCluster implements Placed {
         return node;
     }
 
+    /** The machine at that address gets the node's boot id, and its folder with the same numbers of files. */
+    void cloneMemory(ElectedNode node, String address) {
+        folders.put(address, folders.get(node.address()));
+    }
+
     List<ElectedNode> nodes() {
         running.values().removeIf(node -> node.expulsion != null);
         return List.copyOf(running.values());

@@ -1,5 +1,8 @@
 package io.sluice.sim.scale;
 
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.format.Keys;
@@ -19,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random faults of every kind under {@link MembershipPromises}, and then calm. {@code -Dsim.count} runs more seeds. */
 final class ElectionFaultsTest {
     private static final int FAULTS = 25;
+    private static final String EPOCH_AT_REST = "the epoch of a cluster at rest";
 
     private ElectedCluster cluster;
     private RandomGenerator random;
@@ -65,8 +69,19 @@ final class ElectionFaultsTest {
         promises.changeCatalogThrough(anyNode());
         cluster.world.runFor(20_000);
         assertThat(promises.acknowledgedChanges).isGreaterThan(acknowledged);
-        assertThat(cluster.roll().epoch()).isEqualTo(epoch);
+        assertThat(cluster.roll().epoch()).as(EPOCH_AT_REST).isEqualTo(epoch);
         assertThat(cluster.allAreVouchedFor()).isTrue();
+    }
+
+    /** An expected failure. A node that lost the store during a takeover is passed over for a minute, and then gets its primaries back. */
+    @Test
+    void theOfficeCanMoveAMinuteAfterTheLastFault() {
+        Throwable failure = catchThrowable(() -> noPromiseBreaksAndTheClusterComesToRest(50_130));
+        assumeTrue(failure != null, "the schedule has changed, and no longer shows it");
+        assertThat(failure).hasMessageContaining(EPOCH_AT_REST);
+        long epoch = cluster.roll().epoch();
+        cluster.world.runFor(180_000);
+        assertThat(cluster.roll().epoch()).isEqualTo(epoch);
     }
 
     private void calmDown() {

@@ -1,0 +1,31 @@
+package io.sluice.sim.scale;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A node is started on a clone of a lone node's machine, which reaches the bucket but not its original. */
+final class ClonedMachineTest {
+    @Test
+    void aCloneOfTheDiskNeverServesBesideItsOriginal() {
+        assertThat(bothServe(false)).isFalse();
+    }
+
+    @Test
+    void aCloneOfTheMemoryPassesForARestart() {
+        assertThat(bothServe(true))
+                .as("an expected failure. If it is fixed, require false and take it off the known issues")
+                .isTrue();
+    }
+
+    private static boolean bothServe(boolean withMemory) {
+        ElectedCluster cluster = new ElectedCluster(new Shape(1, 2, 10, 3_000, 10), 1);
+        cluster.settled();
+        ElectedNode original = cluster.controller();
+        if (withMemory) cluster.cloneMemory(original, "clone");
+        cluster.isolate(List.of(original), Wires.Fault.REFUSED);
+        cluster.start(original.name(), "clone");
+        return cluster.world.runUntil(() -> cluster.nodes().size() == 2 && cluster.allAreVouchedFor(), 60_000);
+    }
+}
