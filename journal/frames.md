@@ -31,7 +31,9 @@ Two builds took turns at rounds of 40,000 searches, **one process each**. These 
 
 **The target is still missed.** The 0.76 came from another kind of processor, so the second row is the better guide to what changed.
 
-All 360,000 answers had the same checksums as those of `c3482065`, which read a copy of the same files. Three in ten differed from 0.3.0's, which had loaded its own. We put that down to the order of ties, and did not check it.
+All 360,000 answers had the same checksums as those of `c3482065`, which read a copy of the same files. Three in ten differed from 0.3.0's, which had loaded its own. That is the order of ties, which differs from one load to the next.
+
+We checked it on new loads, since those files were gone. Two nodes of 0.3.0 and one of 0.4.0 each loaded the same 30,000 listings, merged them, and answered the same 1,500 searches by text, by price and with facets. Against the first node, 317 answers of the other 0.3.0 differed, and 332 of 0.4.0. Totals, facets and each rank's score or price were equal in all, and every other hit had that score or price on the first node too.
 
 ## Left out
 

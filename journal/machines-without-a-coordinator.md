@@ -49,3 +49,5 @@ It found one, in 22,247 acknowledged writes, 10,259 searches and 72 takeovers: a
 
 Where both were on one machine, the head came at least 9 ms after its manifest, in all 16,775 cases. The four smallest gaps between machines, of −4 to 8 ms, all had their manifest on the same machine. So that machine's clock was probably some 15 ms ahead.
 We left the judge as it is, and this run does not count as a clean verdict.
+
+We later ran three nodes of 0.4.0 on a store of two members with one clock. The judge passed it, and all 521 objects with a manifest came at least 13 ms before the head that named them, 33 of them on the other member. With one member's times moved ahead by the least of those 33 gaps and 4 ms more, it found exactly one violation, of `published_objects_exist`. So skew is enough to explain that verdict, though the machines' own clocks can no longer be read.

@@ -52,7 +52,7 @@ We did not find out what those seconds' CPU goes to. Takeovers and code that is 
 A node that takes office adds 250 ms to its quotes. Other copies then queue for 510 ms before they pass a search to it, though they refuse at 250. That seemed to explain a p99 of 376 ms and a p99.9 of 506, in one run with a writer slow to reach the store.
 But two more runs of that row, with no change, gave p99s of 73 and 74 ms. [Adding 25 ms](patches/shorter-wait-in-office.patch) moved the simulator's lost zones both ways, and was not run on real nodes.
 
-`BusyClusterTest` holds only for its own hosts. One more timer in a simulated node, which moves the later random draws, took a routed p99 at 24 nodes from 20 to 1,327 ms.
+`BusyClusterTest` holds only for its own hosts. One more timer in a simulated node, which moves the later random draws, took a routed p99 at 24 nodes from 20 to 1,327 ms. [Here is why](new-seeds.md#a-lost-zone-on-other-hosts).
 
 ## After every machine is rebooted
 

@@ -14,7 +14,10 @@ final class GeneratedPasswordsTest {
     @Test
     void everyPasswordIsMadeUpAndHas160Bits(@TempDir Path folder) throws IOException {
         Security security = SecurityFiles.generate(folder, List.of());
-        assertThat(new CommandLine(new UserCommand()).setCaseInsensitiveEnumValuesAllowed(true).execute("--security=" + folder, "--role=read", "ann")).isZero();
+        assertThat(new CommandLine(new UserCommand())
+                        .setCaseInsensitiveEnumValuesAllowed(true)
+                        .execute("--security=" + folder, "--role=read", "ann"))
+                .isZero();
         assertThat(security.entries(Security.PASSWORDS).values())
                 .hasSize(4)
                 .doesNotHaveDuplicates()

@@ -1,13 +1,12 @@
 package io.sluice.search;
 
-import io.sluice.transport.UnreachableException;
-import java.util.concurrent.CompletableFuture;
 import static io.sluice.search.SearchRig.assertFails;
 import static io.sluice.search.SearchRig.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.transport.UnreachableException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -173,8 +173,10 @@ class HybridSearchTest {
                 failing.node(node).gate = _ -> failing.node(node).received.contains("search/fetch")
                         ? CompletableFuture.failedFuture(new UnreachableException("closed", false))
                         : CompletableFuture.completedFuture(null);
-            assertThat(ids(failing.node("client").search("", hybrid("", "'size':2")))).containsExactly("0", "1");
-            assertThat(List.of("a1", "a2", "p")).allMatch(node -> failing.node(node).received.contains("search/fetch"));
+            assertThat(ids(failing.node("client").search("", hybrid("", "'size':2"))))
+                    .containsExactly("0", "1");
+            assertThat(List.of("a1", "a2", "p"))
+                    .allMatch(node -> failing.node(node).received.contains("search/fetch"));
         }
     }
 

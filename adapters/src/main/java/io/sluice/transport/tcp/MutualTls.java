@@ -1,15 +1,7 @@
 package io.sluice.transport.tcp;
 
-import javax.net.ssl.X509TrustManager;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.Arrays;
-import java.security.cert.X509Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.Certificate;
-import io.netty.channel.Channel;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -18,11 +10,19 @@ import io.sluice.security.FileWatch;
 import io.sluice.security.Security;
 import io.sluice.transport.Transport;
 import io.vertx.core.Vertx;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** TLS in which both ends show a certificate from the cluster's authority. Netty does it with BoringSSL. */
@@ -39,7 +39,8 @@ final class MutualTls implements AutoCloseable {
         certificates = security.watchCertificates(() -> {
             ends.set(load(vertx, security));
             loads.incrementAndGet();
-            callers.forEach((channel, tls) -> EventLoops.run(channel.eventLoop(), () -> closeUnlessTrusted(channel, tls)));
+            callers.forEach(
+                    (channel, tls) -> EventLoops.run(channel.eventLoop(), () -> closeUnlessTrusted(channel, tls)));
         });
     }
 
@@ -62,7 +63,7 @@ final class MutualTls implements AutoCloseable {
                             SslContextBuilder.forClient().keyManager(keys).endpointIdentificationAlgorithm(null),
                             security),
                     build(SslContextBuilder.forServer(keys).clientAuth(ClientAuth.REQUIRE), security),
- (X509TrustManager) security.trustManagers()[0]);
+                    (X509TrustManager) security.trustManagers()[0]);
         } catch (Exception e) {
             throw new IllegalArgumentException("cannot use the key in " + security.identityFile(), e);
         }

@@ -227,7 +227,9 @@ class TcpTransportTest {
         copyCertificates(old, changing);
         TcpTransport secure = start("secure", changing);
         TcpTransport former = start("former", old);
-        List<Action> echoes = Stream.of(Lane.values()).map(lane -> new Action(ECHO.name(), lane)).toList();
+        List<Action> echoes = Stream.of(Lane.values())
+                .map(lane -> new Action(ECHO.name(), lane))
+                .toList();
         for (Action echo : echoes) {
             assertThat(former.call("secure", echo, HELLO, PATIENCE).join()).isEqualTo(HELLO);
             assertThat(secure.call("former", echo, HELLO, PATIENCE).join()).isEqualTo(HELLO);
@@ -235,8 +237,10 @@ class TcpTransportTest {
 
         copyCertificates(SecurityFiles.generate(directory.resolve("next"), List.of()), changing);
         for (Action echo : echoes) {
-            eventually(() -> assertThat(former.call("secure", echo, HELLO, PATIENCE)).failsWithin(PATIENCE));
-            eventually(() -> assertThat(secure.call("former", echo, HELLO, PATIENCE)).failsWithin(PATIENCE));
+            eventually(() ->
+                    assertThat(former.call("secure", echo, HELLO, PATIENCE)).failsWithin(PATIENCE));
+            eventually(() ->
+                    assertThat(secure.call("former", echo, HELLO, PATIENCE)).failsWithin(PATIENCE));
         }
     }
 
@@ -252,12 +256,14 @@ class TcpTransportTest {
         TcpTransport former = start("former", old);
         former.call("secure", ECHO, HELLO, PATIENCE).join();
         // The second lane resumes the first one's session.
-        friend.call("secure", new Action(ECHO.name(), Lane.WRITE), HELLO, PATIENCE).join();
+        friend.call("secure", new Action(ECHO.name(), Lane.WRITE), HELLO, PATIENCE)
+                .join();
         CompletableFuture<byte[]> underWay = friend.call("secure", HANG, HELLO, PATIENCE);
         eventually(() -> assertThat(hanging).hasSize(1));
 
         Files.writeString(ours.authorityFile(), authority);
-        eventually(() -> assertThat(former.call("secure", ECHO, HELLO, PATIENCE)).failsWithin(PATIENCE));
+        eventually(
+                () -> assertThat(former.call("secure", ECHO, HELLO, PATIENCE)).failsWithin(PATIENCE));
         assertThat(friend.call("secure", ECHO, HELLO, PATIENCE).join()).isEqualTo(HELLO);
         hanging.getFirst().complete(HELLO);
         assertThat(underWay.join()).isEqualTo(HELLO);

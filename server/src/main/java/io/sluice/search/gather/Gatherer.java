@@ -1,6 +1,5 @@
 package io.sluice.search.gather;
 
-import io.sluice.transport.UnreachableException;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.Failures;
@@ -12,6 +11,7 @@ import io.sluice.search.hit.Matches;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.request.SearchRequest;
+import io.sluice.transport.UnreachableException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -124,8 +124,8 @@ public final class Gatherer {
         }
 
         void query() {
-            FanOut fanOut =
-                    new FanOut(search, chooser, peers, deadlineNanos, CallWording.of(search, freshStarts.get() > 0, fullCounts));
+            FanOut fanOut = new FanOut(
+                    search, chooser, peers, deadlineNanos, CallWording.of(search, freshStarts.get() > 0, fullCounts));
             Sections sections = chooser.sectionsOf(search);
             step(
                     sections == null ? fanOut.run() : fanOut.runThrough(sections),
@@ -183,7 +183,10 @@ public final class Gatherer {
             boolean pointless = failure instanceof SluiceException known
                     && (known.status() == 400 || known.status() == 413 || known.status() == 429);
             int allowed = failure instanceof UnreachableException ? MOST_FRESH_STARTS : 1;
-            if (freshStarts.incrementAndGet() > allowed || pointless || result.isDone() || peers.now() - deadlineNanos >= 0) {
+            if (freshStarts.incrementAndGet() > allowed
+                    || pointless
+                    || result.isDone()
+                    || peers.now() - deadlineNanos >= 0) {
                 result.completeExceptionally(failure);
                 return;
             }

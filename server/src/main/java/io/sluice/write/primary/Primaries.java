@@ -73,8 +73,7 @@ public final class Primaries implements AutoCloseable {
         this.scheduler = scheduler;
         this.postmarks = new PostmarkClock(scheduler);
         this.capacity = new WriteCapacity(scheduler, scheduler.processors(), budget.limitBytes());
-        this.helpers = new HelperPool(
-                scheduler.threads("write-helper"), scheduler.processors());
+        this.helpers = new HelperPool(scheduler.threads("write-helper"), scheduler.processors());
         this.catalog = catalog;
         this.schemas = schemas;
         this.cluster = cluster;
