@@ -200,6 +200,24 @@ class BucketCheckTest {
     }
 
     @Test
+    void findsAnOutdatedListOfAHistoryThatIsStillKept() throws Exception {
+        bucket = KeptBucket.load("0.4.0");
+        Head.Entry entry = bucket.liveHead().entries().getFirst();
+        var point = new HistoryEntry.Waypoint(1, true, entry.checkpoint(), List.of(), new Annalist.MappingId(0, 7), 0);
+        long earlierTerm = entry.checkpoint().id().term() - 1;
+        for (String key : List.of(Keys.history(entry.shard()), Keys.spareHistory(entry.shard())))
+            bucket.objects().put(key, new Chronicle(1, earlierTerm, "writer", 0, 0, List.of(point)).encode());
+        assertThat(check().findings().damage).isEmpty();
+
+        var settings = Json.object();
+        settings.putObject("history").put("retention", "1d");
+        bucket.objects().replaceAll((key, bytes) -> key.startsWith("definitions/")
+                ? new Definition(Definition.decode(bytes).id().version(), settings, Json.object()).encode()
+                : bytes);
+        assertDamage(Keys.history(entry.shard()) + " is outdated");
+    }
+
+    @Test
     void findsALostSlotThatOnlyAHistoryNeeds() throws Exception {
         var log = new Owner.LogRange(head.writer(), head.logStart() - 1, head.logStart());
         Head.Entry entry = head.entries().getFirst();

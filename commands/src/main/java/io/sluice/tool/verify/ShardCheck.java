@@ -3,6 +3,7 @@ package io.sluice.tool.verify;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.RecordStart;
 import io.sluice.format.Extent;
 import io.sluice.format.Head;
@@ -58,7 +59,12 @@ final class ShardCheck {
         checkDefinitions(base);
         Owner.Rewind rewind = entry == null ? owner.base().rewind() : null;
         if (rewind != null) checkRewind(rewind, base.mappingVersion());
-        if (!history.reaches(checkpoint.id().term())) return;
+        if (!history.reaches(checkpoint.id().term())) {
+            if (!history.entries().isEmpty() && history.term() < checkpoint.id().term() && keepsHistory())
+                problems.add(Keys.history(shard) + " is outdated: it ends in term " + history.term()
+                        + ", so no rewind reaches term " + checkpoint.id().term());
+            return;
+        }
         HistoryEntry.Waypoint first =
                 history.each(HistoryEntry.Waypoint.class).findFirst().orElse(null);
         if (first == null) return;
@@ -67,6 +73,14 @@ final class ShardCheck {
         history.entries().stream()
                 .dropWhile(each -> !(each instanceof HistoryEntry.Waypoint))
                 .forEach(each -> Findings.note(problems, () -> checkEntry(each, oldestMapping, problems)));
+    }
+
+    /** A list stays behind by right once its history is turned off. */
+    private boolean keepsHistory() {
+        IndexMetadata index = bucket.require(Keys.CATALOG, CatalogObject::decode).catalog().byUuid(shard.indexUuid());
+        if (index == null) return false;
+        String key = Keys.definition(index.uuid(), index.mappingVersion(), index.definition().id().tag());
+        return index.with(bucket.require(key, Definition::decode)).retentionMillis() > 0;
     }
 
     /** Cleanup keeps no definition before {@code oldestMapping}, since the records that name one are in the first waypoint. */
