@@ -430,6 +430,66 @@ class LoadIT {
         assertThat(CLUSTER.get("/deep-copy/_source/1").body()).isEqualTo(source);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, _bulk, false", "4, delete, false", "4, _search, true", "4, _mget, true"})
+    void aLoadThatMeetsASwitchLeavesOneDocumentForEachId(int shards, String cue, boolean dropsOld) throws IOException {
+        String name = "switched" + cue.hashCode();
+        create(name + "-1", """
+            {"settings": {"number_of_shards": %d, "number_of_replicas": 0}, "aliases": {"%s": {}}}""".formatted(shards, name));
+        StringBuilder first = new StringBuilder();
+        StringBuilder second = new StringBuilder();
+        Map<String, Integer> expected = new HashMap<>();
+        for (int id = 0; id < 40; id++) {
+            first.append("""
+                {"index": {"_id": "%d", "routing": "old%d", "version": 5, "version_type": "external"}}
+                {"line": 1}
+                """.formatted(id, id));
+            second.append("{\"id\": %d, \"seller\": %d, \"v\": %d, \"line\": 2}\n".formatted(id, id, 4 + id % 3));
+            expected.put(String.valueOf(id), id % 3 == 2 ? 2 : 1);
+        }
+        CLUSTER.call("POST", "/" + name + "/_bulk", first.toString()).ok();
+        String rebuild = "/" + name + "-1/_rebuild/" + name + "-2";
+        CLUSTER.call("POST", rebuild, FOUR_SHARDS).ok();
+        Path file = Files.writeString(folder.resolve("input"), second);
+
+        try (Interceptor proxy = new Interceptor(CLUSTER, cue, () -> {
+            CLUSTER.call("POST", rebuild + "/_switch?max_wait=10s", "").ok();
+            if (dropsOld) CLUSTER.call("DELETE", "/" + name + "-1", "").ok();
+        })) {
+            Script.run("load", name, file.toString(), "--url=" + proxy.url(), "--id-field=id", "--routing-field=seller",
+                    "--version-field=v", "--parallel=1", "--batch=20", "--patience=30s").succeeded();
+            assertThat(proxy.hasActed()).isTrue();
+        }
+
+        assertLines(name, expected);
+    }
+
+    @Test
+    void aLaterExportReplacesAnEarlierOneWhateverItsVersions() throws IOException {
+        create("later", FOUR_SHARDS);
+        String hit = "{\"_id\": \"%s\", \"_routing\": \"%s\", \"_version\": %d, \"_source\": {\"line\": %d}}\n";
+        String earlier = hit.formatted("updated", "ann", 5, 1) + hit.formatted("remade", "ann", 5, 1) + hit.formatted("moved", "ann", 5, 1);
+        String later = hit.formatted("updated", "ann", 90, 2) + hit.formatted("remade", "ann", 1, 2) + hit.formatted("moved", "bob", 1, 2);
+        load("later", earlier.getBytes(StandardCharsets.UTF_8)).succeeded();
+        load("later", later.getBytes(StandardCharsets.UTF_8), "--no-keep-existing").succeeded();
+        assertLines("later", Map.of("updated", 2, "remade", 2, "moved", 2));
+        assertThat(CLUSTER.get("/later/_doc/updated?routing=ann").ok().path("_version").asInt()).isEqualTo(90);
+    }
+
+    @Test
+    void aTargetThatIsStillBeingFilledIsNotExported() {
+        create("filled-1", FOUR_SHARDS);
+        CLUSTER.call("POST", "/filled-1/_bulk", "{\"index\": {}}\n{}\n".repeat(100)).ok();
+        String task = CLUSTER.call("POST", "/filled-1/_rebuild/filled-2?requests_per_second=0.001", "").ok().path("task").asText();
+        Path file = folder.resolve("export");
+        assertThat(Script.run("export", "filled-2", file.toString(), "--url", CLUSTER.url()).failure())
+                .contains("[filled-2] is still being filled");
+        assertThat(file).doesNotExist();
+        assertThat(Script.run("export", "filled-*", file.toString(), "--url", CLUSTER.url()).succeeded().output())
+                .contains("100 exported");
+        CLUSTER.call("POST", "/_tasks/" + task + "/_cancel", "").ok();
+    }
+
     private static void create(String index, String body) {
         CLUSTER.call("PUT", "/" + index, body).ok();
     }

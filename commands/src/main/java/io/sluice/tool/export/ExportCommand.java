@@ -22,6 +22,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +37,7 @@ import picocli.CommandLine.Parameters;
                 "Writes every document of an index in Sluice or OpenSearch as one line, with its index, id, routing key and version.")
 public final class ExportCommand implements Callable<Integer> {
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final Pattern REBUILD = Pattern.compile("rebuild from \\[(?<source>\\S+)] to \\[(?<target>\\S+)]");
 
     @Parameters(
             index = "0",
@@ -63,13 +66,15 @@ public final class ExportCommand implements Callable<Integer> {
         Path unfinished = Files.createTempFile(file.toAbsolutePath().getParent(), "sluice-export", ".part");
         unfinished.toFile().deleteOnExit();
         try (Connection connection = Connection.open(servers)) {
+            boolean isSluice = isSluice(connection);
+            if (isSluice) requireFilled(connection);
             // A write that was acknowledged and not yet refreshed would be left out.
             JsonNode refreshed = connection
                     .call("POST", "/" + Connection.segment(index) + "/_refresh")
                     .path("_shards");
             if (refreshed.path("failed").asInt() > 0)
                 throw new IOException("some shards could not be refreshed: " + refreshed);
-            long exported = writeAll(connection, unfinished);
+            long exported = writeAll(connection, unfinished, isSluice && hasHiddenSource(connection));
             try (FileChannel written = FileChannel.open(unfinished, StandardOpenOption.WRITE)) {
                 written.force(true);
             }
@@ -80,8 +85,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     /** A scroll cannot change the size of its pages, so it starts again if one is too large. */
-    private long writeAll(Connection connection, Path path) throws IOException, InterruptedException {
-        boolean hiddenSource = hasHiddenSource(connection);
+    private long writeAll(Connection connection, Path path, boolean hiddenSource) throws IOException, InterruptedException {
         for (int pageSize = batchSize; ; pageSize = Math.ceilDiv(pageSize, 4)) {
             try (Scroll scroll = new Scroll(connection.client(), index, pageSize, hiddenSource);
                     OutputStream out = open(path);
@@ -99,17 +103,33 @@ public final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    /** Sluice keeps what a mapping hides from {@code _source}. OpenSearch drops it, and would refuse a search that asks for it. */
-    private boolean hasHiddenSource(Connection connection) throws IOException, InterruptedException {
+    private static boolean isSluice(Connection connection) throws IOException, InterruptedException {
         Reply server = connection.client().callPatiently(Request.of("GET", "/", ""));
         // Only OpenSearch keeps this from a user who may search.
         if (server.status() == 403) return false;
         if (!server.ok()) throw new IOException(Connection.explain(server));
-        return server.json().at("/version/build_type").asText().equals("sluice")
-                && connection
-                        .call("GET", "/" + Connection.segment(index) + "/_mapping")
-                        .valueStream()
-                        .anyMatch(definition -> definition.path("mappings").has("_source"));
+        return server.json().at("/version/build_type").asText().equals("sluice");
+    }
+
+    /** A rebuild's target can be searched before it has all the documents. A wildcard that also matches its source reads only that. */
+    private void requireFilled(Connection connection) throws IOException, InterruptedException {
+        JsonNode indices = connection.call("GET", "/" + Connection.segment(index) + "/_alias");
+        JsonNode rebuilds = connection.call("GET", "/_tasks?actions=indices:admin/rebuild&detailed=true&group_by=none");
+        for (JsonNode task : rebuilds.path("tasks")) {
+            Matcher parties = REBUILD.matcher(task.path("description").asText());
+            if (task.at("/status/phase").asText().equals("copying")
+                    && parties.matches() && indices.has(parties.group("target")) && !indices.has(parties.group("source")))
+                throw new IOException("[" + parties.group("target") + "] is still being filled. Export ["
+                        + parties.group("source") + "], or wait until the rebuild has caught up");
+        }
+    }
+
+    /** Sluice keeps what a mapping hides from {@code _source}. OpenSearch drops it, and would refuse a search that asks for it. */
+    private boolean hasHiddenSource(Connection connection) throws IOException, InterruptedException {
+        return connection
+                .call("GET", "/" + Connection.segment(index) + "/_mapping")
+                .valueStream()
+                .anyMatch(definition -> definition.path("mappings").has("_source"));
     }
 
     private OutputStream open(Path path) throws IOException {

@@ -10,13 +10,20 @@ final class Actions {
     private Actions() {}
 
     static Action index(Item item, boolean winsTies) {
+        if (item.leastVersion() > Item.LOWEST_VERSION)
+            return index(item, options(item, item.routing(), item.leastVersion(), true));
         return index(item, options(item, item.routing(), item.version(), winsTies));
     }
 
     /** For an id that this load has not written. */
     static Action indexFirst(Item item) {
-        ObjectNode options = options(item, item.routing(), item.version(), item.rank() == Item.LOWEST_VERSION);
-        return index(item, item.yields() ? options.put("version_type", "external_initial") : options);
+        if (!item.yields()) return index(item, item.rank() == Item.LOWEST_VERSION);
+        return index(item, options(item, item.routing(), item.version(), false).put("version_type", "external_initial"));
+    }
+
+    /** The index counts on from the version that it has. */
+    static Action replace(Item item) {
+        return index(item, options(item, item.routing(), null, false));
     }
 
     private static Action index(Item item, ObjectNode options) {

@@ -20,6 +20,15 @@ record BulkSender(Cluster cluster, String index, Duration patience, Tally tally,
     private static final long FIRST_PAUSE_MILLIS = 100;
     private static final long MAX_PAUSE_MILLIS = 5_000;
 
+    /** The patience has run out. */
+    static final class GaveUp extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private GaveUp(String reason) {
+            super(reason);
+        }
+    }
+
     interface Cluster {
         Reply read(Request request);
 
@@ -72,6 +81,7 @@ record BulkSender(Cluster cluster, String index, Duration patience, Tally tally,
             JsonNode answer = reply.ok() ? reply.json() : null;
             JsonNode failure = answer == null ? null : firstFailure(answer);
             if (answer != null && failure == null) return answer;
+            if (failure != null && isOfTheIndex(failure)) throw new IOException(describe(failure));
             retries = retries.pause(
                     false, patience, line, failure == null ? Connection.explain(reply) : describe(failure));
         }
@@ -95,7 +105,7 @@ record BulkSender(Cluster cluster, String index, Duration patience, Tally tally,
         Retries pause(boolean progressed, Duration patience, long line, String reason)
                 throws IOException, InterruptedException {
             if (!progressed && !Instant.now().isBefore(since.plus(patience)))
-                throw new IOException("gave up on line " + line + " after " + patience.toSeconds() + " s: " + reason);
+                throw new GaveUp("gave up on line " + line + " after " + patience.toSeconds() + " s: " + reason);
             Thread.sleep(ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis));
             return new Retries(progressed ? Instant.now() : since, Math.min(MAX_PAUSE_MILLIS, pauseMillis * 2));
         }
@@ -131,7 +141,7 @@ record BulkSender(Cluster cluster, String index, Duration patience, Tally tally,
             JsonNode item = items.get(i).elements().next();
             int status = item.path("status").asInt();
             String refusal = item.has("error") ? describe(item.path("error")) : null;
-            if (item.at("/error/type").asText().contains("index_")) throw new IOException(refusal);
+            if (isOfTheIndex(item.path("error"))) throw new IOException(refusal);
             if (refusal != null && Reply.mayPass(status)) lastReason = refusal;
             else
                 results.put(
@@ -139,6 +149,11 @@ record BulkSender(Cluster cluster, String index, Duration patience, Tally tally,
                         new Result(status, item.path("_index").asText(), refusal));
         }
         return lastReason;
+    }
+
+    /** Such as that it is missing or closed, which no retry mends. */
+    private static boolean isOfTheIndex(JsonNode error) {
+        return error.path("type").asText().contains("index_");
     }
 
     private static String describe(JsonNode error) {

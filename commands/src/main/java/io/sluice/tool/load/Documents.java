@@ -6,9 +6,11 @@ import io.sluice.client.Request;
 import io.sluice.json.Json;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what an index holds right now, refreshed or not. */
@@ -29,6 +31,17 @@ record Documents(BulkSender sender) {
                 found.add(Optional.of(doc).filter(_ -> doc.path("found").asBoolean()));
         }
         return found;
+    }
+
+    /** The lines whose place has a document with that very key. */
+    Set<Item> heldAt(List<Place> places) throws IOException, InterruptedException {
+        Set<Item> held = new HashSet<>();
+        List<Optional<JsonNode>> found = at(places, false);
+        for (int i = 0; i < places.size(); i++) {
+            Place place = places.get(i);
+            if (found.get(i).filter(document -> hasKey(document, place.routing())).isPresent()) held.add(place.item());
+        }
+        return held;
     }
 
     static boolean hasKey(JsonNode document, @Nullable String routing) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.client.Request;
 import io.sluice.json.Json;
 import io.sluice.tool.Connection;
+import io.sluice.tool.load.Destination.Target;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,45 +17,35 @@ import org.jspecify.annotations.Nullable;
  * Finds the documents that an index had before the load. A write looks only in the shard of its own routing key, so it would
  * leave a document with its id under another key. Any thread may call it.
  *
- * @param index the one that takes the writes
  * @param searched where to look for them, or null if none can exist. An alias with a routing key owns only the documents that it shows.
  * @param routed whether any of them has a routing key
- * @param aliasKey the routing key that an alias gives to every line
  */
-record Existing(
-        String index,
-        @Nullable String searched,
-        boolean routed,
-        @Nullable String aliasKey) {
+record Existing(Target target, @Nullable String searched, boolean routed) {
     private static final int IDS_PER_SEARCH = 1_000;
 
     /** Where a document is, and which version it has. */
     record Stored(@Nullable String routing, long version) {}
 
-    /** {@code name} is an index or an alias, and need not exist. */
-    static Existing in(Connection connection, String name) throws IOException, InterruptedException {
-        JsonNode indices = connection.call("GET", "/" + Connection.segment(name) + "?ignore_unavailable=true");
-        for (Map.Entry<String, JsonNode> index : indices.properties()) {
-            JsonNode alias = index.getValue().path("aliases").path(name);
-            if (indices.size() > 1 && !alias.path("is_write_index").asBoolean()) continue;
-            String aliasKey = alias.path("index_routing").textValue();
-            Existing none = new Existing(index.getKey(), null, false, aliasKey);
-            if (index.getValue().at("/settings/index/number_of_shards").asInt() == 1) return none;
-            String path = "/" + Connection.segment(index.getKey());
-            connection.call("POST", path + "/_refresh");
-            if (connection.call("GET", path + "/_count").path("count").asLong() == 0) return none;
-            JsonNode routed = connection.call("GET", path + "/_count?q=_exists_:_routing");
-            return new Existing(
-                    index.getKey(),
-                    aliasKey == null ? index.getKey() : name,
-                    routed.path("count").asLong() > 0,
-                    aliasKey);
-        }
-        return new Existing(name, null, false, null);
+    /** {@code name} is the index or alias that leads to the target. */
+    static Existing in(Connection connection, String name, Target target) throws IOException, InterruptedException {
+        Existing none = new Existing(target, null, false);
+        if (target.shards() <= 1) return none;
+        String path = "/" + Connection.segment(target.index());
+        connection.call("POST", path + "/_refresh");
+        if (connection.call("GET", path + "/_count").path("count").asLong() == 0) return none;
+        JsonNode routed = connection.call("GET", path + "/_count?q=_exists_:_routing");
+        return new Existing(
+                target, target.aliasKey() == null ? target.index() : name, routed.path("count").asLong() > 0);
+    }
+
+    /** The one that takes the writes. */
+    String index() {
+        return target.index();
     }
 
     /** With the routing key that it will be stored under. */
     Item placed(Item item) {
+        String aliasKey = target.aliasKey();
         return aliasKey == null || item.routing() != null ? item : item.withRouting(aliasKey);
     }
 
@@ -68,7 +59,7 @@ record Existing(
         for (int from = 0; from < wanted.size(); from += IDS_PER_SEARCH) {
             List<Item> some = wanted.subList(from, Math.min(wanted.size(), from + IDS_PER_SEARCH));
             for (JsonNode hit : search(searched, some, sender)) {
-                if (!hit.path("_index").asText().equals(index)) continue;
+                if (!hit.path("_index").asText().equals(index())) continue;
                 found.computeIfAbsent(hit.path("_id").asText(), _ -> new ArrayList<>())
                         .add(new Stored(
                                 hit.path("_routing").textValue(),

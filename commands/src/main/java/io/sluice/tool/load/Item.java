@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version null to replace whatever has its id
  * @param yields it keeps its version, but gives way to any other write or delete of its id
+ * @param leastVersion what the document's version is raised to, if the line replaces whatever has its id
  * @param origin a hash of the index and routing key that an exported hit had, which with its id tell it from any other
  *     document. It is {@link #NO_ORIGIN} for other lines.
  * @param source on one line
@@ -18,6 +19,7 @@ record Item(
         @Nullable String routing,
         @Nullable Long version,
         boolean yields,
+        long leastVersion,
         long origin,
         String source) {
     /** Below that of every ordinary write and delete, so that such a line yields to all of them. */
@@ -26,15 +28,15 @@ record Item(
     static final long NO_ORIGIN = 0;
 
     Item withRouting(String key) {
-        return new Item(line, id, idKind, key, version, yields, origin, source);
+        return new Item(line, id, idKind, key, version, yields, leastVersion, origin, source);
     }
 
     Item withLowestVersion() {
-        return new Item(line, id, idKind, routing, LOWEST_VERSION, false, origin, source);
+        return new Item(line, id, idKind, routing, LOWEST_VERSION, false, leastVersion, origin, source);
     }
 
     Item withVersionAtLeast(long least) {
-        return new Item(line, id, idKind, routing, Math.max(rank(), least), yields, origin, source);
+        return new Item(line, id, idKind, routing, Math.max(rank(), least), yields, leastVersion, origin, source);
     }
 
     /** The version, or the lowest if it has none. */

@@ -55,7 +55,8 @@ final class ItemParser {
             negatable = true,
             description =
                     "Skip a line if anything but such a load has written its id, or deleted it within index.gc_deletes."
-                            + " It stores no versions. Without options, exported hits keep theirs, and skip any id that has one.")
+                            + " It stores no versions. Without options, exported hits keep theirs, and skip any id that has one."
+ + " With --no-keep-existing they replace whatever has their id.")
     private @Nullable Boolean keepExisting;
 
     /** Ids are made here and not by the cluster, so that a bulk can be sent twice without doubling its documents. */
@@ -93,8 +94,8 @@ final class ItemParser {
         String sourceName = sourceField == null && hit ? SOURCE : sourceField;
         // A hit's version says nothing about another id.
         boolean keepsId = hit && ID.equals(idName);
-        boolean yields =
-                keepsId && document.has(VERSION) && versionField == null && sourceField == null && keepExisting == null;
+        boolean keepsVersion = keepsId && document.has(VERSION) && versionField == null && sourceField == null;
+        boolean yields = keepsVersion && keepExisting == null;
         Item item = new Item(
                 line.number(),
                 idName == null ? idPrefix + line.number() : key(document, idName),
@@ -102,6 +103,7 @@ final class ItemParser {
                 routing(document, hit),
                 version(document, yields ? VERSION : versionField, hit),
                 yields,
+                keepsVersion && Boolean.FALSE.equals(keepExisting) ? document.path(VERSION).asLong() : Item.LOWEST_VERSION,
                 keepsId ? origin(document) : Item.NO_ORIGIN,
                 sourceName == null ? text : written(text, document, sourceName));
         return new Parsed(item, sourceName == null ? document : field(document, sourceName));

@@ -25,8 +25,8 @@ final class Lane implements Closeable {
     private long batchChars;
     private Future<?> underWay = CompletableFuture.completedFuture(null);
 
-    Lane(BulkSender sender, Existing existing, NewFields newFields, int batchSize, ExecutorService threads) {
-        this.loader = new LastLines(sender, existing);
+    Lane(BulkSender sender, Destination destination, NewFields newFields, int batchSize, ExecutorService threads) {
+        this.loader = new LastLines(sender, destination);
         this.newFields = newFields;
         this.batchSize = batchSize;
         this.threads = threads;

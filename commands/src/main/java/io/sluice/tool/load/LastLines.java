@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LastLines implements Closeable {
     private final BulkSender sender;
-    private final Existing existing;
+    private final Destination destination;
+    private final Existing atTheStart;
     private final Tally tally;
     private @Nullable SeenIds seen;
 
@@ -43,21 +45,30 @@ final class LastLines implements Closeable {
         final List<Stored> documents = new ArrayList<>();
     }
 
-    LastLines(BulkSender sender, Existing existing) {
+    /** The pasts of a batch's lines in one index. */
+    private record Survey(Existing existing, Map<Item, Past> pasts) {}
+
+    LastLines(BulkSender sender, Destination destination) {
         this.sender = sender;
-        this.existing = existing;
+        this.destination = destination;
+        this.atTheStart = destination.known();
         this.tally = sender.tally();
     }
 
     /** No two of the items have one id. Returns those that were loaded. */
     List<Item> load(List<Item> batch) throws IOException, InterruptedException {
-        Map<Item, Past> pasts = pastsOf(batch.stream().map(existing::placed).toList());
+        long firstLine = batch.getFirst().line();
+        Survey survey = batch.stream().allMatch(item -> item.idKind() == Item.IdKind.MADE_UP)
+                ? survey(batch, destination.known())
+                : destination.follow(destination.known(), firstLine, existing -> survey(batch, existing));
+        Map<Item, Past> pasts = survey.pasts();
         List<Action> actions = new ArrayList<>();
         for (Map.Entry<Item, Past> entry : pasts.entrySet()) {
             Action action = decide(entry.getKey(), entry.getValue());
             if (action != null) actions.add(action);
         }
         Map<Long, Result> results = sender.send(actions);
+        results.putAll(sender.send(overHigherVersions(pasts.keySet(), results)));
         List<Item> loaded = new ArrayList<>();
         List<Move> moves = new ArrayList<>();
         for (Map.Entry<Item, Past> entry : pasts.entrySet()) {
@@ -71,10 +82,26 @@ final class LastLines implements Closeable {
                     moves.add(new Move(item, earlier, result.index()));
             }
         }
-        for (Move overtaken : new Moves(sender).deleteLeftBehind(moves)) {
-            if (loaded.remove(overtaken.item())) withdraw(overtaken);
+        String surveyed = survey.existing().index();
+        if (moves.isEmpty() && results.values().stream().allMatch(result -> result.index().equals(surveyed))) return loaded;
+        Set<Item> written = Set.copyOf(loaded);
+        Moves mover = new Moves(sender);
+        List<Move> withdrawn = new ArrayList<>();
+        var _ = destination.follow(survey.existing(), firstLine, existing -> withdrawn.addAll(mover.settle(
+                existing.equals(survey.existing()) ? moves : mover.findAgain(existing, written, moves), written)));
+        for (Move overtaken : withdrawn) {
+            if (loaded.remove(overtaken.item())) countAsSkipped(overtaken);
         }
         return loaded;
+    }
+
+    /** An exported version starts again after a delete, so a higher one does not stop a line that is to replace anything. */
+    private static List<Action> overHigherVersions(Set<Item> items, Map<Long, Result> results) {
+        return items.stream()
+                .filter(item -> item.leastVersion() > Item.LOWEST_VERSION
+                        && results.get(item.line()) instanceof Result result && result.isConflict())
+                .map(Actions::replace)
+                .toList();
     }
 
     /** Null for a line that is not to be sent, which is counted here. */
@@ -94,10 +121,10 @@ final class LastLines implements Closeable {
         return null;
     }
 
-    private Map<Item, Past> pastsOf(List<Item> items) throws IOException, InterruptedException {
+    private Survey survey(List<Item> items, Existing existing) throws IOException, InterruptedException {
         Map<Item, Past> pasts = new LinkedHashMap<>();
         Map<Place, Seen> skipped = new HashMap<>();
-        for (Item read : items) {
+        for (Item read : items.stream().map(existing::placed).toList()) {
             Seen line = read.idKind() == Item.IdKind.TRACKED ? seen().get(read.id()) : null;
             // Nobody asked for such a line to be ranked by its version, which starts again after a delete.
             Item item = line != null && read.yields() ? read.withVersionAtLeast(line.version()) : read;
@@ -118,8 +145,24 @@ final class LastLines implements Closeable {
                     Objects.requireNonNull(skipped.get(place)),
                     found.get(i).orElse(null));
         }
-        addWhatTheIndexHad(pasts);
-        return pasts;
+        if (!existing.equals(atTheStart)) forgetLinesMissingFrom(existing, pasts);
+        addWhatTheIndexHad(existing, pasts);
+        return new Survey(existing, pasts);
+    }
+
+    /** A rebuild's target has the earlier lines, but an alias can be moved to any index. */
+    private void forgetLinesMissingFrom(Existing existing, Map<Item, Past> pasts) throws IOException, InterruptedException {
+        List<Place> places = new ArrayList<>();
+        pasts.forEach((item, past) -> {
+            if (past.line != null && past.holdsLine) places.add(new Place(item, existing.index(), past.line.routing()));
+        });
+        Set<Item> held = new Documents(sender).heldAt(places);
+        for (Place place : places) {
+            if (held.contains(place.item())) continue;
+            Past past = Objects.requireNonNull(pasts.get(place.item()));
+            past.holdsLine = false;
+            past.documents.clear();
+        }
     }
 
     /** A line is skipped if an earlier try or run has loaded it, and also if somebody else has written or deleted its id. */
@@ -135,7 +178,7 @@ final class LastLines implements Closeable {
                 && hash(document.path("_source")) == line.skippedSource();
     }
 
-    private void addWhatTheIndexHad(Map<Item, Past> pasts) throws IOException, InterruptedException {
+    private void addWhatTheIndexHad(Existing existing, Map<Item, Past> pasts) throws IOException, InterruptedException {
         List<Item> unknown = pasts.entrySet().stream()
                 .filter(entry -> !entry.getValue().holdsLine)
                 .map(Map.Entry::getKey)
@@ -149,8 +192,7 @@ final class LastLines implements Closeable {
         });
     }
 
-    private void withdraw(Move overtaken) throws IOException, InterruptedException {
-        new Moves(sender).withdraw(overtaken);
+    private void countAsSkipped(Move overtaken) throws IOException {
         tally.loaded.decrement();
         tally.skipped.increment();
         remember(overtaken.item(), overtaken.earlier().routing(), false);

@@ -80,7 +80,7 @@ public final class LoadCommand implements Callable<Integer> {
                 ExportedVersions versions = new ExportedVersions(connection, progress);
                 Doubts doubts = new Doubts(progress::report);
                 BulkSender sender = new BulkSender(new Tries(connection, patience), index, patience, tally, doubts);
-                load(in, sender, Existing.in(connection, index), newFields, versions, progress);
+                load(in, sender, new Destination(connection, sender), newFields, versions, progress);
                 doubts.awaitAll();
                 versions.explainSkips(tally);
             } finally {
@@ -105,7 +105,7 @@ public final class LoadCommand implements Callable<Integer> {
     private void load(
             FileInputStream in,
             BulkSender sender,
-            Existing existing,
+            Destination destination,
             NewFields newFields,
             ExportedVersions versions,
             Progress progress)
@@ -116,7 +116,7 @@ public final class LoadCommand implements Callable<Integer> {
         // Under a rate the lanes still fill side by side, so smaller bulks keep them from arriving as one burst.
         int bulk = rate == 0 ? batchSize : Math.clamp(rate / parallel / 4, 1, batchSize);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-        List<Lane> lanes = Stream.generate(() -> new Lane(sender, existing, newFields, bulk, threads))
+        List<Lane> lanes = Stream.generate(() -> new Lane(sender, destination, newFields, bulk, threads))
                 .limit(parallel)
                 .toList();
         try {

@@ -46,7 +46,7 @@ final class Misreadings {
     List<Found> by(JsonNode indicesBefore, JsonNode indices) {
         Map<List<Object>, Found> found = new LinkedHashMap<>();
         firstLines.forEach((path, seen) -> indices.forEachEntry((index, shown) -> {
-            JsonNode before = indicesBefore.path(index).path("mappings");
+            JsonNode before = shownBefore(index, indicesBefore, indices).path("mappings");
             Map<String, JsonNode> mappedBefore = fieldsFilledBy(path, before);
             fieldsFilledBy(path, shown.path("mappings")).forEach((filled, field) -> {
                 boolean guessed = !mappedBefore
@@ -65,6 +65,15 @@ final class Misreadings {
             });
         }));
         return List.copyOf(found.values());
+    }
+
+    /** An index that has taken another's place, as at a rebuild's switch, did not get that one's fields from the load. */
+    private static JsonNode shownBefore(String index, JsonNode indicesBefore, JsonNode indices) {
+        return indicesBefore.propertyStream()
+                .filter(old -> !indicesBefore.has(index) && !indices.has(old.getKey()))
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse(indicesBefore.path(index));
     }
 
     /** The field itself, its targets of {@code copy_to}, and the subfields of each. A copy is not copied on. */

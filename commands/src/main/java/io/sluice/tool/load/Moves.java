@@ -8,7 +8,10 @@ import io.sluice.tool.load.Existing.Stored;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,11 +21,40 @@ record Moves(BulkSender sender) {
     /** A line, and a document that had its id under another key. */
     record Move(Item item, Stored earlier, String index) {}
 
+    /** Deletes the older document of each move, and returns those for which that was one of the written lines. */
+    List<Move> settle(List<Move> moves, Set<Item> written) throws IOException, InterruptedException {
+        List<Move> overtaken = deleteLeftBehind(moves);
+        overtaken.removeIf(move -> !written.contains(move.item()));
+        for (Move move : overtaken) withdraw(move);
+        return overtaken;
+    }
+
+    /** The moves in an index that has taken the place of the one for which some were planned. It loses nothing for a line that it lacks. */
+    List<Move> findAgain(Existing existing, Set<Item> written, List<Move> planned) throws IOException, InterruptedException {
+        String index = existing.index();
+        Map<Place, Move> moves = new LinkedHashMap<>();
+        Map<String, List<Stored>> found = existing.find(List.copyOf(written), sender);
+        for (Item item : written) {
+            for (Stored document : found.getOrDefault(item.id(), List.of())) {
+                // The line has not been compared with it, so any version that it has counts as new.
+                Stored unranked = new Stored(document.routing(), Item.LOWEST_VERSION);
+                if (!Objects.equals(document.routing(), item.routing()))
+                    moves.put(new Place(item, index, document.routing()), new Move(item, unranked, index));
+            }
+        }
+        for (Move move : planned)
+            moves.put(new Place(move.item(), index, move.earlier().routing()), new Move(move.item(), move.earlier(), index));
+        Set<Item> held = new Documents(sender).heldAt(moves.values().stream()
+                .map(move -> new Place(move.item(), index, move.item().routing()))
+                .toList());
+        return moves.values().stream().filter(move -> held.contains(move.item())).toList();
+    }
+
     /**
      * Deletes the earlier documents, and returns the moves whose earlier one has meanwhile become the newer. Where both keys lead
      * to one shard the line has replaced the old, and a delete would take the new. So it looks first.
      */
-    List<Move> deleteLeftBehind(List<Move> moves) throws IOException, InterruptedException {
+    private List<Move> deleteLeftBehind(List<Move> moves) throws IOException, InterruptedException {
         List<Move> overtaken = new ArrayList<>();
         for (List<Move> left = moves; !left.isEmpty(); ) {
             // Results come by line, so a line that has several moves takes as many bulks.
@@ -44,7 +76,7 @@ record Moves(BulkSender sender) {
     }
 
     /** Takes a loaded line's document back, unless that has been written again. */
-    void withdraw(Move move) throws IOException, InterruptedException {
+    private void withdraw(Move move) throws IOException, InterruptedException {
         Item item = move.item();
         sender.send(List.of(Actions.delete(item, move.index(), item.routing(), item.rank())))
                 .forEach((line, result) -> {

@@ -32,6 +32,16 @@ class MisreadingsTest {
     }
 
     @Test
+    void aFieldThatASwitchBroughtAlongWasNotGuessed() {
+        Misreadings misreadings = new Misreadings();
+        misreadings.note(1, json("{'price': 10.99}"));
+        String whole = "{'mappings': {'properties': {'price': {'type': 'long'}}}}";
+        assertThat(misreadings.by(json("{'old': " + whole + "}"), json("{'new': " + whole + "}")))
+                .extracting(Misreadings.Found::guessed)
+                .containsExactly(false);
+    }
+
+    @Test
     void aCutInANewIndexOfAnAliasIsNotTakenForOneInAnOldIndex() {
         Misreadings misreadings = new Misreadings();
         misreadings.note(1, json("{'price': 10.99}"));
