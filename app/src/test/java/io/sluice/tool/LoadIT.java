@@ -456,8 +456,18 @@ class LoadIT {
             CLUSTER.call("POST", rebuild + "/_switch?max_wait=10s", "").ok();
             if (dropsOld) CLUSTER.call("DELETE", "/" + name + "-1", "").ok();
         })) {
-            Script.run("load", name, file.toString(), "--url=" + proxy.url(), "--id-field=id", "--routing-field=seller",
-                    "--version-field=v", "--parallel=1", "--batch=20", "--patience=30s").succeeded();
+            Script.run(
+                            "load",
+                            name,
+                            file.toString(),
+                            "--url=" + proxy.url(),
+                            "--id-field=id",
+                            "--routing-field=seller",
+                            "--version-field=v",
+                            "--parallel=1",
+                            "--batch=20",
+                            "--patience=30s")
+                    .succeeded();
             assertThat(proxy.hasActed()).isTrue();
         }
 
@@ -468,24 +478,40 @@ class LoadIT {
     void aLaterExportReplacesAnEarlierOneWhateverItsVersions() throws IOException {
         create("later", FOUR_SHARDS);
         String hit = "{\"_id\": \"%s\", \"_routing\": \"%s\", \"_version\": %d, \"_source\": {\"line\": %d}}\n";
-        String earlier = hit.formatted("updated", "ann", 5, 1) + hit.formatted("remade", "ann", 5, 1) + hit.formatted("moved", "ann", 5, 1);
-        String later = hit.formatted("updated", "ann", 90, 2) + hit.formatted("remade", "ann", 1, 2) + hit.formatted("moved", "bob", 1, 2);
+        String earlier = hit.formatted("updated", "ann", 5, 1)
+                + hit.formatted("remade", "ann", 5, 1)
+                + hit.formatted("moved", "ann", 5, 1);
+        String later = hit.formatted("updated", "ann", 90, 2)
+                + hit.formatted("remade", "ann", 1, 2)
+                + hit.formatted("moved", "bob", 1, 2);
         load("later", earlier.getBytes(StandardCharsets.UTF_8)).succeeded();
-        load("later", later.getBytes(StandardCharsets.UTF_8), "--no-keep-existing").succeeded();
+        load("later", later.getBytes(StandardCharsets.UTF_8), "--no-keep-existing")
+                .succeeded();
         assertLines("later", Map.of("updated", 2, "remade", 2, "moved", 2));
-        assertThat(CLUSTER.get("/later/_doc/updated?routing=ann").ok().path("_version").asInt()).isEqualTo(90);
+        assertThat(CLUSTER.get("/later/_doc/updated?routing=ann")
+                        .ok()
+                        .path("_version")
+                        .asInt())
+                .isEqualTo(90);
     }
 
     @Test
     void aTargetThatIsStillBeingFilledIsNotExported() {
         create("filled-1", FOUR_SHARDS);
-        CLUSTER.call("POST", "/filled-1/_bulk", "{\"index\": {}}\n{}\n".repeat(100)).ok();
-        String task = CLUSTER.call("POST", "/filled-1/_rebuild/filled-2?requests_per_second=0.001", "").ok().path("task").asText();
+        CLUSTER.call("POST", "/filled-1/_bulk", "{\"index\": {}}\n{}\n".repeat(100))
+                .ok();
+        String task = CLUSTER.call("POST", "/filled-1/_rebuild/filled-2?requests_per_second=0.001", "")
+                .ok()
+                .path("task")
+                .asText();
         Path file = folder.resolve("export");
-        assertThat(Script.run("export", "filled-2", file.toString(), "--url", CLUSTER.url()).failure())
+        assertThat(Script.run("export", "filled-2", file.toString(), "--url", CLUSTER.url())
+                        .failure())
                 .contains("[filled-2] is still being filled");
         assertThat(file).doesNotExist();
-        assertThat(Script.run("export", "filled-*", file.toString(), "--url", CLUSTER.url()).succeeded().output())
+        assertThat(Script.run("export", "filled-*", file.toString(), "--url", CLUSTER.url())
+                        .succeeded()
+                        .output())
                 .contains("100 exported");
         CLUSTER.call("POST", "/_tasks/" + task + "/_cancel", "").ok();
     }

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single quotes stand for double ones. Each test's alias leads to NAME-1, which it rebuilds into NAME-2. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -209,6 +211,45 @@ class RebuildIT {
         switchOver("left", "&accept_data_loss=true").ok();
         assertThat(call("PUT", versioned + 8, "{'size':8}").status()).isEqualTo(409);
         assertThat(call("PUT", versioned + 9, "{'size':44}").status()).isEqualTo(201);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aDocumentThatIsLeftOutCountsAsNewerButNotAsDeleted(int shards) {
+        String name = "out" + shards;
+        load(name, 1);
+        String lamp = "/" + name + "/_doc/lamp?version_type=external";
+        String vase = lamp.replace("lamp", "vase");
+        for (String path : List.of(lamp, vase))
+            call("PUT", path + "&version=9", "{'size':'large'}").ok();
+        awaitFollowing(start(
+                name,
+                "",
+                "{'settings':{'number_of_shards':%d},'mappings':{'properties':{'size':{'type':'long'}}}}"
+                        .formatted(shards)));
+        switchOver(name, "&accept_data_loss=true").ok();
+        assertThat(call("PUT", lamp + "&version=8", "{}").status()).isEqualTo(409);
+        assertThat(call("PUT", lamp + "_initial&version=8", "{}").status()).isEqualTo(409);
+        assertThat(call("PUT", lamp + "_initial&version=9", "{}").status()).isEqualTo(201);
+        call("DELETE", "/" + name + "/_doc/vase", "");
+        assertThat(call("PUT", vase + "_initial&version=9", "{}").status()).isEqualTo(409);
+    }
+
+    @Test
+    void aRebuildMayNotDoubleAScheduleBeyondWhatTheBucketHolds() {
+        load("timed", 1);
+        String schedule = "{'snapshot.interval':'1d','snapshot.retention':'300d'}";
+        String task = start("timed", "", THREE_SHARDS);
+        awaitFollowing(task);
+        call("PUT", "/timed-1/_settings", schedule).ok();
+        try {
+            assertThat(switchOver("timed", "").body()).contains("more than the 500");
+            call("POST", "/_tasks/" + task + "/_cancel", "").ok();
+            ended(task);
+            assertThat(call("POST", "/timed-1/_rebuild/timed-3", "").body()).contains("more than the 500");
+        } finally {
+            call("PUT", "/timed-1/_settings", "{'snapshot.interval':null}").ok();
+        }
     }
 
     /** A new version of the catalog fails the condition of any deletion that is still on its way to the store. */

@@ -211,9 +211,10 @@ class BucketCheckTest {
 
         var settings = Json.object();
         settings.putObject("history").put("retention", "1d");
-        bucket.objects().replaceAll((key, bytes) -> key.startsWith("definitions/")
-                ? new Definition(Definition.decode(bytes).id().version(), settings, Json.object()).encode()
-                : bytes);
+        bucket.objects()
+                .replaceAll((key, bytes) -> key.startsWith("definitions/")
+                        ? new Definition(Definition.decode(bytes).id().version(), settings, Json.object()).encode()
+                        : bytes);
         assertDamage(Keys.history(entry.shard()) + " is outdated");
     }
 

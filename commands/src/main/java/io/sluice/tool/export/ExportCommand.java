@@ -85,7 +85,8 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     /** A scroll cannot change the size of its pages, so it starts again if one is too large. */
-    private long writeAll(Connection connection, Path path, boolean hiddenSource) throws IOException, InterruptedException {
+    private long writeAll(Connection connection, Path path, boolean hiddenSource)
+            throws IOException, InterruptedException {
         for (int pageSize = batchSize; ; pageSize = Math.ceilDiv(pageSize, 4)) {
             try (Scroll scroll = new Scroll(connection.client(), index, pageSize, hiddenSource);
                     OutputStream out = open(path);
@@ -118,7 +119,9 @@ public final class ExportCommand implements Callable<Integer> {
         for (JsonNode task : rebuilds.path("tasks")) {
             Matcher parties = REBUILD.matcher(task.path("description").asText());
             if (task.at("/status/phase").asText().equals("copying")
-                    && parties.matches() && indices.has(parties.group("target")) && !indices.has(parties.group("source")))
+                    && parties.matches()
+                    && indices.has(parties.group("target"))
+                    && !indices.has(parties.group("source")))
                 throw new IOException("[" + parties.group("target") + "] is still being filled. Export ["
                         + parties.group("source") + "], or wait until the rebuild has caught up");
         }

@@ -18,7 +18,8 @@ final class Actions {
     /** For an id that this load has not written. */
     static Action indexFirst(Item item) {
         if (!item.yields()) return index(item, item.rank() == Item.LOWEST_VERSION);
-        return index(item, options(item, item.routing(), item.version(), false).put("version_type", "external_initial"));
+        return index(
+                item, options(item, item.routing(), item.version(), false).put("version_type", "external_initial"));
     }
 
     /** The index counts on from the version that it has. */

@@ -20,7 +20,8 @@ final class Destination {
      * @param uuid empty if the load is to create the index
      * @param aliasKey the routing key that an alias gives to every line
      */
-    record Target(String index, String uuid, int shards, @Nullable String aliasKey) {
+    record Target(
+            String index, String uuid, int shards, @Nullable String aliasKey) {
         boolean isStill(Target now) {
             return equals(now) || (uuid.isEmpty() && index.equals(now.index));
         }
@@ -81,8 +82,7 @@ final class Destination {
     }
 
     private synchronized Existing after(Existing outdated, long line) throws IOException, InterruptedException {
-        if (known.equals(outdated))
-            known = Existing.in(connection, sender.index(), look(line));
+        if (known.equals(outdated)) known = Existing.in(connection, sender.index(), look(line));
         return known;
     }
 }

@@ -39,7 +39,9 @@ record Documents(BulkSender sender) {
         List<Optional<JsonNode>> found = at(places, false);
         for (int i = 0; i < places.size(); i++) {
             Place place = places.get(i);
-            if (found.get(i).filter(document -> hasKey(document, place.routing())).isPresent()) held.add(place.item());
+            if (found.get(i)
+                    .filter(document -> hasKey(document, place.routing()))
+                    .isPresent()) held.add(place.item());
         }
         return held;
     }

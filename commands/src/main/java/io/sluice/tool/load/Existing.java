@@ -35,7 +35,9 @@ record Existing(Target target, @Nullable String searched, boolean routed) {
         if (connection.call("GET", path + "/_count").path("count").asLong() == 0) return none;
         JsonNode routed = connection.call("GET", path + "/_count?q=_exists_:_routing");
         return new Existing(
-                target, target.aliasKey() == null ? target.index() : name, routed.path("count").asLong() > 0);
+                target,
+                target.aliasKey() == null ? target.index() : name,
+                routed.path("count").asLong() > 0);
     }
 
     /** The one that takes the writes. */

@@ -37,7 +37,6 @@ final class ExportedVersions {
 
     void explainSkips(Tally tally) {
         if (supported != null && tally.skipped.sum() > 0)
-            progress.report(
-                    "ids that the index already had were left as they were. --no-keep-existing replaces them");
+            progress.report("ids that the index already had were left as they were. --no-keep-existing replaces them");
     }
 }

@@ -56,7 +56,7 @@ final class ItemParser {
             description =
                     "Skip a line if anything but such a load has written its id, or deleted it within index.gc_deletes."
                             + " It stores no versions. Without options, exported hits keep theirs, and skip any id that has one."
- + " With --no-keep-existing they replace whatever has their id.")
+                            + " With --no-keep-existing they replace whatever has their id.")
     private @Nullable Boolean keepExisting;
 
     /** Ids are made here and not by the cluster, so that a bulk can be sent twice without doubling its documents. */
@@ -103,7 +103,9 @@ final class ItemParser {
                 routing(document, hit),
                 version(document, yields ? VERSION : versionField, hit),
                 yields,
-                keepsVersion && Boolean.FALSE.equals(keepExisting) ? document.path(VERSION).asLong() : Item.LOWEST_VERSION,
+                keepsVersion && Boolean.FALSE.equals(keepExisting)
+                        ? document.path(VERSION).asLong()
+                        : Item.LOWEST_VERSION,
                 keepsId ? origin(document) : Item.NO_ORIGIN,
                 sourceName == null ? text : written(text, document, sourceName));
         return new Parsed(item, sourceName == null ? document : field(document, sourceName));

@@ -83,12 +83,17 @@ final class LastLines implements Closeable {
             }
         }
         String surveyed = survey.existing().index();
-        if (moves.isEmpty() && results.values().stream().allMatch(result -> result.index().equals(surveyed))) return loaded;
+        if (moves.isEmpty()
+                && results.values().stream().allMatch(result -> result.index().equals(surveyed))) return loaded;
         Set<Item> written = Set.copyOf(loaded);
         Moves mover = new Moves(sender);
         List<Move> withdrawn = new ArrayList<>();
-        var _ = destination.follow(survey.existing(), firstLine, existing -> withdrawn.addAll(mover.settle(
-                existing.equals(survey.existing()) ? moves : mover.findAgain(existing, written, moves), written)));
+        var _ = destination.follow(
+                survey.existing(),
+                firstLine,
+                existing -> withdrawn.addAll(mover.settle(
+                        existing.equals(survey.existing()) ? moves : mover.findAgain(existing, written, moves),
+                        written)));
         for (Move overtaken : withdrawn) {
             if (loaded.remove(overtaken.item())) countAsSkipped(overtaken);
         }
@@ -98,8 +103,10 @@ final class LastLines implements Closeable {
     /** An exported version starts again after a delete, so a higher one does not stop a line that is to replace anything. */
     private static List<Action> overHigherVersions(Set<Item> items, Map<Long, Result> results) {
         return items.stream()
-                .filter(item -> item.leastVersion() > Item.LOWEST_VERSION
-                        && results.get(item.line()) instanceof Result result && result.isConflict())
+                .filter(item -> {
+                    Result result = results.get(item.line());
+                    return item.leastVersion() > Item.LOWEST_VERSION && result != null && result.isConflict();
+                })
                 .map(Actions::replace)
                 .toList();
     }
@@ -151,7 +158,8 @@ final class LastLines implements Closeable {
     }
 
     /** A rebuild's target has the earlier lines, but an alias can be moved to any index. */
-    private void forgetLinesMissingFrom(Existing existing, Map<Item, Past> pasts) throws IOException, InterruptedException {
+    private void forgetLinesMissingFrom(Existing existing, Map<Item, Past> pasts)
+            throws IOException, InterruptedException {
         List<Place> places = new ArrayList<>();
         pasts.forEach((item, past) -> {
             if (past.line != null && past.holdsLine) places.add(new Place(item, existing.index(), past.line.routing()));

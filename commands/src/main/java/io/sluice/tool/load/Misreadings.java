@@ -69,7 +69,8 @@ final class Misreadings {
 
     /** An index that has taken another's place, as at a rebuild's switch, did not get that one's fields from the load. */
     private static JsonNode shownBefore(String index, JsonNode indicesBefore, JsonNode indices) {
-        return indicesBefore.propertyStream()
+        return indicesBefore
+                .propertyStream()
                 .filter(old -> !indicesBefore.has(index) && !indices.has(old.getKey()))
                 .map(Map.Entry::getValue)
                 .findFirst()

@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -30,7 +29,8 @@ record Moves(BulkSender sender) {
     }
 
     /** The moves in an index that has taken the place of the one for which some were planned. It loses nothing for a line that it lacks. */
-    List<Move> findAgain(Existing existing, Set<Item> written, List<Move> planned) throws IOException, InterruptedException {
+    List<Move> findAgain(Existing existing, Set<Item> written, List<Move> planned)
+            throws IOException, InterruptedException {
         String index = existing.index();
         Map<Place, Move> moves = new LinkedHashMap<>();
         Map<String, List<Stored>> found = existing.find(List.copyOf(written), sender);
@@ -43,11 +43,16 @@ record Moves(BulkSender sender) {
             }
         }
         for (Move move : planned)
-            moves.put(new Place(move.item(), index, move.earlier().routing()), new Move(move.item(), move.earlier(), index));
-        Set<Item> held = new Documents(sender).heldAt(moves.values().stream()
-                .map(move -> new Place(move.item(), index, move.item().routing()))
-                .toList());
-        return moves.values().stream().filter(move -> held.contains(move.item())).toList();
+            moves.put(
+                    new Place(move.item(), index, move.earlier().routing()),
+                    new Move(move.item(), move.earlier(), index));
+        Set<Item> held = new Documents(sender)
+                .heldAt(moves.values().stream()
+                        .map(move -> new Place(move.item(), index, move.item().routing()))
+                        .toList());
+        return moves.values().stream()
+                .filter(move -> held.contains(move.item()))
+                .toList();
     }
 
     /**

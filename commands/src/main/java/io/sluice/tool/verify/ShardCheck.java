@@ -77,9 +77,11 @@ final class ShardCheck {
 
     /** A list stays behind by right once its history is turned off. */
     private boolean keepsHistory() {
-        IndexMetadata index = bucket.require(Keys.CATALOG, CatalogObject::decode).catalog().byUuid(shard.indexUuid());
+        IndexMetadata index =
+                bucket.require(Keys.CATALOG, CatalogObject::decode).catalog().byUuid(shard.indexUuid());
         if (index == null) return false;
-        String key = Keys.definition(index.uuid(), index.mappingVersion(), index.definition().id().tag());
+        String key = Keys.definition(
+                index.uuid(), index.mappingVersion(), index.definition().id().tag());
         return index.with(bucket.require(key, Definition::decode)).retentionMillis() > 0;
     }
 

@@ -4,6 +4,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
 import io.sluice.mapping.analysis.Meter;
 import io.sluice.write.Document;
+import io.sluice.write.LeftOut;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
@@ -294,8 +295,8 @@ final class Batch {
 
     private @Nullable Held orCarriedMarker(Operation operation, @Nullable Held current) throws IOException {
         if (decider.copies() != null) return current;
-        Document marker = decider.lineage()
-                .markerAgainst(operation, current == null ? null : current.document(), ledger.markers()::find);
+        Document marker = LeftOut.markerAgainst(
+                decider.lineage(), operation, current == null ? null : current.document(), ledger.markers()::find);
         return marker == null ? current : Held.unindexed(marker);
     }
 

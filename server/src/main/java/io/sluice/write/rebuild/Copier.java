@@ -4,6 +4,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.write.Document;
+import io.sluice.write.LeftOut;
 import io.sluice.write.Lineage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -92,9 +93,10 @@ final class Copier {
         add(home, eviction(refused.id(), WriteCondition.outdatedBy(refused)), into);
         // Older writes are stopped, and the document itself can be mended and sent again after the switch.
         long older = refused.revision().version() - 1;
-        if (!carriesMarkers || older <= 0) return;
-        String name = Lineage.carriedName(sourceSpread, sourceShard, refused.id());
-        add(home, eviction(name, WriteCondition.copied(older)), into);
+        if (older <= 0) return;
+        String name = LeftOut.nameOf(refused.id());
+        if (carriesMarkers) name = Lineage.carriedName(sourceSpread, sourceShard, name);
+        for (int shard : reach) add(shard, eviction(name, WriteCondition.copied(older)), into);
     }
 
     private void place(ChangeRun.Change change, Map<Integer, Map<String, Operation>> into) {

@@ -267,7 +267,7 @@ public final class RebuildEndpoints {
                 job,
                 (latest, parties) -> {
                     deadline.requireTimeLeft();
-                    return RebuildOrder.finish(latest, parties, true);
+                    return RebuildOrder.finish(latest, RebuildJob.requireRoomForSnapshots(latest, parties), true);
                 },
                 acceptsLoss,
                 maxWait);

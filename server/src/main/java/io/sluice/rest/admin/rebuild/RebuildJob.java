@@ -18,6 +18,7 @@ import io.sluice.rest.admin.indices.IndexLifecycle;
 import io.sluice.rest.admin.indices.RebuildOrder;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
+import io.sluice.snapshot.SnapshotSchedule;
 import io.sluice.write.message.FeedState;
 import io.sluice.write.rebuild.Feeds;
 import io.sluice.write.rebuild.Parties;
@@ -124,12 +125,25 @@ final class RebuildJob {
             Failures.await(means.catalog().refresh());
             return;
         }
-        if (CreatedIndices.uuidOf(run.fence().settle(), run.id(), order.target()) == null)
-            edit(catalog -> order.begin(catalog, run.id(), lifecycle));
+        if (CreatedIndices.uuidOf(run.fence().settle(), run.id(), order.target()) == null) edit(this::withTarget);
         IndexMetadata source = means.catalog().current().byUuid(order.sourceUuid());
         progress =
                 new RebuildProgress(Collections.nCopies(source == null ? 1 : source.shards(), FeedState.START), false);
         run.save(progress.toSave(null));
+    }
+
+    private Catalog withTarget(Catalog catalog) {
+        Catalog begun = order.begin(catalog, run.id(), lifecycle);
+        Parties parties = Parties.of(begun, run.id());
+        if (parties != null && catalog.rebuild(run.id()) == null) requireRoomForSnapshots(begun, parties);
+        return begun;
+    }
+
+    /** Throws a 400 if the bucket has no room for the target's scheduled snapshots, which begin at the switch beside the source's. */
+    static Parties requireRoomForSnapshots(Catalog catalog, Parties parties) {
+        Rebuild underWay = parties.rebuild();
+        var _ = SnapshotSchedule.requireRoom(catalog.with(underWay), catalog.with(underWay.at(Rebuild.Stage.SWITCHED)));
+        return parties;
     }
 
     private void tend() {
@@ -141,6 +155,8 @@ final class RebuildJob {
                 Failures.await(means.catalog().retire(parties.target().shardIds()));
             return;
         }
+        if (CreatedIndices.uuidOf(means.catalog().current(), run.id(), order.target()) == null)
+            edit(catalog -> withTargetNoted(catalog, run.id(), order.kind()));
         if (disksChecked == null || disksChecked.ageMillis() > DISK_CHECK_MILLIS) {
             shortage = shortageIn(Failures.await(
                     health.now(IndexExpression.lenient(List.of(order.target())).andClosed())));
@@ -157,6 +173,14 @@ final class RebuildJob {
         reportedObstacle = obstacle;
         progress = next;
         if (order.kind() != RebuildOrder.Kind.REBUILD) tendResize();
+    }
+
+    /** Release 0.4.0 wrote no note, and only that tells a rebuild's target, which may be opened, from a split's. */
+    static Catalog withTargetNoted(Catalog catalog, long job, RebuildOrder.Kind kind) {
+        Parties parties = Parties.of(catalog, job);
+        return parties == null
+                ? catalog
+                : CreatedIndices.note(catalog, job, parties.target().withClosed(kind != RebuildOrder.Kind.REBUILD));
     }
 
     /** It must end by itself, so what would keep it waiting for an operator makes it fail. */
@@ -186,8 +210,12 @@ final class RebuildJob {
 
     /** No operator is there to raise {@code max_wait}, and a hold that is too short for this cluster would be tried for ever. */
     private void finishResize() {
-        var change =
-                new Switch(means, run.id(), (catalog, now) -> RebuildOrder.finish(catalog, now, false), false, maxWait);
+        var change = new Switch(
+                means,
+                run.id(),
+                (catalog, now) -> RebuildOrder.finish(catalog, requireRoomForSnapshots(catalog, now), false),
+                false,
+                maxWait);
         if (change.attempt().result() != Switch.Result.TOO_SLOW) return;
         maxWait = Collections.min(List.of(maxWait.multipliedBy(2), Switch.LONGEST_WAIT));
         JobRun.sleep(SwitchRequest.REST_MILLIS);
