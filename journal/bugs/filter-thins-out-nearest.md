@@ -8,6 +8,6 @@
 
 **Fix.** The filter goes into the `knn` as a condition on whole documents. Joining it to the query's own `filter` would have changed the level that this is about.
 
-**Cost.** Such a `knn` costs what a filtered one does. A job through an alias still only thins them out. The hybrid's part needs feature level 2.
+**Cost.** Such a `knn` costs what a filtered one does. Jobs were [left out at first](job-chose-other-nearest.md). The hybrid's part needs feature level 2.
 
 **Test.** `QueryPlacesTest`.

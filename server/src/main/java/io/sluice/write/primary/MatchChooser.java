@@ -9,6 +9,7 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.query.IndexFieldTexts;
 import io.sluice.query.QueryCompiler;
 import io.sluice.query.StoppableSearcher;
+import io.sluice.query.knn.KnnCandidates;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.write.PublishedMatches;
 import io.sluice.write.SeqNos;
@@ -99,9 +100,12 @@ final class MatchChooser {
         BooleanQuery.Builder shown = new BooleanQuery.Builder();
         switch (wanted) {
             case PublishedMatches.OfQuery matches -> {
-                shown.add(compile(matches.query(), matches, schema.hidingNothing()), Occur.MUST);
                 // An alias stands for the documents that a search through it shows.
-                if (matches.filter() != null) shown.add(compile(matches.filter(), matches, schema), Occur.FILTER);
+                Query filter = matches.filter() == null ? null : compile(matches.filter(), matches, schema);
+                shown.add(
+                        KnnCandidates.among(filter, () -> compile(matches.query(), matches, schema.hidingNothing())),
+                        Occur.MUST);
+                if (filter != null) shown.add(filter, Occur.FILTER);
             }
             case PublishedMatches.Numbered numbered -> {
                 hold(SET_BYTES_PER_NUMBER * numbered.seqNos().memoryBytes());
