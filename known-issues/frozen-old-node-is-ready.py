@@ -1,6 +1,6 @@
 """A node of 0.3.0 or earlier is frozen while its cluster is upgraded. It wakes, refuses requests, and passes /_ready.
 
-OLD_SLUICE must name that release's launcher, or the case gives no verdict. CONTROL=1 kills that node too.
+OLD_SLUICE must name that release's launcher, or the case is skipped. CONTROL=1 kills that node too.
 """
 
 import os
@@ -10,7 +10,7 @@ import time
 from harness import CONTROL, PORT, SLUICE, Cluster, call, until, verdict
 
 if "OLD_SLUICE" not in os.environ:
-    print("set OLD_SLUICE to the launcher of release 0.3.0 or earlier")
+    print("skipped: set OLD_SLUICE to the launcher of release 0.3.0 or earlier")
     raise SystemExit(2)
 
 with Cluster("--nodes", 3, "--heap", "384m", sluice=os.environ["OLD_SLUICE"]) as c:

@@ -60,10 +60,13 @@ with Cluster("--nodes", 2, *QUICK) as c:
     slowest_write(for_seconds(5))
     if not CONTROL:
         overload()
-    steady = slowest_write(for_seconds(5))
-    moving = ThreadPoolExecutor(1).submit(lambda: [move() for _ in range(3)])
-    held = slowest_write(moving.done)
-    moving.result()
+    try:
+        steady = slowest_write(for_seconds(5))
+        moving = ThreadPoolExecutor(1).submit(lambda: [move() for _ in range(3)])
+        held = slowest_write(moving.done)
+        moving.result()
+    except (RuntimeError, TimeoutError) as failure:
+        verdict(False, f"expected no write or move to fail, and got {failure}")
     verdict(
         held < 1,
         f"expected writes to wait under 1 s; the slowest took {held:.1f} s in a move, and {steady:.1f} s before",

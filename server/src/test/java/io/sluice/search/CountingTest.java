@@ -165,7 +165,7 @@ class CountingTest {
             }
         }
         // Two threads may both find the dictionary full, and rightly keep a count from the files alone.
-        if (helped) return;
+        if (helped && termsPerSegment > 3_000) return;
         // A count that is kept would keep its dropped dictionary, which no account of the heap has.
         assertThat(lucene.keptCounts().corrected() > 0).isEqualTo(termsPerSegment == 3_000);
     }
