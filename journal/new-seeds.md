@@ -4,14 +4,14 @@ A build runs only the first few seeds of each simulator, and earlier bugs had sh
 
 | Simulator | New seeds | What failed |
 |---|---|---|
-| `SimulationTest` | 22,508 | 1007212: [a reopened copy missed a refresh](bugs/reopened-copy-misses-a-refresh.md) |
-| `ElectionFaultsTest` | 2,275 | 50130: see below |
-| `SignsOfLifeTest` | 663 | |
-| `WriteSimulationTest` | 601, and 512 with late requests | |
-| `RebuildSimulationTest` | 874 | |
-| `HistorySimulationTest` | 432 | 100060: [a cancelled reading stopped a history](bugs/cancelled-reading-stops-a-history.md) |
-| `SnapshotSimulationTest` | 501 | |
-| `ScheduleSimulationTest` | 501 | |
+| `SimulationTest` | 44,029 | 1007212: [a reopened copy missed a refresh](bugs/reopened-copy-misses-a-refresh.md) |
+| `ElectionFaultsTest` | 3,753 | 50130: see below |
+| `SignsOfLifeTest` | 1,120 | |
+| `WriteSimulationTest` | 1,255, and 512 with late requests | |
+| `RebuildSimulationTest` | 1,578 | |
+| `HistorySimulationTest` | 819 | 100060: [a cancelled reading stopped a history](bugs/cancelled-reading-stops-a-history.md) |
+| `SnapshotSimulationTest` | 909 | |
+| `ScheduleSimulationTest` | 908 | |
 
 In seed 50130 no promise broke, but the office moved 67 s after the test had stopped making faults, and the test allows 65. A node had lost the store during a takeover, so it was passed over for a minute. It then got its primaries back, and as a writer it handed the office on.
 A shorter penalty would try a node with crawling downloads more often, so we changed neither it nor the test. The seed is kept as an expected failure.
