@@ -99,6 +99,10 @@ class ShopSoftwareIT {
         for (String query : List.of(
                 "{'match': {'_index': 'north'}}",
                 "{'query_string': {'query': '_index:wing* AND NOT _index:south'}}",
+                "{'query_string': {'query': '*:* AND\\n_index:north'}}",
+                "{'term': {'_index': {'value': 'NORTH', 'case_insensitive': true}}}",
+                "{'prefix': {'_index': {'value': 'NOR', 'case_insensitive': true}}}",
+                "{'wildcard': {'_index': {'value': 'N*H', 'case_insensitive': true}}}",
                 "{'simple_query_string': {'query': 'nor*', 'fields': ['_index']}}",
                 "{'multi_match': {'query': 'north', 'fields': ['_index^2']}}",
                 "{'wrapper': {'query': '" + Base64.getEncoder().encodeToString(term) + "'}}")) {

@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
 
 /** Finds {@code _index} where a query names its fields in a text, and not by a key. It may find too much, and never too little. */
 public final class IndexFieldTexts {
-    private static final Pattern AS_A_WORD = Pattern.compile("(?<!\\w)_index(?!\\w)");
+    /** In JSON, the escape of a newline or the like ends in what looks like part of a word. */
+    private static final Pattern AS_A_WORD = Pattern.compile("(?<=^|\\W|\\\\[bfnrt]|\\\\u\\p{XDigit}{4})_index(?!\\w)");
 
     private IndexFieldTexts() {}
 

@@ -1,5 +1,6 @@
 package io.sluice.rest.search;
 
+import java.util.Locale;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
@@ -123,6 +124,8 @@ final class BodyAliases {
         String rest = key.equals("prefix") ? "*" : "";
         if (asked.isValueNode()) patterns.add(asked.asText() + rest);
         else asked.forEach(value -> patterns.add(value.asText() + rest));
+        if (asked.has("case_insensitive"))
+            asked.forEach(value -> patterns.add(value.asText().toLowerCase(Locale.ROOT) + rest));
     }
 
     private ObjectNode byIndex(List<Refinements.IndexBoost> boosts) {
