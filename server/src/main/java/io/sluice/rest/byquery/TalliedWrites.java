@@ -174,7 +174,9 @@ final class TalliedWrites {
         // Their time runs from before the lease is checked, or a pause here could outlast a closed tally.
         Deadline deadline = Deadline.after(Moment.now(Clock.SYSTEM), WriteRouter.MAX_WAIT);
         run.requireLease();
+        Map<ShardId, Long> confirmed = Map.copyOf(reached);
         SluiceException refusal = null;
+        SluiceException loss = null;
         for (var shard : means.router()
                 .advance(steps, new Hold(WriteRouter.MAX_WAIT, deadline))
                 .entrySet()) {
@@ -182,7 +184,8 @@ final class TalliedWrites {
                 try {
                     JobTally tally =
                             JobMeans.reply(pending, ShardReply.Tallied.class).tally();
-                    if (tally.next() < reached.getOrDefault(shard.getKey(), 0L)) continue;
+                    if (tally.next() < confirmed.getOrDefault(shard.getKey(), 0L)) loss = lossIn(shard.getKey());
+                    else if (tally.next() < reached.getOrDefault(shard.getKey(), 0L)) continue;
                     reached.put(shard.getKey(), tally.next());
                     counts.put(shard.getKey(), tally.counts());
                 } catch (SluiceException e) {
@@ -190,6 +193,12 @@ final class TalliedWrites {
                 }
             }
         }
-        return refusal;
+        return loss != null ? loss : refusal;
+    }
+
+    /** A tally is told only once it is in the log, so it goes back only if a slot is given up. */
+    private SluiceException lossIn(ShardId shard) {
+        IndexMetadata index = means.indexOf(shard);
+        return new SluiceException(500, "illegal_state_exception", "a shard of [" + (index == null ? shard.indexUuid() : index.name()) + "] has lost some of this job's writes, since a part of its log was given up");
     }
 }
