@@ -1,5 +1,6 @@
 package io.sluice.mapping;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,5 +36,14 @@ final class CompletionFormsTest {
         for (int i = 0; i < inputs; i++) document.withArrayProperty("hint").add("áo ".repeat(14) + i);
         var parsed = (ParsedDocument.Fields) DocumentParser.parse(schema(), "1", Json.toBytes(document));
         assertThat(parsed.fields().size() - inputs * 256).isBetween(10_000, 40_000);
+    }
+
+    /** A known issue: the forms double with each word, so they must be cut somewhere. */
+    @Test
+    void fourteenSuchWordsAreStillIndexedInOnlySomeCombinations() {
+        byte[] source = ("{\"hint\":\"" + "áo ".repeat(14) + "\"}").getBytes(UTF_8);
+        assertThat(DocumentParser.parseLenient(schema(), "1", source))
+                .filteredOn(field -> field.name().equals("hint"))
+                .hasSizeBetween(10_000, (1 << 14) - 1);
     }
 }

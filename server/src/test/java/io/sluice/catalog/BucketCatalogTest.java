@@ -1,5 +1,6 @@
 package io.sluice.catalog;
 
+import java.util.concurrent.TimeoutException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -215,6 +216,24 @@ final class BucketCatalogTest {
         assertThat(spread).isCompleted();
         assertThat(reader.current().indices()).containsOnlyKeys("new");
         assertThat(writer.spreadNames()).isCompleted();
+    }
+
+    /** A known issue: waiting for that node would hold up refreshes for as long as it may use its catalog. */
+    @Test
+    void aRefreshStillEndsWithoutALiveNodeThatItCouldNotTell() {
+        World world = new World(1);
+        SharedCatalog.Audience all = new SharedCatalog.Audience(List.of("reader", "writer"), List.of());
+        SharedCatalog reader = share(world, "reader", all);
+        SharedCatalog writer = share(world, "writer", all);
+        handlers.put("reader catalog.changed", (_, _) -> CompletableFuture.failedFuture(new TimeoutException()));
+        var _ = writer.update(create("new"));
+        world.runFor(1_000);
+
+        CompletableFuture<Void> spread = writer.spreadNames();
+        world.runFor(1_000);
+        assertThat(spread).isCompleted();
+        assertThat(writer.current().indices()).containsOnlyKeys("new");
+        assertThat(reader.current().indices()).isEmpty();
     }
 
     @Test
