@@ -14,6 +14,6 @@
 
 With elasticdump, an index of 2,000 documents with three custom analyzers then had OpenSearch's mapping, and five queries gave the same hits, scores and routing keys.
 
-**Cost.** A mistake inside a family of hints, such as `merge.policy.*`, went unnoticed at first. `HintMistakes` now refuses a bad value of a known member, and a name within two letters of one, in a new index, a template or a change of settings. It takes any other name, since releases and plugins add their own. elasticdump still hides the refusal of what is really unsupported.
+**Cost.** A mistake inside a family of hints, such as `merge.policy.*`, went unnoticed at first. `HintMistakes` now refuses a bad value of a known member, and a name within two letters of one, in any request that gives settings. It takes any other name, since releases and plugins add their own. elasticdump still hides the refusal of what is really unsupported.
 
 **Tests.** `CopiedSettingsTest`, `DocumentsIT.aReadOnlyIndexCanBeCreatedFromWhatAnotherShows`.

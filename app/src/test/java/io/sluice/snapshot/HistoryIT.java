@@ -1,5 +1,7 @@
 package io.sluice.snapshot;
 
+import java.net.URI;
+import java.net.Socket;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -181,6 +183,40 @@ final class HistoryIT {
         call("PUT", "/worn,fresh,younger/_settings", "{'snapshot.interval': null}")
                 .ok();
         eventually(() -> assertThat(snapshotStates("_all")).isEmpty());
+    }
+
+    @Test
+    void aTargetThatWasGivenUpDoesNotComeAfterItsDeletion() throws IOException {
+        CLUSTER.createIndex("wanted", "{}");
+        URI asked = URI.create(CLUSTER.url("node-1"));
+        for (String verb : List.of("clone", "rebuild")) {
+            CLUSTER.storeFaults(json("{'clients': ['node-1'], 'methods': ['PUT'], 'keyPattern': '^catalog', 'hold': true}"));
+            try (Socket client = new Socket(asked.getHost(), asked.getPort())) {
+                String request = "POST /wanted/_" + verb + "/unwanted HTTP/1.1\r\nHost: " + asked.getAuthority() + "\r\nContent-Length: 0\r\n\r\n";
+                client.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+                eventually(() -> assertThat(tasks()).contains("[unwanted]"));
+                client.shutdownOutput();
+                assertThat(client.getInputStream().read()).as("the node hangs up too").isEqualTo(-1);
+                CLUSTER.callOn("node-2", "DELETE", "/unwanted?ignore_unavailable=true", "").ok();
+            } finally {
+                CLUSTER.storeFaults("{}");
+            }
+            eventually(() -> assertThat(tasks()).doesNotContain("[unwanted]"));
+            assertThat(CLUSTER.get("/unwanted").status()).as(verb).isEqualTo(404);
+        }
+    }
+
+    private static String tasks() {
+        return CLUSTER.callOn("node-2", "GET", "/_tasks?detailed", "").ok().toString();
+    }
+
+    @Test
+    void aSlipAmongHintsIsRefusedByAllThatCopyAnIndex() {
+        CLUSTER.createIndex("hinted", "{}");
+        String slip = "{'merge.policy.segmnts_per_tier': 5}";
+        for (String verb : List.of("clone", "rebuild", "split", "shrink"))
+            assertRefused("POST", "/hinted/_" + verb + "/slipped", "{'settings': " + slip + "}", 400, "Did you mean");
+        assertRefused("POST", "/_snapshot/bucket/any/_restore", "{'index_settings': " + slip + "}", 400, "Did you mean");
     }
 
     private static List<String> snapshotStates(String pattern) {

@@ -73,6 +73,10 @@ record BranchJob(
 
     @Override
     public ObjectNode run(byte[] bytes, JobRun run) {
+        return run(bytes, run, Overtaking.ofResumedJob());
+    }
+
+    ObjectNode run(byte[] bytes, JobRun run, Overtaking overtaking) {
         BranchOrder order = BranchOrder.fromBytes(bytes);
         ObjectNode response = Json.object()
                 .put("acknowledged", false)
@@ -89,12 +93,12 @@ record BranchJob(
                     result.put(MADE, target.uuid());
                 }
                 if (over) break;
-                create(order, run, response);
+                create(order, run, overtaking, response);
             } catch (SluiceException e) {
                 boolean passing = e.status() == 503
                         || e.status() == 429
                         || (e.status() == 500 && ++damaged < TRIES_BEFORE_DAMAGE);
-                if (!passing) return Errors.body(e);
+                if (!passing || Overtaking.hasDropped(e)) return Errors.body(e);
                 run.report(new JobRecord.Progress(
                         run.state(), status("preparing", 0, order.shards()).put("waiting", e.reason()), 0));
                 pause(run, pauseMillis);
@@ -130,7 +134,7 @@ record BranchJob(
         return run.state().length == 0 ? List.of() : new Decoder(run.state()).strings();
     }
 
-    private void create(BranchOrder order, JobRun run, ObjectNode response) {
+    private void create(BranchOrder order, JobRun run, Overtaking overtaking, ObjectNode response) {
         Catalog latest = await(resolver.latest());
         IndexMetadata source = latest.byUuid(order.sourceUuid());
         if (source == null) throw SluiceException.indexNotFound(order.sourceName());
@@ -142,7 +146,7 @@ record BranchJob(
         run.save(new JobRecord.Progress(state, status("preparing", 0, order.shards()), 0));
         var offshoot = new Branches.Offshoot(order.target(), uuid, copy -> {
             IndexMetadata index = order.shape(copy);
-            return run.fence().around(catalog -> lifecycle.add(catalog, index, order.aliases()));
+            return run.fence().around(overtaking.around(catalog -> lifecycle.add(catalog, index, order.aliases())));
         });
         if (order.instantMillis() == null) {
             var _ = await(branches.cloneOf(source, offshoot));

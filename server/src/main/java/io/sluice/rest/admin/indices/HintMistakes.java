@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import java.util.Locale;
 import java.util.Map;
@@ -14,7 +15,7 @@ import org.apache.lucene.util.automaton.Operations;
  * Finds slips within the families of {@link CopiedSettings}. Other releases and plugins add members to those, so a name is refused only
  * if it is nearly one that is known. This is for requests alone: a stored template may have such a slip, and must go on working.
  */
-final class HintMistakes {
+public final class HintMistakes {
     private static final int MOST_SLIPS = 2;
 
     private enum Form {
@@ -62,6 +63,11 @@ final class HintMistakes {
 
     private static void know(String family, Form form, String... members) {
         for (String member : members) KNOWN.put(family + "." + member, form);
+    }
+
+    /** In the {@code settings} of a request's body. */
+    public static void refuseIn(JsonNode body) {
+        refuse(IndexSettings.parse(body.path("settings")));
     }
 
     /** A null passes, since it removes a setting. */

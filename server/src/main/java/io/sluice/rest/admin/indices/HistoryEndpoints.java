@@ -171,8 +171,11 @@ public final class HistoryEndpoints {
         if (instant < earliest)
             throw SluiceException.illegalArgument("cannot rewind [" + source.name() + "] to " + Instants.print(instant)
                     + ": its history begins at " + Instants.print(earliest));
-        JobService.Started job = start(REWIND, order, request);
-        return waits ? answer(job.ending().get().result()) : task(job.label());
+        Overtaking overtaking = overtaking(request, catalog);
+        JobService.Started job = start(REWIND, order, request, overtaking);
+        if (waits) return answer(job.ending().get().result());
+        overtaking.onAnswer();
+        return task(job.label());
     }
 
     private RestResponse cloneIndex(RestRequest request) {
@@ -184,8 +187,19 @@ public final class HistoryEndpoints {
         BranchOrder order = order(request, source, null, body);
         editor.checkAhead(request, catalog, latest -> kind.check(order, source, latest));
         var _ = IndexLifecycle.neededCopies(request.param("wait_for_active_shards", "1"), order.shape(source));
-        JobService.Started job = start(CLONE, order, request);
-        if (!waits) return task(job.label());
+        Overtaking overtaking = overtaking(request, catalog);
+        JobService.Started job = start(CLONE, order, request, overtaking);
+        RestResponse response = waits ? answerWithin(timeout, job, order) : task(job.label());
+        overtaking.onAnswer();
+        return response;
+    }
+
+    /** A branch's first change keeps cleanup away from its source's files. */
+    private static Overtaking overtaking(RestRequest request, Catalog atArrival) {
+        return Overtaking.ofJob(atArrival, 1, request.arrival()::isSurelyAwaited);
+    }
+
+    private static RestResponse answerWithin(Duration timeout, JobService.Started job, BranchOrder order) {
         ObjectNode late = Json.object();
         late.putObject("response")
                 .put("acknowledged", false)
@@ -197,6 +211,7 @@ public final class HistoryEndpoints {
 
     private static BranchOrder order(
             RestRequest request, IndexMetadata source, @Nullable Long instant, ObjectNode body) {
+HintMistakes.refuseIn(body);
         return new BranchOrder(
                 source.name(), source.uuid(), source.shards(), request.required("target"), instant, body);
     }
@@ -226,7 +241,7 @@ public final class HistoryEndpoints {
         return index != null && ending.result().path(BranchJob.MADE).asText().equals(index.uuid());
     }
 
-    private JobService.Started start(String action, BranchOrder order, RestRequest request) {
+    private JobService.Started start(String action, BranchOrder order, RestRequest request, Overtaking overtaking) {
         return jobs.start(
                 action,
                 order.description(),
@@ -235,7 +250,7 @@ public final class HistoryEndpoints {
                 JobRecord.Wishes.UNLIMITED,
                 order.toBytes(ThreadLocalRandom.current().nextLong()),
                 BranchJob.status("preparing", 0, order.shards()),
-                kind);
+(stored, run) -> kind.run(stored, run, overtaking));
     }
 
     private static RestResponse task(JobRecord.Label job) {

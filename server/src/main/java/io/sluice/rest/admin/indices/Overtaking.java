@@ -2,28 +2,75 @@ package io.sluice.rest.admin.indices;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 
 /**
- * Guards the end of a restore, which may need more time than a request has. A client that has given it up may have restored, moved or deleted the
- * same things through another node. So the restore then ends only if the catalog has had no change but its own start.
+ * Guards a change that may need more time than a request has: the end of a restore, or the creation of a job's target. A client that has
+ * given it up may have made, moved or deleted the same things through another node. So it is then made only if the catalog has had no
+ * change but the work's own start. Thread-safe.
  */
-final class Overtaking {
-    private final BooleanSupplier clientWaits;
-    private volatile long awaitedVersion;
+public final class Overtaking {
+    private static final String JOB_DROPPED = "request_given_up_exception";
 
+    private final BooleanSupplier clientWaits;
+    private final String type;
+    private final String verb;
+
+    /** The work's own changes between the next catalog that it shows and the one after. */
+    private final AtomicInteger startsAhead = new AtomicInteger();
+
+    private volatile long lastVersion;
+    private volatile boolean answered;
+
+    /** For a restore, which shows it the catalog at its start too. */
     Overtaking(Catalog atArrival, BooleanSupplier clientWaits) {
-        this.clientWaits = clientWaits;
-        this.awaitedVersion = atArrival.version();
+        this(atArrival.version() + 1, clientWaits, "snapshot_restore_exception", "restored");
+        startsAhead.set(1);
     }
 
-    /** Call it with each catalog that the restore is about to change. */
+    private Overtaking(long lastVersion, BooleanSupplier clientWaits, String type, String verb) {
+        this.lastVersion = lastVersion;
+        this.clientWaits = clientWaits;
+        this.type = type;
+        this.verb = verb;
+    }
+
+    /** For a job that makes so many changes of its own before it creates its target. */
+    public static Overtaking ofJob(Catalog atArrival, int ownChanges, BooleanSupplier clientWaits) {
+        return new Overtaking(atArrival.version() + ownChanges, clientWaits, JOB_DROPPED, "created");
+    }
+
+    /** For a later runner, which cannot tell whether the client was answered. */
+    public static Overtaking ofResumedJob() {
+        return new Overtaking(0, () -> true, JOB_DROPPED, "created");
+    }
+
+    /** If so, the job must not try again. */
+    public static boolean hasDropped(SluiceException failure) {
+        return failure.type().equals(JOB_DROPPED);
+    }
+
+    /** A client that is told that the work goes on has not given it up by leaving. */
+    public void onAnswer() {
+        answered = clientWaits.getAsBoolean();
+    }
+
+    public UnaryOperator<Catalog> around(UnaryOperator<Catalog> change) {
+        return before -> {
+            Catalog after = change.apply(before);
+            if (!after.equals(before)) requireNone(before);
+            return after;
+        };
+    }
+
+    /** Call it with each catalog that the work is about to change. */
     void requireNone(Catalog catalog) {
-        if (clientWaits.getAsBoolean()) awaitedVersion = catalog.version();
-        else if (catalog.version() > awaitedVersion + 1)
-            throw new SluiceException(
-                    503,
-                    "snapshot_restore_exception",
-                    "nothing was restored: the client may have given the request up, and other changes have been made since");
+        int ownChanges = startsAhead.getAndSet(0);
+        if (clientWaits.getAsBoolean()) lastVersion = catalog.version() + ownChanges;
+        else if (!answered && catalog.version() > lastVersion)
+            throw new SluiceException(503, type,
+                    "nothing was " + verb + ": the client may have given the request up, and other changes have been made since");
     }
 }

@@ -21,6 +21,26 @@ class OvertakingTest {
         assertThatThrownBy(() -> overtaking.requireNone(version(7))).hasMessageContaining("nothing was restored");
     }
 
+    @Test
+    void aRestoresLastWriteIsNotTriedAgainAfterEvenOneChange() {
+        Overtaking overtaking = new Overtaking(version(1), () -> clientWaits);
+        overtaking.requireNone(version(1));
+        overtaking.requireNone(version(2));
+        clientWaits = false;
+        assertThatThrownBy(() -> overtaking.requireNone(version(3))).hasMessageContaining("nothing was restored");
+    }
+
+    @Test
+    void aJobGoesOnOnlyIfItsClientStayedForTheAnswer() {
+        Overtaking told = Overtaking.ofJob(version(1), 0, () -> clientWaits);
+        Overtaking untold = Overtaking.ofJob(version(1), 0, () -> clientWaits);
+        told.onAnswer();
+        clientWaits = false;
+        untold.onAnswer();
+        assertThatCode(() -> told.requireNone(version(2))).doesNotThrowAnyException();
+        assertThatThrownBy(() -> untold.requireNone(version(2))).hasMessageContaining("nothing was created");
+    }
+
     private static Catalog version(long version) {
         return new Catalog("cluster", version, new TreeMap<>(), List.of());
     }
