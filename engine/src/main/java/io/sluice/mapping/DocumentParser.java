@@ -87,7 +87,7 @@ public final class DocumentParser {
         for (int round = 0; !pass.additions.isEmpty(); round++) {
             if (round > schema.rules().maxDepth())
                 throw SluiceException.mapping("the dynamic templates keep adding fields to this document");
-            extended.requireRoomFor(pass.additions.values());
+            extended.requireRoomFor(pass.additions);
             addition.withObjectProperty("properties").setAll(pass.additions);
             try {
                 extended = schema.mergeDynamic(addition);

@@ -1,5 +1,7 @@
 package io.sluice.mapping;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -271,11 +273,16 @@ public final class Schema {
     }
 
     /** Refuses definitions of unmapped names that surely pass the limit, which a merge finds only by compiling the whole mapping. */
-    void requireRoomFor(Collection<JsonNode> definitions) {
-        long atLeast = definitions.stream()
-                .mapToLong(definition -> 1L + definition.path("fields").size())
-                .sum();
-        if (atLeast > roomForFields) throw MappingCompiler.tooManyFields(rules.maxFields());
+    void requireRoomFor(Map<String, JsonNode> definitions) {
+        Set<String> names = new HashSet<>();
+        definitions.forEach((name, definition) -> collectNames(name, definition, names));
+        if (names.size() > roomForFields) throw MappingCompiler.tooManyFields(rules.maxFields());
+    }
+
+    private static void collectNames(String name, JsonNode definition, Set<String> names) {
+        names.add(name);
+        for (String members : List.of("fields", "properties"))
+            definition.path(members).forEachEntry((member, inner) -> collectNames(name + "." + member, inner, names));
     }
 
     MappedObject root() {

@@ -53,6 +53,13 @@ class FieldLimitTest {
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(50 << 20);
     }
 
+    @Test
+    void theMembersOfATemplatesObjectAreCountedWithoutCompiling() {
+        assertThatThrownBy(() -> parse(limitedTo(4, THREE_FIELDS), "{'part': {}}"))
+                .hasMessageContaining("Limit of total fields")
+                .isNotInstanceOf(CostlyRefusalException.class);
+    }
+
     private static Schema limitedTo(int fields, ObjectNode mappings) {
         return Schema.of(json("{'mapping': {'total_fields': {'limit': " + fields + "}}}"), mappings);
     }
