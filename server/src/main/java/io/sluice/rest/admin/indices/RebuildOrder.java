@@ -145,12 +145,14 @@ public record RebuildOrder(
         }
         // A history begins here, and only a new definition makes an idle shard notice.
         if (target.closed() || target.retentionMillis() > 0) next = next.with(target.withClosed(false));
+        ObjectNode own = (ObjectNode) Json.parse(parties.rebuild().aliases().getBytes(StandardCharsets.UTF_8));
         ObjectNode aliases = Json.object();
         if (movesAliases && !source.aliases().isEmpty()) {
+MovedFilters.requireSameMeaning(source, target.name(), own);
             aliases.setAll(source.aliases());
             next = next.with(CatalogEditor.changeable(source).withAliases(Json.object()));
         }
-        aliases.setAll((ObjectNode) Json.parse(parties.rebuild().aliases().getBytes(StandardCharsets.UTF_8)));
+        aliases.setAll(own);
         return AliasChanges.forNewIndex(target.name(), aliases).apply(next);
     }
 

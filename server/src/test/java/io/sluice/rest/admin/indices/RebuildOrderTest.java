@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import io.sluice.write.rebuild.Parties;
 import static io.sluice.compare.Dice.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -118,4 +119,22 @@ final class RebuildOrderTest {
         assertThatThrownBy(() -> changed(catalog, "{'analysis.analyzer.own.tokenizer':null}"))
                 .hasMessageContainingAll("[new], which cannot take", "own");
     }
+
+    private static Catalog switchedWithFilterOn(String name, String ownAliases) {
+        Catalog catalog = new Catalog("cluster", 1, new TreeMap<>(), List.of())
+                .with(OLD.withAliases(json("{'items':{},'shop':{'filter':{'term':{'_index':'" + name + "'}}}}")))
+                .with(target("{}"))
+                .with(Rebuild.begun(7, "u1", "u2", json(ownAliases).toString()));
+        return RebuildOrder.finish(catalog, Parties.of(catalog, 7), true);
+    }
+
+    @Test
+    void anAliasMovesOnlyIfItsFilterMeansTheSameUnderTheNewName() {
+        for (String name : List.of("old", "o*", "new"))
+            assertThatThrownBy(() -> switchedWithFilterOn(name, "{}")).hasMessageContaining("filter of alias [shop]");
+        for (String name : List.of("items", "*", "other"))
+            assertThat(switchedWithFilterOn(name, "{}").byUuid("u2").aliases().has("shop")).isTrue();
+        assertThat(switchedWithFilterOn("old", "{'shop':{}}").byUuid("u2").aliases().has("shop")).isTrue();
+    }
+
 }
