@@ -1,5 +1,7 @@
 package io.sluice.rest.admin.rebuild;
 
+import io.sluice.rest.admin.indices.HintMistakes;
+import io.sluice.rest.admin.indices.Overtaking;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -77,7 +79,7 @@ public final class RebuildEndpoints {
         this.lifecycle = lifecycle;
         this.health = health;
         this.branches = branches;
-        jobs.register(ACTION, (order, run) -> job(order, run).run(new CompletableFuture<>()));
+        jobs.register(ACTION, (order, run) -> job(order, run).run(new CompletableFuture<>(), Overtaking.ofResumedJob()));
     }
 
     private RebuildJob job(byte[] order, JobRun run) {
@@ -153,9 +155,11 @@ public final class RebuildEndpoints {
         Optional<JobRecord.Label> repeated = repeatedBy(order, catalog);
         if (repeated.isPresent()) return repeated.get();
         // A mistake leaves no task behind.
+HintMistakes.refuseIn(order.body());
         editor.checkAhead(request, catalog, latest -> {
             var _ = order.begin(latest, 0, lifecycle);
         });
+Overtaking overtaking = Overtaking.ofJob(catalog, 0, request.arrival()::isSurelyAwaited);
         CompletableFuture<Void> begun = new CompletableFuture<>();
         JobService.Started job = jobs.start(
                 ACTION,
@@ -165,8 +169,9 @@ public final class RebuildEndpoints {
                 rate,
                 order.encode(),
                 RebuildProgress.NONE.status(null),
-                (stored, run) -> job(stored, run).run(begun));
+                (stored, run) -> job(stored, run).run(begun, overtaking));
         Failures.await(begun.completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+overtaking.onAnswer();
         return job.label();
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.rebuild;
 
+import io.sluice.rest.admin.indices.Overtaking;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CreatedIndices;
@@ -66,9 +67,9 @@ final class RebuildJob {
     }
 
     /** It completes {@code begun} once the target exists, or cannot, or the job is left to another runner. */
-    ObjectNode run(CompletableFuture<Void> begun) {
+    ObjectNode run(CompletableFuture<Void> begun, Overtaking overtaking) {
         try {
-            while (!passes(this::begin)) JobRun.sleep(POLL_MILLIS);
+            while (!passes(() -> begin(overtaking))) JobRun.sleep(POLL_MILLIS);
         } catch (SluiceException refusal) {
             begun.completeExceptionally(refusal);
             return failure(refusal);
@@ -107,7 +108,7 @@ final class RebuildJob {
             step.run();
             return true;
         } catch (SluiceException e) {
-            if (SwitchRequest.mayPass(e)) return false;
+            if (SwitchRequest.mayPass(e) && !Overtaking.hasDropped(e)) return false;
             throw e;
         }
     }
@@ -120,7 +121,7 @@ final class RebuildJob {
         Failures.await(means.catalog().update(run.fence().around(change)));
     }
 
-    private void begin() {
+    private void begin(Overtaking overtaking) {
         if (!progress.feeds().isEmpty()) {
             Failures.await(means.catalog().refresh());
             return;
