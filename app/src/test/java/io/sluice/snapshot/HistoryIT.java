@@ -1,7 +1,5 @@
 package io.sluice.snapshot;
 
-import java.net.URI;
-import java.net.Socket;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,8 @@ import io.sluice.json.Json;
 import io.sluice.launch.Script;
 import io.sluice.launch.TestCluster;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -190,14 +190,19 @@ final class HistoryIT {
         CLUSTER.createIndex("wanted", "{}");
         URI asked = URI.create(CLUSTER.url("node-1"));
         for (String verb : List.of("clone", "rebuild")) {
-            CLUSTER.storeFaults(json("{'clients': ['node-1'], 'methods': ['PUT'], 'keyPattern': '^catalog', 'hold': true}"));
+            CLUSTER.storeFaults(
+                    json("{'clients': ['node-1'], 'methods': ['PUT'], 'keyPattern': '^catalog', 'hold': true}"));
             try (Socket client = new Socket(asked.getHost(), asked.getPort())) {
-                String request = "POST /wanted/_" + verb + "/unwanted HTTP/1.1\r\nHost: " + asked.getAuthority() + "\r\nContent-Length: 0\r\n\r\n";
+                String request = "POST /wanted/_" + verb + "/unwanted HTTP/1.1\r\nHost: " + asked.getAuthority()
+                        + "\r\nContent-Length: 0\r\n\r\n";
                 client.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
                 eventually(() -> assertThat(tasks()).contains("[unwanted]"));
                 client.shutdownOutput();
-                assertThat(client.getInputStream().read()).as("the node hangs up too").isEqualTo(-1);
-                CLUSTER.callOn("node-2", "DELETE", "/unwanted?ignore_unavailable=true", "").ok();
+                assertThat(client.getInputStream().read())
+                        .as("the node hangs up too")
+                        .isEqualTo(-1);
+                CLUSTER.callOn("node-2", "DELETE", "/unwanted?ignore_unavailable=true", "")
+                        .ok();
             } finally {
                 CLUSTER.storeFaults("{}");
             }
@@ -216,7 +221,8 @@ final class HistoryIT {
         String slip = "{'merge.policy.segmnts_per_tier': 5}";
         for (String verb : List.of("clone", "rebuild", "split", "shrink"))
             assertRefused("POST", "/hinted/_" + verb + "/slipped", "{'settings': " + slip + "}", 400, "Did you mean");
-        assertRefused("POST", "/_snapshot/bucket/any/_restore", "{'index_settings': " + slip + "}", 400, "Did you mean");
+        assertRefused(
+                "POST", "/_snapshot/bucket/any/_restore", "{'index_settings': " + slip + "}", 400, "Did you mean");
     }
 
     private static List<String> snapshotStates(String pattern) {

@@ -199,6 +199,10 @@ final class TalliedWrites {
     /** A tally is told only once it is in the log, so it goes back only if a slot is given up. */
     private SluiceException lossIn(ShardId shard) {
         IndexMetadata index = means.indexOf(shard);
-        return new SluiceException(500, "illegal_state_exception", "a shard of [" + (index == null ? shard.indexUuid() : index.name()) + "] has lost some of this job's writes, since a part of its log was given up");
+        return new SluiceException(
+                500,
+                "illegal_state_exception",
+                "a shard of [" + (index == null ? shard.indexUuid() : index.name())
+                        + "] has lost some of this job's writes, since a part of its log was given up");
     }
 }

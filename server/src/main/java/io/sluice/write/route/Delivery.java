@@ -154,7 +154,7 @@ final class Delivery {
             } else if (doubtfulChoices == MAX_DOUBTFUL_CHOICES) {
                 lastProblem = "it cannot tell whether some matches were written before the request began, as after a"
                         + " change of primary, or if a large or pipelined request closely follows a write."
- + " The change was not saved";
+                        + " The change was not saved";
             } else if (request instanceof ShardRequest.Writes && wantedMillis() <= 0) {
                 if (latest == null) lastProblem = OUT_OF_TIME;
             } else if (latest == null || patience.remainingMillis(inDoubt ? patience.limit() : patience.hold()) > 0) {

@@ -211,7 +211,7 @@ public final class HistoryEndpoints {
 
     private static BranchOrder order(
             RestRequest request, IndexMetadata source, @Nullable Long instant, ObjectNode body) {
-HintMistakes.refuseIn(body);
+        HintMistakes.refuseIn(body);
         return new BranchOrder(
                 source.name(), source.uuid(), source.shards(), request.required("target"), instant, body);
     }
@@ -250,7 +250,7 @@ HintMistakes.refuseIn(body);
                 JobRecord.Wishes.UNLIMITED,
                 order.toBytes(ThreadLocalRandom.current().nextLong()),
                 BranchJob.status("preparing", 0, order.shards()),
-(stored, run) -> kind.run(stored, run, overtaking));
+                (stored, run) -> kind.run(stored, run, overtaking));
     }
 
     private static RestResponse task(JobRecord.Label job) {

@@ -23,13 +23,17 @@ final class MovedFilters {
             if (replaced.has(alias.getKey()) || !IndexFieldTexts.mayBeIn(filter.toString())) continue;
             if (schema == null) schema = Schema.of(source.settings(), source.mappings());
             if (!meaning(filter, schema, source, source.name()).equals(meaning(filter, schema, source, target)))
-                throw SluiceException.illegalArgument("the filter of alias [" + alias.getKey() + "] tells [" + source.name() + "] from [" + target
-                        + "] by [_index], so it would show other documents after the switch. Have it name an alias of the index, or give its new filter in the rebuild's [aliases]");
+                throw SluiceException.illegalArgument(
+                        "the filter of alias [" + alias.getKey() + "] tells [" + source.name() + "] from [" + target
+                                + "] by [_index], so it would show other documents after the switch. Have it name an alias of the index, or give its new filter in the rebuild's [aliases]");
         }
     }
 
     private static Query meaning(JsonNode filter, Schema schema, IndexMetadata source, String name) {
-        List<String> names = Stream.concat(Stream.of(name), source.aliases().propertyStream().map(Map.Entry::getKey)).toList();
-        return QueryCompiler.compile(schema, names, filter, source.createdMillis()).query();
+        List<String> names = Stream.concat(
+                        Stream.of(name), source.aliases().propertyStream().map(Map.Entry::getKey))
+                .toList();
+        return QueryCompiler.compile(schema, names, filter, source.createdMillis())
+                .query();
     }
 }

@@ -70,7 +70,10 @@ public final class Overtaking {
         int ownChanges = startsAhead.getAndSet(0);
         if (clientWaits.getAsBoolean()) lastVersion = catalog.version() + ownChanges;
         else if (!answered && catalog.version() > lastVersion)
-            throw new SluiceException(503, type,
-                    "nothing was " + verb + ": the client may have given the request up, and other changes have been made since");
+            throw new SluiceException(
+                    503,
+                    type,
+                    "nothing was " + verb
+                            + ": the client may have given the request up, and other changes have been made since");
     }
 }

@@ -148,7 +148,7 @@ public record RebuildOrder(
         ObjectNode own = (ObjectNode) Json.parse(parties.rebuild().aliases().getBytes(StandardCharsets.UTF_8));
         ObjectNode aliases = Json.object();
         if (movesAliases && !source.aliases().isEmpty()) {
-MovedFilters.requireSameMeaning(source, target.name(), own);
+            MovedFilters.requireSameMeaning(source, target.name(), own);
             aliases.setAll(source.aliases());
             next = next.with(CatalogEditor.changeable(source).withAliases(Json.object()));
         }

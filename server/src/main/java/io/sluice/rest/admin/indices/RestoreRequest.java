@@ -50,7 +50,7 @@ final class RestoreRequest {
         withAliases = SnapshotBodies.flag(body, "include_aliases", true);
         withGlobalState = SnapshotBodies.flag(body, "include_global_state", false);
         settings = IndexSettings.parse(body.path("index_settings"));
-HintMistakes.refuse(settings);
+        HintMistakes.refuse(settings);
         ignoredSettings = SnapshotBodies.words(body, "ignore_index_settings");
     }
 

@@ -1,7 +1,5 @@
 package io.sluice.rest.admin.rebuild;
 
-import io.sluice.rest.admin.indices.HintMistakes;
-import io.sluice.rest.admin.indices.Overtaking;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
@@ -21,7 +19,9 @@ import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.indices.CatalogEditor;
+import io.sluice.rest.admin.indices.HintMistakes;
 import io.sluice.rest.admin.indices.IndexLifecycle;
+import io.sluice.rest.admin.indices.Overtaking;
 import io.sluice.rest.admin.indices.RebuildOrder;
 import io.sluice.rest.admin.task.JobTasks;
 import io.sluice.runtime.Clock;
@@ -79,7 +79,8 @@ public final class RebuildEndpoints {
         this.lifecycle = lifecycle;
         this.health = health;
         this.branches = branches;
-        jobs.register(ACTION, (order, run) -> job(order, run).run(new CompletableFuture<>(), Overtaking.ofResumedJob()));
+        jobs.register(
+                ACTION, (order, run) -> job(order, run).run(new CompletableFuture<>(), Overtaking.ofResumedJob()));
     }
 
     private RebuildJob job(byte[] order, JobRun run) {
@@ -155,11 +156,11 @@ public final class RebuildEndpoints {
         Optional<JobRecord.Label> repeated = repeatedBy(order, catalog);
         if (repeated.isPresent()) return repeated.get();
         // A mistake leaves no task behind.
-HintMistakes.refuseIn(order.body());
+        HintMistakes.refuseIn(order.body());
         editor.checkAhead(request, catalog, latest -> {
             var _ = order.begin(latest, 0, lifecycle);
         });
-Overtaking overtaking = Overtaking.ofJob(catalog, 0, request.arrival()::isSurelyAwaited);
+        Overtaking overtaking = Overtaking.ofJob(catalog, 0, request.arrival()::isSurelyAwaited);
         CompletableFuture<Void> begun = new CompletableFuture<>();
         JobService.Started job = jobs.start(
                 ACTION,
@@ -171,7 +172,7 @@ Overtaking overtaking = Overtaking.ofJob(catalog, 0, request.arrival()::isSurely
                 RebuildProgress.NONE.status(null),
                 (stored, run) -> job(stored, run).run(begun, overtaking));
         Failures.await(begun.completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
-overtaking.onAnswer();
+        overtaking.onAnswer();
         return job.label();
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.rest.admin.rebuild;
 
-import io.sluice.rest.admin.indices.Overtaking;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CreatedIndices;
@@ -16,6 +15,7 @@ import io.sluice.rest.admin.health.ClusterHealth;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.WantedCopy;
 import io.sluice.rest.admin.indices.IndexLifecycle;
+import io.sluice.rest.admin.indices.Overtaking;
 import io.sluice.rest.admin.indices.RebuildOrder;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
@@ -126,7 +126,8 @@ final class RebuildJob {
             Failures.await(means.catalog().refresh());
             return;
         }
-        if (CreatedIndices.uuidOf(run.fence().settle(), run.id(), order.target()) == null) edit(this::withTarget);
+        if (CreatedIndices.uuidOf(run.fence().settle(), run.id(), order.target()) == null)
+            edit(overtaking.around(this::withTarget));
         IndexMetadata source = means.catalog().current().byUuid(order.sourceUuid());
         progress =
                 new RebuildProgress(Collections.nCopies(source == null ? 1 : source.shards(), FeedState.START), false);

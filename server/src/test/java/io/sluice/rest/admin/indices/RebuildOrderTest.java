@@ -1,6 +1,5 @@
 package io.sluice.rest.admin.indices;
 
-import io.sluice.write.rebuild.Parties;
 import static io.sluice.compare.Dice.json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.json.Json;
 import io.sluice.mapping.analysis.Edition;
+import io.sluice.write.rebuild.Parties;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
@@ -133,8 +133,12 @@ final class RebuildOrderTest {
         for (String name : List.of("old", "o*", "new"))
             assertThatThrownBy(() -> switchedWithFilterOn(name, "{}")).hasMessageContaining("filter of alias [shop]");
         for (String name : List.of("items", "*", "other"))
-            assertThat(switchedWithFilterOn(name, "{}").byUuid("u2").aliases().has("shop")).isTrue();
-        assertThat(switchedWithFilterOn("old", "{'shop':{}}").byUuid("u2").aliases().has("shop")).isTrue();
+            assertThat(switchedWithFilterOn(name, "{}").byUuid("u2").aliases().has("shop"))
+                    .isTrue();
+        assertThat(switchedWithFilterOn("old", "{'shop':{}}")
+                        .byUuid("u2")
+                        .aliases()
+                        .has("shop"))
+                .isTrue();
     }
-
 }
