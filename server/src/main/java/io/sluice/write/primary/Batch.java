@@ -60,7 +60,7 @@ final class Batch {
     private final IndexedAhead ahead;
     private final AtomicLong loadedBytes = new AtomicLong();
 
-    /** How many of the operations are applied; see {@link IgnoredValues}. */
+    /** How many of the operations are applied; see {@link IgnoredValues} and {@link #cutIfPassIsOver}. */
     private int length;
 
     /** The operations at the positions in {@code failed} are known to fail, since their new fields were refused. Those for which {@code memory} has no room are refused. */
@@ -106,17 +106,31 @@ final class Batch {
                         piece -> prepared[firsts[piece]] = decide(operations.get(firsts[piece])));
         documents.pace().onRead(loadedBytes.get());
         Map<Integer, Mappings.Need> needs = new LinkedHashMap<>();
+        memory.beginLookingAhead();
         for (int i = 0; i < prepared.length && !endsBatch(prepared[i]); i++) {
             Decision decision = prepared[i] != null ? prepared[i] : newFieldsOf(operations.get(i));
+            if (cutIfPassIsOver(i, decision)) break;
             if (decision instanceof Decision.Unsettled write)
                 needs.put(i, new Mappings.Need(write, write instanceof Decision.NeedsMapping));
         }
         if (hasNewFields(needs)
                 && (needs.keySet().stream().anyMatch(i -> prepared[i] == null)
-                        || IntStream.range(0, prepared.length).anyMatch(this::isLaterScript)
+                        || IntStream.range(0, length).anyMatch(this::isLaterScript)
                         || needs.values().stream().anyMatch(need -> need.costlyRefusal() != null)
                         || decider.schema().mayMapIgnoredValues())) needs = rehearse(term);
         return hasNewFields(needs) ? needs : Map.of();
+    }
+
+    /** Ends the batch ahead of a later write that there was no time to look over. The router sends the rest again. */
+    private boolean cutIfPassIsOver(int position, @Nullable Decision decision) {
+        if (prepared[position] != null || !endsBatch(decision) || !memory.isPassOver()) return false;
+        cutTo(position);
+        return true;
+    }
+
+    private void cutTo(int newLength) {
+        length = newLength;
+        Arrays.fill(prepared, length, prepared.length, null);
     }
 
     /**
@@ -157,10 +171,11 @@ final class Batch {
         IgnoredValues ignored = new IgnoredValues(decider.schema());
         long loadedBefore = loadedBytes.get();
         long seqNo = ledger.nextSeqNo() - 1;
-        for (int i = 0; i < prepared.length; i++) {
+        memory.beginLookingAhead();
+        for (int i = 0; i < length; i++) {
             String id = operations.get(i).id();
             Decision decision = prepared[i] != null ? prepared[i] : decide(operations.get(i));
-            if (endsBatch(decision)) break;
+            if (cutIfPassIsOver(i, decision) || endsBatch(decision)) break;
             long nextSeqNo = seqNo + 1;
             IOSupplier<Document> document;
             boolean addsFields = false;
@@ -185,9 +200,8 @@ final class Batch {
             seqNo++;
             latest.put(id, document);
         }
-        length = ignored.writesThatGoTogether(schema.current(), length);
+        cutTo(ignored.writesThatGoTogether(schema.current(), length));
         needs.keySet().removeIf(position -> position >= length);
-        Arrays.fill(prepared, length, prepared.length, null);
         latest.clear();
         loadedBytes.set(loadedBefore);
         return needs;
@@ -228,6 +242,7 @@ final class Batch {
 
     /** After one operation is refused for overload so are the rest, or they would overtake the client's retry of it. */
     void apply(long term) throws IOException {
+        memory.beginApplying();
         Outcome refusal = null;
         int indexers = memory.isHeavy() ? 1 : threads;
         for (int i = 0; i < length; i++) {

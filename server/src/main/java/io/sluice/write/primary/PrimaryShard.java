@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import java.util.concurrent.TimeUnit;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.Definition;
@@ -260,7 +261,7 @@ final class PrimaryShard implements Primary {
             throws IOException {
         for (List<Operation> operations = request.operations(); ; ) {
             try (MemoryClaim claim = host.budget().open()) {
-                WriteMemory memory = new WriteMemory(claim, host.memory().trustedCharacters(documents));
+                WriteMemory memory = new WriteMemory(claim, host.memory().trustedCharacters(documents), () -> TimeUnit.MILLISECONDS.toNanos(host.scheduler().millis()));
                 Batch batch = new Batch(
                         operations,
                         leftOut,

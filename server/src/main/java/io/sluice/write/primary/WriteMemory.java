@@ -27,6 +27,9 @@ final class WriteMemory {
     /** For deciding a batch's writes. Indexing their texts takes about as long again. */
     private static final long MAX_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** What is looked over in so long can then be both decided and indexed in {@link #MAX_NANOS}. */
+    private static final long LOOK_AHEAD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final String TURN_IS_OVER =
             "this request's writes have taken the shard too long. This item was not applied; send it again";
 
@@ -36,10 +39,7 @@ final class WriteMemory {
     private final Meter.Shared shared;
     private final AtomicLong steps = new AtomicLong();
     private final AtomicLong unusualBytes = new AtomicLong();
-
-    WriteMemory(MemoryClaim memory, long trustedCharacters) {
-        this(memory, trustedCharacters, System::nanoTime);
-    }
+    private volatile long passEndNanos = MAX_NANOS;
 
     WriteMemory(MemoryClaim memory, long trustedCharacters, LongSupplier clock) {
         this.time = new BusyTime(clock);
@@ -65,7 +65,7 @@ final class WriteMemory {
                     + " This item was not applied; send it again"));
         }
         time.onProgress();
-        if (time.nanos() > MAX_NANOS) return failed(SluiceException.rejected(TURN_IS_OVER));
+        if (time.nanos() > passEndNanos) return failed(SluiceException.rejected(TURN_IS_OVER));
         Bill bill = new Bill(operation, old);
         Meter meter = Meter.forNewDocument(
                 shared,
@@ -95,6 +95,26 @@ final class WriteMemory {
         } finally {
             steps.addAndGet(meter.steps());
         }
+    }
+
+    /** Begins a pass that only looks over the later writes on each id. */
+    void beginLookingAhead() {
+        beginPass(LOOK_AHEAD_NANOS);
+    }
+
+    void beginApplying() {
+        beginPass(MAX_NANOS);
+    }
+
+    /** Each pass has its own time and steps. Otherwise the earlier ones could leave none to the last, at every try. */
+    private void beginPass(long nanos) {
+        time.onProgress();
+        passEndNanos = time.nanos() + nanos;
+        steps.set(0);
+    }
+
+    boolean isPassOver() {
+        return steps.get() > Meter.DOCUMENT_STEPS || time.nanos() > passEndNanos;
     }
 
     /** Whether the write was refused only since those before it took so long. */

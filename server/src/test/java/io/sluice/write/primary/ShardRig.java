@@ -41,6 +41,9 @@ final class ShardRig implements AutoCloseable {
     FakeLink link = new FakeLink();
     PrimaryShard primary;
     long nowMillis;
+    /** So much passes whenever the clock is read. */
+    long tickMillis;
+
     long term;
     ShardQueue queue;
     final MemoryBudget budget = new MemoryBudget(256 << 20);
@@ -78,7 +81,7 @@ final class ShardRig implements AutoCloseable {
                 storage,
                 published == null ? null : published.snapshot(),
                 link,
-                new PrimaryShard.Host(mappings, memory, budget, helpers, new StoppedClock(() -> nowMillis), _ -> {}));
+                new PrimaryShard.Host(mappings, memory, budget, helpers, new StoppedClock(() -> tickMillis == 0 ? nowMillis : (nowMillis += tickMillis)), _ -> {}));
         for (List<byte[]> records : slots) primary.replay(records);
         if (!afterGap.isEmpty()) {
             primary.allowGap();

@@ -1,5 +1,8 @@
 package io.sluice.write.primary;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Arrays;
 import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -77,7 +80,7 @@ class WriteMemoryTest {
         Decision taken = new Decision.Answer(new Outcome.Missing());
         try (MemoryClaim claim = ofASmallHeap.open()) {
             claim.add(3 * large.costBytes());
-            WriteMemory memory = new WriteMemory(claim, 0);
+            WriteMemory memory = new WriteMemory(claim, 0, () -> 0);
             try (MemoryClaim others = ofASmallHeap.open()) {
                 others.add(50 << 20);
                 assertThat(memory.decide(large, null, _ -> taken))
@@ -114,6 +117,19 @@ class WriteMemoryTest {
             assertThat(decisions.subList(0, 51)).containsOnly(taken);
             assertThat(decisions.subList(51, writes)).allMatch(WriteMemory::isForNextTurn);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t", "added"})
+    void aSlowBatchThatRepeatsAnIdMakesHeadwayInEachTurn(String field) {
+        rig.tickMillis = 20;
+        Operation[] all = IntStream.range(0, 300).mapToObj(n -> index("a", "{'" + field + "':'w" + n + "'}")).toArray(Operation[]::new);
+        for (int done = 0; done < all.length; ) {
+            List<String> outcomes = rig.write(Arrays.copyOfRange(all, done, all.length));
+            assertThat(outcomes).hasSizeBetween(Math.min(10, all.length - done), 150).noneMatch(outcome -> outcome.startsWith("failed"));
+            done += outcomes.size();
+        }
+        assertThat(rig.get("a")).isEqualTo("v300 s299 t1 {'" + field + "':'w299'}");
     }
 
     @Test
