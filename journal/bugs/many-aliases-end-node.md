@@ -10,6 +10,8 @@
 
 Crowds of other requests then showed that jobs on `*` held 190 MB more than the ledger knew: each round showed every alias to every shard. The shards now share those views, and the request claims them.
 
-**Cost.** A hop to another thread for those requests. Searches of plain names stay where they were.
+A reading found two more gaps. A job that outlived its request, or was resumed, had no claim for its views: now it holds one while it runs. And a look-up that was repeated after a fresh read of the catalog ran on the reader's thread: now it returns to `Surveys`.
 
-**Tests.** `SurveysTest`, `ManyAliasesTest`, `MemoryIT.crowdsThatListManyAliasesAreAnsweredInFullOrRefused`.
+**Cost.** A job's views count twice while its client waits. A hop to another thread for those requests. Searches of plain names stay where they were.
+
+**Tests.** `SurveysTest`, `JobRoomTest`, `ManyAliasesTest`, `MemoryIT.crowdsThatListManyAliasesAreAnsweredInFullOrRefused`.

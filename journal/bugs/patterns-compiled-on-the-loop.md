@@ -6,7 +6,7 @@
 
 **Cause.** A body of under 16 KiB is parsed on the loop, and parsing compiles these patterns.
 
-**Fix.** A body that has one goes to a worker, as a long one does. The option is recognized by its plain spelling, so one whose name is written with JSON escapes is still compiled on the loop.
+**Fix.** A body that has one goes to a worker, as a long one does. So does one with a small letter written as a JSON escape, which could hide the option's name. The first fix missed those.
 
 **Cost.** One scan of each short body that is not a write's.
 

@@ -40,19 +40,24 @@ public final class RecentCatalog {
 
     /** Asks the cached catalog if it is recent, and else, or if the answer is a 404, the latest one. */
     public <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, Duration maxStaleness) {
+        return lookUp(question, maxStaleness, read -> read.thenApply(question));
+    }
+
+    /** The same, for a question that is too much work for the thread that reads. {@code askLatest} puts it to a read's result. */
+    public <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, Duration maxStaleness, Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest) {
         long acceptedAgeMillis = maxStaleness.toMillis() > Freshness.LIMIT_MILLIS ? maxStaleness.toMillis() : 0;
         long maxAgeMillis = Math.max(CatalogService.MAX_AGE_MILLIS, acceptedAgeMillis);
         if (catalogs.freshness().ageMillis() > maxAgeMillis && catalogs.unansweredMillis() >= REFRESH_TIMEOUT_MILLIS)
             return CompletableFuture.failedFuture(unreadable("it does not answer"));
-        return ask(question, isRecent(acceptedAgeMillis));
+        return ask(question, isRecent(acceptedAgeMillis), askLatest);
     }
 
     /** For a scroll or point in time. It outlasts an outage of the store for as long as this node would hear of a change. */
     public <T> CompletableFuture<T> lookUpAtAnyAge(Function<Catalog, T> question) {
-        return catalogs.hearsOfChanges() ? ask(question, true) : lookUp(question, Duration.ZERO);
+        return catalogs.hearsOfChanges() ? ask(question, true, read -> read.thenApply(question)) : lookUp(question, Duration.ZERO);
     }
 
-    private <T> CompletableFuture<T> ask(Function<Catalog, T> question, boolean cachedWillDo) {
+    private <T> CompletableFuture<T> ask(Function<Catalog, T> question, boolean cachedWillDo, Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest) {
         if (cachedWillDo) {
             try {
                 return CompletableFuture.completedFuture(question.apply(catalogs.current()));
@@ -60,7 +65,7 @@ public final class RecentCatalog {
                 if (e.status() != 404) return CompletableFuture.failedFuture(e);
             }
         }
-        return latest().thenApply(question);
+        return askLatest.apply(latest());
     }
 
     /** Whether the cached catalog is good for any request. */

@@ -47,8 +47,14 @@ public final class IndexResolver {
     private <T> CompletableFuture<T> find(
             IndexExpression expression, Function<Catalog, T> question, Duration maxStaleness) {
         if (!Surveys.isNeededFor(expression, cached())) return lookUp(question, maxStaleness);
+        Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest = read -> read.thenCompose(latest -> Surveys.run(() -> question.apply(atLeast(latest))));
         // The catalog is chosen after the wait for a thread, in which it may have changed.
-        return Cancellable.then(Surveys.run(() -> lookUp(question, maxStaleness)), answer -> answer);
+        return Cancellable.then(Surveys.run(() -> catalogs.lookUp(question, maxStaleness, askLatest)), answer -> answer);
+    }
+
+    private Catalog atLeast(Catalog read) {
+        Catalog known = cached();
+        return known.version() > read.version() ? known : read;
     }
 
     /** The one index that a name or alias stands for, to get a document from. */

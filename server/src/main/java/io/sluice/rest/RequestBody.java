@@ -31,6 +31,7 @@ final class RequestBody {
     private static final int DOCUMENTS_TO_TREE = 8;
 
     private static final Pattern PATTERN_OPTION = Pattern.compile("\"(?:in|ex)clude\"\\s*+:\\s*+\"");
+    private static final Pattern ESCAPED_LETTER = Pattern.compile("\\\\u00[67]");
     private static final Pattern JSON_TYPE = Pattern.compile(
             "application/(vnd\\.(opensearch|elasticsearch)\\+)?(json|x-ndjson)\\s*(;.*)?", Pattern.CASE_INSENSITIVE);
 
@@ -112,6 +113,8 @@ final class RequestBody {
     boolean mayHavePatterns() {
         StringBuilder joined = new StringBuilder(size);
         blocks.forEach(block -> joined.append(block.toString(StandardCharsets.ISO_8859_1)));
+        // Clients' encoders leave small letters as they are, so few bodies leave the loop for this.
+        if (joined.indexOf("\\") >= 0 && ESCAPED_LETTER.matcher(joined).find()) return true;
         return joined.indexOf("clude\"") >= 0 && PATTERN_OPTION.matcher(joined).find();
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -42,6 +43,24 @@ final class SurveysTest {
     }
 
     @Test
+    @Timeout(60)
+    void norDoesTheThreadThatHasReadTheCatalogAgain() throws InterruptedException {
+        FakeCatalog catalog = catalogOf(40_000);
+        catalog.readable = new CompletableFuture<>();
+        var found = new IndexResolver(catalog).resolve(IndexExpression.of(List.of("as*", "late")));
+        while (catalog.readable.getNumberOfDependents() == 0) Thread.sleep(10);
+        var _ = catalog.update(old -> old.with(new IndexMetadata("late", "u3", 0, 1, 0, 1000, Json.object(), Json.object(), 1, Json.object())));
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        catalog.readable.complete(null);
+        long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+
+        assertThat(allocated).isLessThan(1_000_000);
+        assertThat(found.join()).hasSize(2);
+    }
+
+    @Test
     void aPlainNameOrASmallCatalogNeedsNoOtherThread() {
         assertThat(among(10_000).resolve(IndexExpression.of(List.of("as1")))).isCompleted();
         assertThat(among(100).resolve(IndexExpression.of(List.of("as*")))).isCompleted();
@@ -65,6 +84,8 @@ final class SurveysTest {
             assertThat(post(server, "/_survey", "{}")).startsWith("catalog-survey-");
             assertThat(post(server, "/_plain", "{\"exclude\" : \".*1.{9}\"}")).startsWith("http-worker-");
             assertThat(post(server, "/_plain", "{\"exclude\": [\"a\"]}")).doesNotContain("http-worker-");
+assertThat(post(server, "/_plain", "{\"inc\\u006Cude\":\"a.*\"}")).startsWith("http-worker-");
+assertThat(post(server, "/_plain", "{\"query\":\"caf\\u00e9\"}")).doesNotContain("http-worker-");
         } finally {
             server.close();
             vertx.close().await();
@@ -82,11 +103,15 @@ final class SurveysTest {
     }
 
     private static IndexResolver among(int count) {
+return new IndexResolver(catalogOf(count));
+}
+
+private static FakeCatalog catalogOf(int count) {
         ObjectNode aliases = Json.object();
         for (int n = 0; n < count; n++) aliases.putObject("as" + n);
         FakeCatalog catalog = new FakeCatalog(1, "{}");
         var _ = catalog.update(old ->
                 old.with(new IndexMetadata("shop", "u2", 0, 1, 0, 1000, Json.object(), Json.object(), 1, aliases)));
-        return new IndexResolver(catalog);
+        return catalog;
     }
 }

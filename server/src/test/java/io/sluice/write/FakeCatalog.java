@@ -34,6 +34,9 @@ public final class FakeCatalog implements CatalogService {
     /** Completes when the other nodes know its indices and aliases. */
     public volatile CompletableFuture<Void> namesSpread = CompletableFuture.completedFuture(null);
 
+    /** Completes when the store answers a read. */
+    public volatile CompletableFuture<Void> readable = CompletableFuture.completedFuture(null);
+
     public FakeCatalog(int shards, String mappings) {
         IndexMetadata index =
                 new IndexMetadata("items", "u1", 0, shards, 0, 1000, Json.object(), parse(mappings), 1, Json.object());
@@ -79,7 +82,7 @@ public final class FakeCatalog implements CatalogService {
 
     @Override
     public CompletableFuture<Catalog> refresh() {
-        return CompletableFuture.completedFuture(current);
+        return readable.thenApply(_ -> current);
     }
 
     @Override

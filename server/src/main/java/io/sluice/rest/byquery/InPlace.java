@@ -1,5 +1,6 @@
 package io.sluice.rest.byquery;
 
+import java.util.Objects;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.rest.IndexTarget;
@@ -71,8 +72,14 @@ record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements 
                         .toList());
     }
 
-    /** About what a round takes to show the aliases that lead to an index to that many of its shards. */
-    static long bytesOfViews(IndexMetadata index, List<String> names, long shards) {
+    /** About what a round takes to show the aliases that lead to each index to its shards. A reindex shows none. */
+    static long bytesOfViews(QueryOrder order, List<MatchSource> sources, Catalog catalog) {
+        if (order.copy() != null) return 0;
+        return sources.stream().map(source -> source.shard().indexUuid()).distinct().map(catalog::byUuid).filter(Objects::nonNull)
+            .mapToLong(index -> bytesOfViews(index, order.indices().parts())).sum();
+    }
+
+    private static long bytesOfViews(IndexMetadata index, List<String> names) {
         long aliases = 0;
         for (String name : names) {
             if (!Wildcards.isPattern(name)) continue;
@@ -81,7 +88,7 @@ record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements 
                     .filter(alias -> Wildcards.matches(name, alias.getKey()))
                     .count();
         }
-        return aliases * (BYTES_FOR_A_VIEW + shards * BYTES_FOR_A_SENT_VIEW);
+        return aliases * (BYTES_FOR_A_VIEW + (long) index.shards() * BYTES_FOR_A_SENT_VIEW);
     }
 
     private Operation.Action action(IndexMetadata index, long position) {

@@ -1,5 +1,6 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.catalog.Catalog;
 import io.sluice.binary.Encoder;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
@@ -34,6 +35,13 @@ record JobRoom(MemoryBudget requests) {
     MemoryClaim hold(QueryOrder order, List<MatchSource> sources) {
         MemoryClaim claim = forOrder();
         claim.force((long) COPIES_OF_ORDER * stored(order, sources).length);
+        return claim;
+    }
+
+    /** For the views of aliases that each round of a job that exists makes anew. New jobs are refused while these fill the room. */
+    MemoryClaim holdViews(QueryOrder order, List<MatchSource> sources, Catalog catalog) {
+        MemoryClaim claim = forOrder();
+        claim.force(InPlace.bytesOfViews(order, sources, catalog));
         return claim;
     }
 
