@@ -44,7 +44,10 @@ public final class RecentCatalog {
     }
 
     /** The same, for a question that is too much work for the thread that reads. {@code askLatest} puts it to a read's result. */
-    public <T> CompletableFuture<T> lookUp(Function<Catalog, T> question, Duration maxStaleness, Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest) {
+    public <T> CompletableFuture<T> lookUp(
+            Function<Catalog, T> question,
+            Duration maxStaleness,
+            Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest) {
         long acceptedAgeMillis = maxStaleness.toMillis() > Freshness.LIMIT_MILLIS ? maxStaleness.toMillis() : 0;
         long maxAgeMillis = Math.max(CatalogService.MAX_AGE_MILLIS, acceptedAgeMillis);
         if (catalogs.freshness().ageMillis() > maxAgeMillis && catalogs.unansweredMillis() >= REFRESH_TIMEOUT_MILLIS)
@@ -54,10 +57,15 @@ public final class RecentCatalog {
 
     /** For a scroll or point in time. It outlasts an outage of the store for as long as this node would hear of a change. */
     public <T> CompletableFuture<T> lookUpAtAnyAge(Function<Catalog, T> question) {
-        return catalogs.hearsOfChanges() ? ask(question, true, read -> read.thenApply(question)) : lookUp(question, Duration.ZERO);
+        return catalogs.hearsOfChanges()
+                ? ask(question, true, read -> read.thenApply(question))
+                : lookUp(question, Duration.ZERO);
     }
 
-    private <T> CompletableFuture<T> ask(Function<Catalog, T> question, boolean cachedWillDo, Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest) {
+    private <T> CompletableFuture<T> ask(
+            Function<Catalog, T> question,
+            boolean cachedWillDo,
+            Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest) {
         if (cachedWillDo) {
             try {
                 return CompletableFuture.completedFuture(question.apply(catalogs.current()));

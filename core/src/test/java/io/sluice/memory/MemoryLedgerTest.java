@@ -56,6 +56,17 @@ class MemoryLedgerTest {
         assertThat(segments.vitalRoomBytes()).isEqualTo(128 * MB);
     }
 
+    /** A known issue: the requests will end, so a copy should have their room and not fail to open. */
+    @Test
+    void requestsUnderWayTakeFromTheRoomToOpenAShard() {
+        segments.force(400 * MB);
+        try (MemoryClaim claim = ledger.requests().open()) {
+            claim.add(300 * MB);
+            assertThat(segments.vitalRoomBytes()).isEqualTo(596 * MB);
+        }
+        assertThat(segments.vitalRoomBytes()).isEqualTo(896 * MB);
+    }
+
     @Test
     void aCacheTakesMostOfAnIdleHeapGivesWayToAccountsAndGrowsBack() {
         HeapCache<Integer, Long> columns = cache("columns");

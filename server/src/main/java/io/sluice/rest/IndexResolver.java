@@ -47,9 +47,11 @@ public final class IndexResolver {
     private <T> CompletableFuture<T> find(
             IndexExpression expression, Function<Catalog, T> question, Duration maxStaleness) {
         if (!Surveys.isNeededFor(expression, cached())) return lookUp(question, maxStaleness);
-        Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest = read -> read.thenCompose(latest -> Surveys.run(() -> question.apply(atLeast(latest))));
+        Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest =
+                read -> read.thenCompose(latest -> Surveys.run(() -> question.apply(atLeast(latest))));
         // The catalog is chosen after the wait for a thread, in which it may have changed.
-        return Cancellable.then(Surveys.run(() -> catalogs.lookUp(question, maxStaleness, askLatest)), answer -> answer);
+        return Cancellable.then(
+                Surveys.run(() -> catalogs.lookUp(question, maxStaleness, askLatest)), answer -> answer);
     }
 
     private Catalog atLeast(Catalog read) {

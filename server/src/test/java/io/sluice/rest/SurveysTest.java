@@ -1,6 +1,5 @@
 package io.sluice.rest;
 
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,7 +49,8 @@ final class SurveysTest {
         catalog.readable = new CompletableFuture<>();
         var found = new IndexResolver(catalog).resolve(IndexExpression.of(List.of("as*", "late")));
         while (catalog.readable.getNumberOfDependents() == 0) Thread.sleep(10);
-        var _ = catalog.update(old -> old.with(new IndexMetadata("late", "u3", 0, 1, 0, 1000, Json.object(), Json.object(), 1, Json.object())));
+        var _ = catalog.update(old -> old.with(
+                new IndexMetadata("late", "u3", 0, 1, 0, 1000, Json.object(), Json.object(), 1, Json.object())));
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
         long before = threads.getCurrentThreadAllocatedBytes();
@@ -84,8 +85,8 @@ final class SurveysTest {
             assertThat(post(server, "/_survey", "{}")).startsWith("catalog-survey-");
             assertThat(post(server, "/_plain", "{\"exclude\" : \".*1.{9}\"}")).startsWith("http-worker-");
             assertThat(post(server, "/_plain", "{\"exclude\": [\"a\"]}")).doesNotContain("http-worker-");
-assertThat(post(server, "/_plain", "{\"inc\\u006Cude\":\"a.*\"}")).startsWith("http-worker-");
-assertThat(post(server, "/_plain", "{\"query\":\"caf\\u00e9\"}")).doesNotContain("http-worker-");
+            assertThat(post(server, "/_plain", "{\"inc\\u006Cude\":\"a.*\"}")).startsWith("http-worker-");
+            assertThat(post(server, "/_plain", "{\"query\":\"caf\\u00e9\"}")).doesNotContain("http-worker-");
         } finally {
             server.close();
             vertx.close().await();
@@ -103,10 +104,10 @@ assertThat(post(server, "/_plain", "{\"query\":\"caf\\u00e9\"}")).doesNotContain
     }
 
     private static IndexResolver among(int count) {
-return new IndexResolver(catalogOf(count));
-}
+        return new IndexResolver(catalogOf(count));
+    }
 
-private static FakeCatalog catalogOf(int count) {
+    private static FakeCatalog catalogOf(int count) {
         ObjectNode aliases = Json.object();
         for (int n = 0; n < count; n++) aliases.putObject("as" + n);
         FakeCatalog catalog = new FakeCatalog(1, "{}");

@@ -141,6 +141,20 @@ class InterruptedMovesTest {
         assertThat(cluster.writers()).containsExactly(before.replicas().get(1 - lagging));
     }
 
+    /** A known issue: that replica may have a large merge still to fetch, so the other should be chosen. */
+    @Test
+    void aFailoverOverlooksALagThatHasJustBegun() {
+        assertThat(List.of(0, 1)).anySatisfy(lagging -> {
+            var cluster = new PlannedCluster(3, 0).index("a", 2, 2);
+            String behind = first(cluster).replicas().get(lagging);
+            cluster.change(behind, node -> node.lagMillis = 1_400);
+            cluster.run(MOMENT);
+            cluster.kill(first(cluster).primary());
+            cluster.run(Duration.ofSeconds(20));
+            assertThat(cluster.writers()).containsExactly(behind);
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true"})
     void aMoveThatADeposedControllerBeganAndNeverStoredCanBeRepeated(boolean primary, boolean toSpare) {

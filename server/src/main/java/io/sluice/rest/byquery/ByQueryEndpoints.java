@@ -183,7 +183,7 @@ public final class ByQueryEndpoints {
                 targets.forEach(
                         target -> target.requireWritableIn(means.resolver().cached()));
             else Copying.requireFit(order.copy().index(), means.resolver().cached(), sources);
-memory.add(InPlace.bytesOfViews(order, sources, means.resolver().cached()));
+            memory.add(InPlace.bytesOfViews(order, sources, means.resolver().cached()));
             BooleanSupplier whole = () -> sources.stream().allMatch(source -> means.indexOf(source.shard()) != null);
             try {
                 Choice choice = order.verb() != Verb.DELETE

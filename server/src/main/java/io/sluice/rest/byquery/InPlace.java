@@ -1,6 +1,5 @@
 package io.sluice.rest.byquery;
 
-import java.util.Objects;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.rest.IndexTarget;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -75,8 +75,13 @@ record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements 
     /** About what a round takes to show the aliases that lead to each index to its shards. A reindex shows none. */
     static long bytesOfViews(QueryOrder order, List<MatchSource> sources, Catalog catalog) {
         if (order.copy() != null) return 0;
-        return sources.stream().map(source -> source.shard().indexUuid()).distinct().map(catalog::byUuid).filter(Objects::nonNull)
-            .mapToLong(index -> bytesOfViews(index, order.indices().parts())).sum();
+        return sources.stream()
+                .map(source -> source.shard().indexUuid())
+                .distinct()
+                .map(catalog::byUuid)
+                .filter(Objects::nonNull)
+                .mapToLong(index -> bytesOfViews(index, order.indices().parts()))
+                .sum();
     }
 
     private static long bytesOfViews(IndexMetadata index, List<String> names) {

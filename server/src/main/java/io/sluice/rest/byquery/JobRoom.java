@@ -1,7 +1,7 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.catalog.Catalog;
 import io.sluice.binary.Encoder;
+import io.sluice.catalog.Catalog;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
 import io.sluice.memory.MemoryBudget;

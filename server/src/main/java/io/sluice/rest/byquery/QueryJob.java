@@ -106,10 +106,10 @@ final class QueryJob {
             // Its catalog may not have the job's indices yet, which would then pass for deleted.
             while (begun == null
                     && attempt(() -> JobMeans.await(means.resolver().latest())).isEmpty()) run.requireLease();
-try (var _ = room.holdViews(order, sources, means.resolver().cached())) {
-            if (progress.phase == Phase.LISTING) list(begun);
-            if (progress.phase == Phase.WRITING) write();
-}
+            try (var _ = room.holdViews(order, sources, means.resolver().cached())) {
+                if (progress.phase == Phase.LISTING) list(begun);
+                if (progress.phase == Phase.WRITING) write();
+            }
         } catch (CancellationException e) {
             throw e;
         } catch (RuntimeException | StackOverflowError e) {

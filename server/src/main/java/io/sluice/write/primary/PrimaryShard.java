@@ -1,6 +1,5 @@
 package io.sluice.write.primary;
 
-import java.util.concurrent.TimeUnit;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.Definition;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IOUtils;
@@ -261,7 +261,10 @@ final class PrimaryShard implements Primary {
             throws IOException {
         for (List<Operation> operations = request.operations(); ; ) {
             try (MemoryClaim claim = host.budget().open()) {
-                WriteMemory memory = new WriteMemory(claim, host.memory().trustedCharacters(documents), () -> TimeUnit.MILLISECONDS.toNanos(host.scheduler().millis()));
+                WriteMemory memory = new WriteMemory(
+                        claim,
+                        host.memory().trustedCharacters(documents),
+                        () -> TimeUnit.MILLISECONDS.toNanos(host.scheduler().millis()));
                 Batch batch = new Batch(
                         operations,
                         leftOut,

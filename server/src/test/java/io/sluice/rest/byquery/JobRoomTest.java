@@ -21,13 +21,27 @@ final class JobRoomTest {
         for (int n = 0; n < 10_000; n++) aliases.putObject("as" + n);
         var index = new IndexMetadata("shop", "u1", 0, 40, 0, 1000, Json.object(), Json.object(), 1, aliases);
         Catalog catalog = new Catalog("cluster", 1, new TreeMap<>(), List.of()).with(index);
-        var order = new QueryOrder(QueryOrder.Verb.UPDATE, IndexExpression.of(List.of("as*")), List.of(), "{}", null, 1, true, true, 1, 0, 0, null);
+        var order = new QueryOrder(
+                QueryOrder.Verb.UPDATE,
+                IndexExpression.of(List.of("as*")),
+                List.of(),
+                "{}",
+                null,
+                1,
+                true,
+                true,
+                1,
+                0,
+                0,
+                null);
         var sources = List.of(new MatchSource("shop", index.shard(0), null, List.of(), null));
         byte[] stored = JobRoom.stored(order, sources);
         JobRoom room = new JobRoom(new MemoryLedger(64 << 20).requests());
 
         try (var _ = room.holdViews(order, sources, catalog)) {
-            assertThatThrownBy(() -> room.admit(stored)).isInstanceOfSatisfying(SluiceException.class, e -> assertThat(e.status()).isEqualTo(429));
+            assertThatThrownBy(() -> room.admit(stored))
+                    .isInstanceOfSatisfying(
+                            SluiceException.class, e -> assertThat(e.status()).isEqualTo(429));
         }
         try (var admitted = room.admit(stored)) {
             assertThat(admitted.bytes()).isPositive();

@@ -81,7 +81,13 @@ final class ShardRig implements AutoCloseable {
                 storage,
                 published == null ? null : published.snapshot(),
                 link,
-                new PrimaryShard.Host(mappings, memory, budget, helpers, new StoppedClock(() -> tickMillis == 0 ? nowMillis : (nowMillis += tickMillis)), _ -> {}));
+                new PrimaryShard.Host(
+                        mappings,
+                        memory,
+                        budget,
+                        helpers,
+                        new StoppedClock(() -> tickMillis == 0 ? nowMillis : (nowMillis += tickMillis)),
+                        _ -> {}));
         for (List<byte[]> records : slots) primary.replay(records);
         if (!afterGap.isEmpty()) {
             primary.allowGap();

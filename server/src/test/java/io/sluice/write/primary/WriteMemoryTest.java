@@ -1,8 +1,5 @@
 package io.sluice.write.primary;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Arrays;
 import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +15,7 @@ import io.sluice.write.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -31,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write pays for what its mapping makes of it. The budget is 256 MB. */
 class WriteMemoryTest {
@@ -123,10 +123,14 @@ class WriteMemoryTest {
     @ValueSource(strings = {"t", "added"})
     void aSlowBatchThatRepeatsAnIdMakesHeadwayInEachTurn(String field) {
         rig.tickMillis = 20;
-        Operation[] all = IntStream.range(0, 300).mapToObj(n -> index("a", "{'" + field + "':'w" + n + "'}")).toArray(Operation[]::new);
+        Operation[] all = IntStream.range(0, 300)
+                .mapToObj(n -> index("a", "{'" + field + "':'w" + n + "'}"))
+                .toArray(Operation[]::new);
         for (int done = 0; done < all.length; ) {
             List<String> outcomes = rig.write(Arrays.copyOfRange(all, done, all.length));
-            assertThat(outcomes).hasSizeBetween(Math.min(10, all.length - done), 150).noneMatch(outcome -> outcome.startsWith("failed"));
+            assertThat(outcomes)
+                    .hasSizeBetween(Math.min(10, all.length - done), 150)
+                    .noneMatch(outcome -> outcome.startsWith("failed"));
             done += outcomes.size();
         }
         assertThat(rig.get("a")).isEqualTo("v300 s299 t1 {'" + field + "':'w299'}");
@@ -182,6 +186,15 @@ class WriteMemoryTest {
         assertThat(rig.write(twice.toArray(Operation[]::new)))
                 .filteredOn(outcome -> outcome.startsWith("UPDATED"))
                 .hasSizeGreaterThan(10);
+    }
+
+    /** A known issue: it should reserve what it logs, or the log can pass its limit. */
+    @Test
+    void aSmallUpdateOfALargeDocumentReservesTooLittleOfTheLog() {
+        rig.catalog.replaceMappings("{\"dynamic\": false}");
+        rig.write(index("a", "{'blob':'" + noise(1 << 20) + "'}"));
+        rig.write(Operations.script("a", "ctx._source.blob += 'y'", "{}"));
+        assertThat(rig.link.admittedAtLastAppend).isLessThan(rig.link.records.getLast().length / 100);
     }
 
     @Test
