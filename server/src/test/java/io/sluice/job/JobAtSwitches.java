@@ -173,8 +173,6 @@ final class JobAtSwitches implements AutoCloseable {
     }
 
     private void write(int id, Operation operation, String result) {
-        // Until its list is stored, an update that loses its runner starts again from its query.
-        if (!hasWritten) return;
         shop.setClosed(false);
         Outcome outcome = shop.send(present(), operation);
         assertThat(outcome).isNotInstanceOf(Outcome.Failed.class);

@@ -106,6 +106,44 @@ final class JobAtSwitchesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, JobAtSwitches.DOCUMENTS})
+    void anUpdateThatLosesItsRunnerBeforeItsListIsStoredKeepsToItsChoice(int changed) throws Exception {
+        try (var job = new JobAtSwitches(folder, 2, false)) {
+            job.start("items", true);
+            job.stepUntil(job::hasChosen);
+            job.loseRunner(true);
+            job.delete(0);
+            IntStream.range(1, changed).forEach(job::rewrite);
+            job.rewrite(JobAtSwitches.DOCUMENTS);
+            job.shop.refresh();
+            var response = job.finishAndJudge();
+            assertThat(response.path("total").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS);
+            assertThat(response.path("version_conflicts").asInt()).isEqualTo(changed);
+        }
+    }
+
+    @Test
+    void aJobOnAPatternGoesOnIfASplitHasANewAlias() throws Exception {
+        try (var job = deletionAtAThird("items*")) {
+            job.shop.branchOff("items-trial");
+            job.loseRunner(true);
+            assertThat(job.finishAndJudge().path("deleted").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS);
+        }
+    }
+
+    @Test
+    void aJobOnAPatternStopsIfItsAliasIsMovedToASplit() throws Exception {
+        try (var job = deletionAtAThird("items*")) {
+            job.shop.branchOff("items-trial");
+            job.shop.moveAliasTo("items-2");
+            job.unthrottle();
+            job.stepUntil(() -> job.response().isPresent());
+            job.moveAlias(0);
+            assertStops(job);
+        }
+    }
+
     private JobAtSwitches overtakenDeletion(boolean hasTask) throws Exception {
         var job = new JobAtSwitches(folder, 2, true);
         job.shop.beginRebuild(3);

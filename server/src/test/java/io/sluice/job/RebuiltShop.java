@@ -170,6 +170,12 @@ final class RebuiltShop implements Transport, Closeable {
         return true;
     }
 
+    /** Shows a split's target in the catalog. It has no shards. */
+    void branchOff(String alias) {
+        IndexMetadata target = Lineage.branch(present(), nextIndex(2));
+        edit(old -> old.with(target.withAliases(Json.object().set(alias, Json.object()))));
+    }
+
     private Parties catchUp() {
         Parties parties = Parties.of(catalog.current(), indices);
         int shards = parties.source().shards();

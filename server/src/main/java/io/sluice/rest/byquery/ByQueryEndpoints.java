@@ -52,7 +52,7 @@ public final class ByQueryEndpoints {
         @Override
         public ObjectNode run(byte[] order, JobRun run) {
             Decoder in = new Decoder(order);
-            return new QueryJob(means, QueryOrder.readFrom(in), in.list(MatchSource::readFrom), run).run(null);
+            return new QueryJob(means, QueryOrder.readFrom(in), MatchSource.readAll(in), run).run(null);
         }
 
         @Override
@@ -65,7 +65,7 @@ public final class ByQueryEndpoints {
         public boolean needs(byte[] order, byte[] state, String indexUuid) {
             Decoder in = new Decoder(order);
             JobProgress progress = JobProgress.decode(state);
-            var places = new Whereabouts(QueryOrder.readFrom(in), in.list(MatchSource::readFrom), progress.heirs);
+            var places = new Whereabouts(QueryOrder.readFrom(in), MatchSource.readAll(in), progress.heirs);
             Catalog catalog = means.resolver().cached();
             return Stream.concat(places.neededIn(catalog), progress.destinations.neededIn(catalog))
                             .anyMatch(indexUuid::equals)
@@ -158,8 +158,18 @@ public final class ByQueryEndpoints {
 
     private static List<MatchSource> sourcesOf(List<IndexTarget> targets, QueryOrder order, MemoryClaim memory) {
         return targets.stream()
-                .flatMap(target -> MatchSource.allOf(target, order.routing(), memory))
+                .flatMap(target -> {
+                    List<String> aliases =
+                            Whereabouts.namedAliasesOf(target.index(), order).toList();
+                    return MatchSource.allOf(target, order.routing(), memory).map(source -> source.knownAs(aliases));
+                })
                 .toList();
+    }
+
+    private Choice bounded(QueryOrder order, List<MatchSource> sources, Age age) {
+        MatchListing listing = new MatchListing(means, order, sources, age);
+        // A reindex copies a match that has changed, too.
+        return new Choice(order.copy() == null ? listing.boundedSources() : sources, listing);
     }
 
     private Choice numbered(QueryOrder order, List<MatchSource> sources, Age age) {
@@ -187,7 +197,7 @@ public final class ByQueryEndpoints {
             BooleanSupplier whole = () -> sources.stream().allMatch(source -> means.indexOf(source.shard()) != null);
             try {
                 Choice choice = order.verb() != Verb.DELETE
-                        ? new Choice(sources, new MatchListing(means, order, sources, age.get()))
+                        ? bounded(order, sources, age.get())
                         : new OvertakenDeletion(atArrival, means.resolver().cached())
                                 .choose(
                                         targets,

@@ -49,7 +49,16 @@ record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements 
             Item item = places.item(matches.get(i), way.index(), unchanged, action(way.index(), firstPosition + i));
             writes.add(new PlacedWrite(firstPosition + i, item, way.views()));
         }
-        return new WriteRound(writes, JobCounts.NONE, 0);
+        return new WriteRound(
+                writes, conflictsOf(matches.stream().filter(ListedMatch::isLost).toList()), 0);
+    }
+
+    private JobCounts conflictsOf(List<ListedMatch> lost) {
+        JobCounts conflicts = new JobCounts(0, 0, 0, 0, lost.size(), List.of());
+        if (lost.isEmpty() || order.proceeds()) return conflicts;
+        String index = places.sourceOf(lost.getFirst()).index();
+        return conflicts.plus(JobCounts.failed(
+                index, null, WriteCondition.conflict(index, "a match was written or deleted after the job's start")));
     }
 
     /** None if the index is gone, and its documents with it. The primary checks that the aliases stay as they are now. */

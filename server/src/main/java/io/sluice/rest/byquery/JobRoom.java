@@ -48,7 +48,7 @@ record JobRoom(MemoryBudget requests) {
     static byte[] stored(QueryOrder order, List<MatchSource> sources) {
         Encoder out = new Encoder();
         order.writeTo(out);
-        return out.list(sources, MatchSource::writeTo).toBytes();
+        return MatchSource.writeAll(sources, out).toBytes();
     }
 
     /**

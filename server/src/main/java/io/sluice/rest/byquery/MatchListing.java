@@ -1,11 +1,13 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.binary.Formats;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.write.PublishedMatches;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.route.Age;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -24,6 +26,9 @@ final class MatchListing {
 
     /** The latest page of each source that has more to give, by its place. */
     private SortedMap<Integer, ShardReply.Chosen> pages;
+
+    /** How many of each source's {@link FirstChoice} have not been listed, by its place. */
+    private final Map<Integer, Integer> unlisted = new TreeMap<>();
 
     private final long total;
     private boolean begun;
@@ -45,8 +50,12 @@ final class MatchListing {
                             : new PublishedMatches.OfQuery(
                                     paging, order.query(), source.filter(), order.startMillis(), deletes));
         pages = ask(questions, age);
-        total = pages.values().stream()
-                .mapToLong(chosen -> chosen.page().total())
+        for (int source : pages.keySet()) {
+            FirstChoice first = sources.get(source).first();
+            if (first != null) unlisted.put(source, first.total());
+        }
+        total = pages.entrySet().stream()
+                .mapToLong(page -> Math.max(page.getValue().page().total(), unlisted.getOrDefault(page.getKey(), 0)))
                 .sum();
     }
 
@@ -62,8 +71,44 @@ final class MatchListing {
                 .toList();
     }
 
-    /** The next part, or none at the end. The shards alternate in it, so that each round keeps them all busy. */
+    /** The sources, each with its {@link FirstChoice}. Call it before {@link #next}. */
+    List<MatchSource> boundedSources() {
+        return pages.entrySet().stream()
+                .map(page -> sources.get(page.getKey()).boundedBy(FirstChoice.of(page.getValue())))
+                .toList();
+    }
+
+    /** The next part, or none at the end. */
     List<ListedMatch> next() {
+        while (!pages.isEmpty()) {
+            List<ListedMatch> part = nextPages();
+            part.removeIf(this::isTooNew);
+            part.forEach(match -> unlisted.computeIfPresent(match.source(), (_, left) -> left - 1));
+            if (!part.isEmpty()) return part;
+        }
+        // Release 0.4.0 would try to write a match that has no id.
+        return Formats.atLevelTwo() ? nextLost() : List.of();
+    }
+
+    private boolean isTooNew(ListedMatch match) {
+        FirstChoice first = sources.get(match.source()).first();
+        return first != null && first.isOlderThan(match.document());
+    }
+
+    /** What the query found at first and no longer finds has been written or deleted since. */
+    private List<ListedMatch> nextLost() {
+        List<ListedMatch> part = new ArrayList<>();
+        for (Map.Entry<Integer, Integer> left : unlisted.entrySet()) {
+            if (means.indexOf(sources.get(left.getKey()).shard()) == null) continue;
+            int count = Math.clamp(left.getValue(), 0, PART_MATCHES - part.size());
+            part.addAll(Collections.nCopies(count, ListedMatch.lostIn(left.getKey())));
+            left.setValue(left.getValue() - count);
+        }
+        return part;
+    }
+
+    /** The shards alternate, so that each round keeps them all busy. */
+    private List<ListedMatch> nextPages() {
         if (begun) {
             pages.values().removeIf(chosen -> chosen.page().next() == 0);
             var paging = new PublishedMatches.Paging(id, Math.ceilDiv(PART_MATCHES, Math.max(1, pages.size())));

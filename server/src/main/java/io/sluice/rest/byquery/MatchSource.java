@@ -11,6 +11,7 @@ import io.sluice.rest.IndexTarget;
 import io.sluice.write.Routing;
 import io.sluice.write.SeqNos;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -21,13 +22,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filter that of its aliases, as JSON
  * @param chosen the matches, if the query must not run again
+ * @param first what the query found, if it may run again but must take nothing newer
+ * @param aliases those of the index that the job's names matched at its start, or null if they were not noted
  */
 record MatchSource(
         String index,
         ShardId shard,
         @Nullable String filter,
         List<String> routing,
-        @Nullable SeqNos chosen) {
+        @Nullable SeqNos chosen,
+        @Nullable FirstChoice first,
+        @Nullable List<String> aliases) {
+    /** They are stored for each shard, and a pattern may match thousands. */
+    private static final int MOST_ALIASES_NOTED = 32;
+
+    MatchSource(String index, ShardId shard, @Nullable String filter, List<String> routing, @Nullable SeqNos chosen) {
+        this(index, shard, filter, routing, chosen, null, null);
+    }
+
     /** The filter is claimed once as a text, and for each shard as a message. A wildcard may join those of all aliases. */
     static Stream<MatchSource> allOf(IndexTarget target, List<String> requested, MemoryClaim memory) {
         IndexMetadata index = target.index();
@@ -53,13 +65,42 @@ record MatchSource(
     }
 
     MatchSource keepingTo(SeqNos matches) {
-        return new MatchSource(index, shard, filter, routing, matches);
+        return new MatchSource(index, shard, filter, routing, matches, first, aliases);
+    }
+
+    MatchSource boundedBy(@Nullable FirstChoice choice) {
+        return new MatchSource(index, shard, filter, routing, chosen, choice, aliases);
+    }
+
+    MatchSource knownAs(@Nullable List<String> names) {
+        if (names == null || names.size() > MOST_ALIASES_NOTED) return this;
+        return new MatchSource(index, shard, filter, routing, chosen, first, names);
+    }
+
+    boolean mayHaveHad(String alias) {
+        return aliases == null || aliases.contains(alias);
     }
 
     /** Whether the target is reached with the same filter and routing. */
     boolean isSeenAlikeIn(IndexTarget now, QueryOrder order) {
         return Objects.equals(filterOf(now, MemoryClaim.uncounted()), filter)
                 && now.searchRouting(order.routing()).equals(routing);
+    }
+
+    static List<MatchSource> readAll(Decoder in) {
+        List<MatchSource> sources = new ArrayList<>(in.list(MatchSource::readFrom));
+        if (in.remaining() > 0)
+            sources.replaceAll(source ->
+                    source.boundedBy(in.optional(FirstChoice::readFrom)).knownAs(in.optional(Decoder::strings)));
+        return sources;
+    }
+
+    /** Nothing may follow them. Release 0.4.0 stops reading after the list. */
+    static Encoder writeAll(List<MatchSource> sources, Encoder out) {
+        out.list(sources, MatchSource::writeTo);
+        for (MatchSource source : sources)
+            out.optional(source.first, FirstChoice::writeTo).optional(source.aliases, (names, _) -> out.strings(names));
+        return out;
     }
 
     static MatchSource readFrom(Decoder in) {

@@ -139,6 +139,10 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
 
     /** Those that the job's names match, even if they match the index itself too. */
     Stream<String> namedAliasesOf(IndexMetadata index) {
+        return namedAliasesOf(index, order);
+    }
+
+    static Stream<String> namedAliasesOf(IndexMetadata index, QueryOrder order) {
         List<String> parts = order.indices().parts();
         return index.aliases().properties().stream()
                 .map(Map.Entry::getKey)
@@ -173,8 +177,10 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
             return namedAliasesOf(present).findAny().isEmpty()
                     && (earlier.contains(aliased.uuid())
                             || Lineage.forebears(aliased, catalog).contains(present.uuid()));
-        return earlier.contains(aliased.uuid())
-                || Stream.concat(
+        if (earlier.contains(aliased.uuid())) return true;
+        // An alias that is new on a copy has left nothing behind.
+        return namedAliasesOf(aliased).anyMatch(source::mayHaveHad)
+                && Stream.concat(
                                 Stream.of(present),
                                 earlier.stream().map(catalog::byUuid).filter(Objects::nonNull))
                         .anyMatch(held -> Lineage.mayStemFrom(aliased, held, catalog));

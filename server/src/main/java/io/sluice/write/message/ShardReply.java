@@ -43,7 +43,7 @@ public sealed interface ShardReply {
     /**
      * A page of a query's matches.
      *
-     * @param matches the numbers of them all, if they were asked for
+     * @param matches the numbers of them all if they were asked for, or else the newest. A later page has none
      * @param leastAgeMillis none was written more recently. Only the sender can tell whether that was before its request began, since
      *     the primary cannot know how long anything is on the wire.
      */

@@ -61,7 +61,7 @@ final class MatchChooser {
     private long newestSeqNo = -1;
     private long oldestSparedSeqNo = Long.MAX_VALUE;
 
-    /** The numbers are there only if they were asked for. */
+    /** Unless all the numbers were asked for, only the newest is there. */
     record Picked(FixedBitSet docs, long newestSeqNo, long oldestSparedSeqNo, SeqNos seqNos) {}
 
     /** @param indexNames gives the name and aliases of the index, and may block */
@@ -81,7 +81,7 @@ final class MatchChooser {
             boolean numbered = matches instanceof PublishedMatches.OfQuery query && query.forDeletion();
             for (LeafReaderContext segment : searcher.getLeafContexts()) collect(weight, segment, numbered);
             Arrays.sort(found, 0, count);
-            chosen = SeqNos.of(found, count);
+            chosen = numbered || newestSeqNo < 0 ? SeqNos.of(found, count) : SeqNos.of(new long[] {newestSeqNo}, 1);
         } catch (IndexSearcher.TooManyClauses e) {
             throw SluiceException.illegalArgument("the query has too many clauses: " + e.getMessage());
         } catch (IllegalArgumentException e) {
