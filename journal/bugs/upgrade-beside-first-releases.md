@@ -8,7 +8,7 @@
 
 **Fix.** Before it upgrades such a bucket, a node seals one writer's head in the old format. If an old node claims that shard within 10 s, the new one exits and says why. Beside real clusters of both releases, with one and three nodes, it did so in 12 starts of 12, within 6 s.
 
-**What remains.** An old cluster with no index is not noticed.
+**What remains.** An old cluster with no index is not noticed. Nor is an old replica whose writer and coordinators are stopped: it claims nothing, and the bucket has no address at which to ask it.
 
 **Cost.** The first start after those releases takes 10 s longer. Each mistaken start costs the old cluster one failover.
 

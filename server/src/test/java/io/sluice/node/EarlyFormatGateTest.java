@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
 import io.sluice.format.Envelope;
 import io.sluice.format.Head;
 import io.sluice.format.KeptBucket;
@@ -18,6 +19,7 @@ import io.sluice.sim.World;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,23 @@ final class EarlyFormatGateTest {
             assertThatThrownBy(() -> passed.getNow(null)).hasMessageContaining("[node-1] still run an older release");
     }
 
+    /** An expected failure. Without a coordinator an old replica only reads, which leaves no trace in the bucket. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void anOldReplicaWithNoCoordinatorIsNotNoticed(String release) throws IOException {
+        load(release);
+        SimFibers replica = new SimFibers(world);
+        Requests reads = requestsOf(replica);
+        CompletableFuture<Void> sawTheSeal = replica.run(() -> {
+            while (!Head.decode(Objects.requireNonNull(reads.get(Keys.head(head.writer()))).bytes()).sealed())
+                replica.sleep(500);
+        });
+        CompletableFuture<Void> passed = pass();
+        world.runFor(16_000);
+        assertThat(sawTheSeal).isCompleted();
+        assertThat(passed).isCompleted();
+    }
+
     /** An owner record begins with its term. */
     private void claimAsTheOldRelease() {
         byte[] owner = objects.objects().get(Keys.owner(shard)).bytes().clone();
@@ -82,9 +101,12 @@ final class EarlyFormatGateTest {
 
     private CompletableFuture<Void> pass() {
         SimFibers fibers = new SimFibers(world);
+        Requests requests = requestsOf(fibers);
+        return fibers.run(() -> new EarlyFormatGate(fibers, requests).pass(List.of(new ShardId("never-opened", 0), shard)));
+    }
+
+    private Requests requestsOf(SimFibers fibers) {
         SimStore store = new SimStore(world, objects, fibers, new SimStore.Faults());
-        Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
-        return fibers.run(() -> new EarlyFormatGate(fibers, bucket.requests(Priority.URGENT, () -> true))
-                .pass(List.of(new ShardId("never-opened", 0), shard)));
+        return new Bucket(fibers, _ -> store, Bucket.PART_BYTES).requests(Priority.URGENT, () -> true);
     }
 }
