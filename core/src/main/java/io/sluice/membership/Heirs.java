@@ -40,6 +40,11 @@ final class Heirs {
         return contact.equals(invited);
     }
 
+    /** If some nodes can call it and others cannot, an heir may be no better placed, and the office would go round for ever. */
+    void onCalled() {
+        callableAt = poller.now();
+    }
+
     /** {@code settled} is whether a successor could make sure quickly that it is alone. */
     void review(boolean leaving, boolean settled, long rollFailingMillis) {
         long now = poller.now();

@@ -133,6 +133,7 @@ final class Presidency implements Poller.Caller {
             roll.entries.endContests(node.now());
             roll.onAlone();
         }
+        if (subordinate.wasCanvassedLately()) heirs.onCalled();
         heirs.review(subordinate.isLeaving(), !roll.stored().office().rivalled(), roll.failingMillis());
         publish();
         if (steering != null) forgetUnlisted(steering.planner().layout());

@@ -38,6 +38,7 @@ final class Subordinate {
     private boolean invited;
     private int rivalRank;
     private String rival = "";
+    private long canvassedAt = Contact.NEVER;
     private long rivalHeardAt = LONG_AGO;
 
     Subordinate(MemberContext node, Leases leases) {
@@ -162,11 +163,16 @@ final class Subordinate {
 
     /** One that hears no answers must not keep others from standing. */
     private void noteCandidate(String from, Summons summons) {
+        canvassedAt = node.now();
         if (summons.knownResponse() == 0) return;
         if (isRivalAtWork() && !rival.equals(from) && comesFirst(rivalRank, rival, summons.rank(), from)) return;
         rival = from;
         rivalRank = summons.rank();
         rivalHeardAt = node.now();
+    }
+
+    boolean wasCanvassedLately() {
+        return node.now() - canvassedAt < 2 * Timing.SILENCE;
     }
 
     private boolean isRivalAtWork() {
