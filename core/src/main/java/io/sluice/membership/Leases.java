@@ -23,6 +23,7 @@ public final class Leases implements SharedCatalog.Footing {
     private volatile @Nullable Moment namedAt;
     private volatile @Nullable Moment soleAt;
     private volatile long soleSince;
+    private volatile long presentSince;
     private volatile @Nullable Moment vouchedAt;
     private volatile boolean aliveWhenVouched;
     private volatile boolean wasVouchedFor;
@@ -31,6 +32,7 @@ public final class Leases implements SharedCatalog.Footing {
 
     Leases(MemberContext node) {
         this.node = node;
+        this.presentSince = node.now();
         this.level = node.settings().foundLevel();
     }
 
@@ -93,6 +95,10 @@ public final class Leases implements SharedCatalog.Footing {
         return last != null && last.alive() && isWithin(last.at(), Timing.NAME_LEASE);
     }
 
+    long presentForMillis() {
+        return isCountedAlive() ? node.now() - presentSince : -1;
+    }
+
     boolean isOutside() {
         Word last = word;
         return last == null || !last.named();
@@ -121,6 +127,7 @@ public final class Leases implements SharedCatalog.Footing {
 
     /** However briefly, so changes may have passed it by. */
     void onCountedOut() {
+        if (aliveWhenVouched) presentSince = node.now();
         aliveWhenVouched = false;
     }
 
@@ -146,6 +153,8 @@ public final class Leases implements SharedCatalog.Footing {
     private boolean note(Word next) {
         Word last = word;
         if (last != null && next.at().millis() < last.at().millis()) return false;
+        // It may have been counted out and in again while it had no word.
+        if (!next.alive() || (last != null && !isWithin(last.at(), Timing.NAME_LEASE))) presentSince = node.now();
         if (next.isSole()) {
             // A process is let in again only once it has read that it is out, so a mere lapse hides no other.
             if ((last == null || !last.isSole()) && soleForMillis() < 0) soleSince = node.now();

@@ -145,6 +145,11 @@ public final class Participant implements ClusterView {
     }
 
     @Override
+    public long presentForMillis() {
+        return leases.presentForMillis();
+    }
+
+    @Override
     public long soleForMillis() {
         return leases.soleForMillis();
     }

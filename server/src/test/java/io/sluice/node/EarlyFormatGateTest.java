@@ -69,8 +69,9 @@ final class EarlyFormatGateTest {
         SimFibers replica = new SimFibers(world);
         Requests reads = requestsOf(replica);
         CompletableFuture<Void> sawTheSeal = replica.run(() -> {
-            while (!Head.decode(Objects.requireNonNull(reads.get(Keys.head(head.writer()))).bytes()).sealed())
-                replica.sleep(500);
+            while (!Head.decode(Objects.requireNonNull(reads.get(Keys.head(head.writer())))
+                            .bytes())
+                    .sealed()) replica.sleep(500);
         });
         CompletableFuture<Void> passed = pass();
         world.runFor(16_000);
@@ -102,7 +103,8 @@ final class EarlyFormatGateTest {
     private CompletableFuture<Void> pass() {
         SimFibers fibers = new SimFibers(world);
         Requests requests = requestsOf(fibers);
-        return fibers.run(() -> new EarlyFormatGate(fibers, requests).pass(List.of(new ShardId("never-opened", 0), shard)));
+        return fibers.run(
+                () -> new EarlyFormatGate(fibers, requests).pass(List.of(new ShardId("never-opened", 0), shard)));
     }
 
     private Requests requestsOf(SimFibers fibers) {

@@ -1,6 +1,7 @@
 package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
@@ -61,6 +62,34 @@ final class WitnessesTest {
             countOut(witness);
         }
         assertNoticed(slot, start("a2"));
+    }
+
+    @Test
+    void aWitnessThatWasAwayDoesNotHideASlowOne() {
+        loseASlotThatOnlyASlowWitnessHeardOf(true);
+    }
+
+    /** An expected failure. Nothing tells it that it has missed a note, and to doubt every witness would slow a lost zone's failover. */
+    @Test
+    void aWitnessThatOnlyTheWriterCouldNotReachHidesASlowOne() {
+        assertThatThrownBy(() -> loseASlotThatOnlyASlowWitnessHeardOf(false)).isInstanceOf(AssertionError.class);
+        assertThat(nodes.get(1).run().primaries).containsKey(SHARD);
+    }
+
+    private void loseASlotThatOnlyASlowWitnessHeardOf(boolean otherWasAway) {
+        SimNode writer = start("a1");
+        SimNode cutOff = start("a2");
+        SimNode slow = start("a3");
+        bucket.observe(promises);
+        writer.setRefreshMillis(-1);
+        assign(writer, 0);
+        network.cut(writer.name(), cutOff.name(), 60_000);
+        String slot = writeAndLose(writer);
+        kill(writer);
+        slow.run().fibers.pause(2_000, false);
+        countOut(slow);
+        if (otherWasAway) cutOff.run().view.setPresentFor(() -> 0);
+        assertNoticed(slot, cutOff);
     }
 
     @Test

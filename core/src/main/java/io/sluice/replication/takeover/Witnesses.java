@@ -17,13 +17,11 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -57,8 +55,8 @@ public final class Witnesses {
     /** The writer that was heard of last comes last. */
     private final SequencedMap<String, Long> storedSlots = new LinkedHashMap<>();
 
-    /** Of those, the writers that it has heard from since it last started or was counted out. It may have missed the others' last notes. */
-    private final Set<String> followed = new HashSet<>();
+    /** When it last heard from each. It may have missed a writer's last notes if it has started or been away since. */
+    private final Map<String, Long> heardAt = new HashMap<>();
 
     private final Signal laidOut;
     private @Nullable String ownWriter;
@@ -114,7 +112,7 @@ public final class Witnesses {
     private void followLayouts() {
         while (true) {
             laidOut.await(Fibers.FOREVER);
-            if (!node.cluster().layout().isAlive(node.name())) followed.clear();
+            if (!node.cluster().layout().isAlive(node.name())) heardAt.clear();
             else if (ownWriter != null) tell(ownWriter, storedSlots.getOrDefault(ownWriter, 0L));
         }
     }
@@ -171,7 +169,9 @@ public final class Witnesses {
     }
 
     private Answer ownAnswer(String writer) {
-        return new Answer(node.name(), storedSlots.getOrDefault(writer, 0L), followed.contains(writer));
+        Long at = heardAt.get(writer);
+        boolean hasFollowed = at != null && node.now() - at <= node.cluster().presentForMillis();
+        return new Answer(node.name(), storedSlots.getOrDefault(writer, 0L), hasFollowed);
     }
 
     private List<Answer> askAll(List<String> witnesses, String writer, long deadline, Predicate<String> isAwaited) {
@@ -218,7 +218,7 @@ public final class Witnesses {
     }
 
     private void hear(String writer, long slots) {
-        followed.add(writer);
+        heardAt.put(writer, node.now());
         note(writer, slots);
     }
 
@@ -226,7 +226,7 @@ public final class Witnesses {
         long most = Math.max(slots, storedSlots.getOrDefault(writer, 0L));
         storedSlots.putLast(writer, most);
         if (storedSlots.size() > REMEMBERED_WRITERS)
-            followed.remove(Objects.requireNonNull(storedSlots.pollFirstEntry()).getKey());
+            heardAt.remove(Objects.requireNonNull(storedSlots.pollFirstEntry()).getKey());
         changed.raise();
         return most;
     }

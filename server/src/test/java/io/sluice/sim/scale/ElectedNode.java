@@ -57,6 +57,7 @@ final class ElectedNode implements Surroundings {
         Bucket bucket = sized.context.bucket();
         plug.vetting = new SameBucket(sized.fibers, bucket);
         participant = new Participant(settings, sized.fibers, bucket, plug, plug.addresses, this);
+        sized.view.setPresentFor(participant::presentForMillis);
         participant.onChange(sized.view::accept);
     }
 

@@ -114,6 +114,34 @@ final class SignsOfLifeTest {
         cluster.world.runFor(30_000);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theOfficeComesToRestInARingOfOneWayCuts(int seed) {
+        start(5, seed);
+        List<String> ring = cluster.nodes().stream().map(ElectedNode::address).toList();
+        cluster.wires.losesCall =
+                (from, to) -> List.of(1, 2).contains(Math.floorMod(ring.indexOf(to) - ring.indexOf(from), ring.size()));
+        cluster.world.runFor(20_000);
+        long epoch = cluster.roll().epoch();
+        cluster.world.runFor(60_000);
+        assertThat(cluster.roll().epoch() - epoch).as("elections").isLessThan(3);
+    }
+
+    /** No layout tells it, and as a witness of a log it must know. */
+    @Test
+    void aNodeThatReturnsByTakingOfficeKnowsThatItWasAway() {
+        start(3, 1);
+        ElectedNode away = others(cluster.controller()).getLast();
+        cluster.isolate(List.of(away), Wires.Fault.REFUSED);
+        cluster.world.runFor(10_000);
+        assertThat(cluster.controller().participant.presentForMillis()).isGreaterThanOrEqualTo(10_000);
+        long lastAwayAt = cluster.world.now();
+        others(away).forEach(cluster::kill);
+        cluster.await("it takes office", 30_000, away.participant::isController);
+        cluster.world.runFor(5_000);
+        assertThat(away.participant.presentForMillis()).isBetween(0L, cluster.world.now() - lastAwayAt);
+    }
+
     /** It would count the others out, until they had replaced it. */
     @ParameterizedTest
     @MethodSource("seeds")
