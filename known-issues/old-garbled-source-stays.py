@@ -1,6 +1,6 @@
 """Release 0.4.0 garbles a source with a vector, and an update that gives the vector anew stores it so. An upgrade cannot mend it.
 
-SLUICE_0_4 must name that release's launcher, or the case gives no verdict. CONTROL=1 leaves the second update out.
+SLUICE_0_4 must name that release's launcher, or the case is skipped. CONTROL=1 leaves the second update out.
 """
 
 import os
@@ -8,7 +8,7 @@ import os
 from harness import CONTROL, SLUICE, Cluster, verdict
 
 if "SLUICE_0_4" not in os.environ:
-    print("set SLUICE_0_4 to the launcher of release 0.4.0")
+    print("skipped: set SLUICE_0_4 to the launcher of release 0.4.0")
     raise SystemExit(2)
 
 with Cluster("--nodes", 1, "--heap", "384m", sluice=os.environ["SLUICE_0_4"]) as c:

@@ -4,6 +4,7 @@ Both nodes share one core with two busy processes. CONTROL=1 leaves them their c
 """
 
 import os
+import re
 import subprocess
 import sys
 import time
@@ -66,6 +67,8 @@ with Cluster("--nodes", 2, *QUICK) as c:
         held = slowest_write(moving.done)
         moving.result()
     except (RuntimeError, TimeoutError) as failure:
+        if not re.match(r"waited |\w+ \S+: (0|429|503) ", str(failure)):
+            raise
         verdict(False, f"expected no write or move to fail, and got {failure}")
     verdict(
         held < 1,

@@ -54,6 +54,20 @@ final class WarmUpIT {
         assertThat(search(replica, "shoe")).isEqualTo(1);
     }
 
+    @Test
+    void aNodeStopsThoughItsSearchesCannotBeSaved() throws Exception {
+        Member node = cluster.launcher().member(cluster.nodeNames().getFirst());
+        // A write to a pipe that nobody reads hangs, as one to a stuck disk does.
+        assertThat(new ProcessBuilder("mkfifo", node.dataDir() + "/searches.new").start().waitFor()).isZero();
+        cluster.createIndex("shop", "{}");
+        cluster.awaitGreen();
+        for (String word : List.of("red", "shoe", "hat")) eventually(() -> search(node.name(), word));
+
+        cluster.terminate(node.name());
+
+        assertThat(node.logTail(1_000)).contains("handing over", "stopped");
+    }
+
     private int search(String node, String word) {
         String body = "{\"query\":{\"match\":{\"title\":\"" + word + "\"}}}";
         return cluster.callOn(node, "POST", "/shop/_search?preference=_only_local", body)

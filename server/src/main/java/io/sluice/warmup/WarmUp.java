@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ public final class WarmUp {
     private static final int WINDOWS_IN_LIMIT = 60;
     private static final int MOST_STREAMS = 4;
     private static final long SAVE_EVERY_MILLIS = 30_000;
+    private static final long LAST_SAVE_SECONDS = 5;
     private static final Duration NAP = Duration.ofMillis(50);
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
@@ -142,7 +144,12 @@ public final class WarmUp {
     /** Ends any replay, and saves the sample for the next run. */
     public void stop() {
         stopped = true;
-        save(attached.join());
+        Attached node = attached.join();
+        // The disk may hang, which is a good reason to stop a node.
+        CompletableFuture.runAsync(() -> save(node), Thread.ofPlatform().daemon()::start)
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, LAST_SAVE_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 
     private void save(Attached node) {
