@@ -132,6 +132,9 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 
 ## Checking and measuring
 
+- [What the fixes of 0.5.0 cost](cost-of-fixes.md): timings against 0.4.0.
+- [Thousands of new seeds](new-seeds.md): what the simulators found past their usual schedules.
+- [Successors of deleted tests](successors-of-deleted-tests.md): which test now covers each fault.
 - [An independent check of 0.4.0](independent-check.md): features in combination, under faults.
 - [Judging a history](judging-histories.md): how `sluice check` decides.
 - [Widening the checks](widening-the-checks.md): faults that hours of checks had missed, and the write path in the simulator.
@@ -189,6 +192,39 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Writes and bulks
 
+- [The target of a rebuild from 0.4.0 could not be opened](bugs/upgraded-target-cannot-open.md)
+- [A node started beside running nodes of 0.1.0 or 0.2.0](bugs/upgrade-beside-first-releases.md)
+- [One key of the roll that could not be mended stopped every election](bugs/unmendable-roll-key-stops-all.md)
+- [`_cat` tables printed line ends and escape codes raw](bugs/table-prints-control-characters.md)
+- [A switch emptied an alias whose filter named its index](bugs/switch-changes-filter-on-index.md)
+- [Starved nodes fail each other over](bugs/starved-nodes-depose-each-other.md)
+- [A change to a rebuild's source overrode a setting that the request had given](bugs/source-overrides-asked-setting.md)
+- [A writer that returned was handed thousands of primaries at once](bugs/returning-writer-holds-writes.md)
+- [A reopened copy served a checkpoint from before a refresh](bugs/reopened-copy-misses-a-refresh.md)
+- [A leaked certificate kept its open connections](bugs/removed-authority-keeps-connections.md)
+- [A search got a 503 just after a wiped node's refresh](bugs/refresh-before-own-proof.md)
+- [A rebuilt key of the roll forgot a vote that a round still counted](bugs/rebuilt-roll-key-forgets-vote.md)
+- [A node without the store passed `/_ready` while it refused everything](bugs/ready-while-cut-off.md)
+- [The patterns of aggregations were compiled on the event loop](bugs/patterns-compiled-on-the-loop.md)
+- [A nested sort's filter ignored the field's similarity](bugs/nested-sort-ignores-similarity.md)
+- [A primary moved for an order that was never stored](bugs/move-before-stored-order.md)
+- [A job with a small `max_docs` passed over ten matches a second](bugs/max-docs-crawls.md)
+- [A slow bulk that repeated its ids advanced by a few items in each turn](bugs/look-ahead-used-up-the-turn.md)
+- [A bulk of long expressions got no answer](bugs/long-expressions-hold-a-worker.md)
+- [A later export did not replace all of an earlier one](bugs/later-export-keeps-old-documents.md)
+- [A cancellation or a new rate could land after its request's 30 s](bugs/late-cancellation.md)
+- [A query on `_index` was refused in a text query, an alias's filter and a job](bugs/index-field-refused.md)
+- [A hybrid search failed if two nodes in a row died between its rounds](bugs/hybrid-search-loses-two-nodes.md)
+- [The high-level Java client could not update by query, or steer a job](bugs/high-level-client-refused.md)
+- [A slot that was given up left its sequence numbers to other writes](bugs/given-up-slot-reuses-numbers.md)
+- [A clone that its client had given up came after its deletion](bugs/given-up-clone-comes-late.md)
+- [An alias's or a hybrid query's filter only thinned out the nearest](bugs/filter-thins-out-nearest.md)
+- [A 400 quoted a malformed `Authorization` header](bugs/error-echoes-password.md)
+- [The JavaScript client's bulk helper got a 413 for deletes](bugs/default-bulk-has-too-many-items.md)
+- [A search of an index name with date math found nothing](bugs/date-math-name-finds-nothing.md)
+- [A damaged head turned all its writer's shards red](bugs/damaged-head-stops-shards.md)
+- [A node stayed aside for 100 s among nodes that were as starved](bugs/aside-among-starved-nodes.md)
+- [One odd text held its shard for minutes](bugs/analysis-outruns-its-steps.md)
 - [A change in place garbled a source with a vector](bugs/update-garbles-vector-source.md)
 - [A saved write got a 503, and clients ran its script again](bugs/saved-write-gets-503.md)
 - [A bulk that met a rollover did not wait for its first items](bugs/rollover-skips-refresh.md)
@@ -225,6 +261,15 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Jobs by query
 
+- [A switch still stopped, or left behind, three kinds of job](bugs/switch-stops-more-jobs.md)
+- [A job on a pattern reported success where its alias no longer led](bugs/pattern-job-left-behind.md)
+- [A job took a client's write for a rebuild's copy, and the reverse](bugs/job-takes-write-for-copy.md)
+- [A deletion took documents that its alias did not show](bugs/job-passes-alias-filter.md)
+- [A job never ended once a log slot with its step had been given up](bugs/job-hangs-after-given-up-slot.md)
+- [Through a filtered alias, a deletion by `knn` took documents that the search spared](bugs/job-chose-other-nearest.md)
+- [A deletion by query reported success although its index had been restored](bugs/deletion-outlives-restore.md)
+- [A large `_delete_by_query` took a newer document after a pause too short to notice](bugs/deletion-after-unseen-pause.md)
+- [A deletion by query missed matches when its node's clock stepped forward](bugs/clock-step-hides-matches-from-deletion.md)
 - [A job followed a switch wrongly in four ways](bugs/job-follows-switch-wrongly.md)
 - [A rebuild's switch stranded a job halfway](bugs/switch-strands-job.md)
 - [A job's script query took hidden fields for missing](bugs/job-query-misses-hidden-field.md)
@@ -251,6 +296,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### The log, merges and failover
 
+- [A witness that knew nothing hid one that was slow](bugs/blank-witness-hides-slow-one.md)
 - [A lost last slot went unnoticed if its witnesses were slow](bugs/slow-witnesses-hide-lost-slot.md)
 - [A forced merge left out the last documents of a load](bugs/forced-merge-skips-drafts.md)
 - [The manual understated how long changes made during a merge delay a checkpoint](bugs/carry-over-delays-checkpoint.md)
@@ -305,6 +351,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Damage and local disks
 
+- [A primary whose disk hung kept its shard](bugs/hung-disk-keeps-primary.md)
+- [A node whose disk hung did not stop](bugs/hung-disk-blocks-stop.md)
 - [A replica on a disk that failed its reads was never built elsewhere](bugs/unreadable-disk-kept-its-replica.md)
 - [Two searches could spoil each other's look-up of an id](bugs/checked-ids-race.md)
 - [A damaged owner record or head outlived its deleted index](bugs/damage-outlives-its-index.md)
@@ -321,6 +369,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Snapshots and restores
 
+- [A switch doubled a schedule beyond the limit of snapshots](bugs/switch-doubles-schedule.md)
 - [A snapshot that spanned a switch had the alias on no index](bugs/snapshot-loses-moved-alias.md)
 - [Schedules stopped at 500 snapshots, while health stayed green](bugs/schedules-stop-at-limit.md)
 - [Scheduled snapshots were deleted within their retention](bugs/scheduled-snapshots-are-deleted.md)
@@ -345,6 +394,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Scripts
 
+- [A script under `must_not` ran before its guard](bugs/excluding-script-runs-first.md)
 - [A bulk of slow scripts held its shard](bugs/slow-scripts-hold-shard.md)
 - [Scripts gave other values than Painless, in silence](bugs/scripts-differ-from-painless.md)
 - [A script's objects were printed and hashed after its meters had stopped](bugs/script-objects-outlive-their-meters.md)
@@ -354,6 +404,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### History
 
+- [A rewind has to choose, where a clock went back](bugs/rewind-under-a-clock-that-went-back.md)
+- [A retention that went during a takeover stopped the shard's history for the term](bugs/cancelled-reading-stops-a-history.md)
 - [A rewind asked for a definition that cleanup had rightly deleted](bugs/rewind-needs-deleted-definition.md)
 - [A rewind lacked a mapping that no write had used yet](bugs/rewind-misses-mapping-change.md)
 - [An outdated list made the next primary delete the whole history](bugs/outdated-list-deletes-history.md)
@@ -363,6 +415,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Rebuilds
 
+- [A split was acknowledged with no target](bugs/split-acknowledged-without-target.md)
+- [A half-copied index was opened without being named](bugs/restore-opens-half-index.md)
+- [A left-out document counted as deleted, or as never written](bugs/left-out-marker.md)
 - [A wildcard found each document twice during a rebuild](bugs/wildcard-finds-rebuild-twice.md)
 - [A template overrode a rebuild's source](bugs/template-overrides-rebuild.md)
 - [A switch undid settings, and lifted a block](bugs/switch-undoes-settings.md)
@@ -380,6 +435,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### The catalog and aliases
 
+- [An alias's filter scored the hits under `global`](bugs/alias-filter-scores-global-hits.md)
 - [A deletion that had timed out took the next index of its name](bugs/timed-out-change-lands-late.md)
 - [An answer through an old alias was reported as fresh](bugs/staleness-hides-old-alias.md)
 - [A new primary answered a get through an alias that had moved](bugs/new-primary-skips-alias-of-get.md)
@@ -409,6 +465,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Membership and the controller
 
+- [A controller behind a one-way cut kept its office](bugs/one-way-controller-keeps-office.md)
 - [A node whose machine was suspended carried out requests that had been given up](bugs/suspended-machine-saw-no-pause.md)
 - [A node that returned at a new address took its old entry for a running node](bugs/node-takes-its-old-entry-for-another.md)
 - [A controller that could not call out counted every node out, and kept its office](bugs/mute-controller-keeps-office.md)
@@ -483,6 +540,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Mappings
 
+- [A reader could go on with a writer's scroll of hidden fields](bugs/reader-continues-hidden-scroll.md)
+- [Collapsed groups ignored `hidden_source`](bugs/groups-ignore-hidden-source.md)
 - [A later template made a nested field a plain object](bugs/template-turns-nested-into-object.md)
 - [A template's dotted field won over the request's](bugs/template-dotted-name-beats-request.md)
 - [Odd values that OpenSearch takes were refused or dropped](bugs/odd-values-refused-or-dropped.md)
@@ -537,6 +596,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Queries
 
+- [A nested `knn` filter mistook which fields a clause is about](bugs/knn-filter-misreads-fields.md)
+- [One document filled several completions](bugs/document-fills-several-completions.md)
 - [A completion that 0.4.0 took could not be replayed](bugs/old-completion-stops-shard.md)
 - [A nested `knn` returned hits that its filter excludes](bugs/nested-knn-filter-on-wrong-level.md)
 - [A score function failed on documents that no search can find](bugs/min-score-fails-on-dead-documents.md)
@@ -564,6 +625,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Searching
 
+- [After a switch, a stale copy answered a token without its write](bugs/token-misses-switched-target.md)
 - [A token did not cover the alias or the new index that its write went to](bugs/token-without-catalog.md)
 - [A token got a 503 on a healthy index that refreshes seldom](bugs/token-with-a-distant-refresh.md)
 - [Clearing the default staleness was acknowledged without a cut-off node](bugs/staleness-cleared-without-absent-node.md)
@@ -606,6 +668,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Scrolls, points in time and paging
 
+- [A point in time's pages repeated hits after an alias moved](bugs/point-in-time-follows-moved-alias.md)
 - [Scrolls and points in time outlived a close or a deletion](bugs/scroll-outlives-close.md)
 - [A point in time liked a live document](bugs/point-in-time-likes-live-document.md)
 - [A boolean's sort value was refused as text](bugs/boolean-search-after-text.md)
@@ -627,6 +690,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Memory
 
+- [Listings and jobs over many aliases ended a node](bugs/many-aliases-end-node.md)
 - [Searches through large aliases, or many, ended a node](bugs/searches-through-aliases-end-node.md)
 - [A rewind of many shards ran nodes out of heap](bugs/rewind-ends-nodes.md)
 - [Replaying changes of nested offers ended every node](bugs/replay-of-edits-fills-heap.md)
@@ -694,6 +758,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Commands
 
+- [`verify` passed over an outdated list of a history](bugs/verify-passes-outdated-history.md)
+- [`verify` listed the nodes' probes as unreferenced](bugs/verify-lists-probes.md)
+- [A load that met a rebuild's switch left ids twice](bugs/load-across-switch.md)
+- [The export of a half-filled target passed for whole](bugs/export-of-half-filled-target.md)
+- [`export` failed on an index with a small `max_result_window`](bugs/export-exceeds-result-window.md)
 - [`verify` missed a lost log slot that only a history needed](bugs/verify-misses-unarchived-slot.md)
 - [`verify` passed a history whose definition was damaged](bugs/verify-misses-history-definition.md)
 - [A load kept an earlier hit in place of the last one](bugs/load-earlier-hit-wins.md)

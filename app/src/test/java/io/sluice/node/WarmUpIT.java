@@ -58,7 +58,10 @@ final class WarmUpIT {
     void aNodeStopsThoughItsSearchesCannotBeSaved() throws Exception {
         Member node = cluster.launcher().member(cluster.nodeNames().getFirst());
         // A write to a pipe that nobody reads hangs, as one to a stuck disk does.
-        assertThat(new ProcessBuilder("mkfifo", node.dataDir() + "/searches.new").start().waitFor()).isZero();
+        assertThat(new ProcessBuilder("mkfifo", node.dataDir() + "/searches.new")
+                        .start()
+                        .waitFor())
+                .isZero();
         cluster.createIndex("shop", "{}");
         cluster.awaitGreen();
         for (String word : List.of("red", "shoe", "hat")) eventually(() -> search(node.name(), word));
