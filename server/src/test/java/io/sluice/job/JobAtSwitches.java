@@ -172,6 +172,13 @@ final class JobAtSwitches implements AutoCloseable {
         write(id, Operations.delete("" + id, WriteCondition.NONE), ABSENT);
     }
 
+    /** By the index's own name. */
+    void deleteIn(String index, int id) {
+        assertThat(shop.send(index, Operations.delete("" + id, WriteCondition.NONE)))
+                .isInstanceOf(Outcome.Written.class);
+        written.get(index).put(id, ABSENT);
+    }
+
     private void write(int id, Operation operation, String result) {
         shop.setClosed(false);
         Outcome outcome = shop.send(present(), operation);
@@ -213,6 +220,10 @@ final class JobAtSwitches implements AutoCloseable {
 
     private String treated() {
         return deletes ? ABSENT : "{\"n\":1}";
+    }
+
+    boolean isUntreated(int id) {
+        return read(present(), id).equals(ORIGINAL);
     }
 
     boolean hasDoneAThird() {

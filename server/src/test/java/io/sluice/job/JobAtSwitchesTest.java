@@ -191,6 +191,41 @@ final class JobAtSwitchesTest {
         }
     }
 
+    private static int deletedIfTheOldIndexIsEmptiedAfterASwitch(JobAtSwitches job) throws Exception {
+        job.rebuild(3, true);
+        IntStream.range(0, JobAtSwitches.DOCUMENTS).forEach(id -> job.deleteIn("items-1", id));
+        return job.finishAndJudge().path("deleted").asInt();
+    }
+
+    /** A known issue: it should delete them all. It takes these writes for ones that came before the switch. */
+    @Test
+    void writesToTheOldIndexAfterASwitchCountAsConflicts() throws Exception {
+        try (var job = deletionAtAThird("items")) {
+            int deleted = deletedIfTheOldIndexIsEmptiedAfterASwitch(job);
+            assertThatThrownBy(() -> assertThat(deleted).isEqualTo(JobAtSwitches.DOCUMENTS))
+                    .isInstanceOf(AssertionError.class);
+        }
+    }
+
+    /** Its copy has the version that was chosen, so that cannot stand in for the old index. */
+    @Test
+    void whatIsSentAgainBeforeASwitchStaysThoughTheOldIndexLosesIt() throws Exception {
+        try (var job = deletionAtAThird("items")) {
+            IntStream.range(0, JobAtSwitches.DOCUMENTS).filter(job::isUntreated).forEach(job::resend);
+            assertThat(deletedIfTheOldIndexIsEmptiedAfterASwitch(job)).isEqualTo(JobAtSwitches.DOCUMENTS / 3);
+        }
+    }
+
+    /** A known issue: it should go on. It takes these writes for its own, and the target for one that lacks them. */
+    @Test
+    void writesToTheOldIndexAfterASwitchStopAJob() throws Exception {
+        try (var job = deletionAtAThird("items")) {
+            IntStream.range(0, JobAtSwitches.DOCUMENTS).forEach(job::resend);
+            assertThatThrownBy(() -> deletedIfTheOldIndexIsEmptiedAfterASwitch(job))
+                    .hasMessageContainingAll("a cause to stop", "alias_changed_exception");
+        }
+    }
+
     /** A known issue: the job should go on. A node of release 0.4.0 may take it over, and would not know where it has gone. */
     @ParameterizedTest
     @ValueSource(strings = {"items", "items*"})
