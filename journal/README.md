@@ -192,38 +192,11 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Writes and bulks
 
-- [The target of a rebuild from 0.4.0 could not be opened](bugs/upgraded-target-cannot-open.md)
-- [A node started beside running nodes of 0.1.0 or 0.2.0](bugs/upgrade-beside-first-releases.md)
-- [One key of the roll that could not be mended stopped every election](bugs/unmendable-roll-key-stops-all.md)
 - [`_cat` tables printed line ends and escape codes raw](bugs/table-prints-control-characters.md)
-- [A switch emptied an alias whose filter named its index](bugs/switch-changes-filter-on-index.md)
-- [Starved nodes fail each other over](bugs/starved-nodes-depose-each-other.md)
-- [A change to a rebuild's source overrode a setting that the request had given](bugs/source-overrides-asked-setting.md)
-- [A writer that returned was handed thousands of primaries at once](bugs/returning-writer-holds-writes.md)
-- [A reopened copy served a checkpoint from before a refresh](bugs/reopened-copy-misses-a-refresh.md)
-- [A leaked certificate kept its open connections](bugs/removed-authority-keeps-connections.md)
-- [A search got a 503 just after a wiped node's refresh](bugs/refresh-before-own-proof.md)
-- [A rebuilt key of the roll forgot a vote that a round still counted](bugs/rebuilt-roll-key-forgets-vote.md)
-- [A node without the store passed `/_ready` while it refused everything](bugs/ready-while-cut-off.md)
-- [The patterns of aggregations were compiled on the event loop](bugs/patterns-compiled-on-the-loop.md)
-- [A nested sort's filter ignored the field's similarity](bugs/nested-sort-ignores-similarity.md)
-- [A primary moved for an order that was never stored](bugs/move-before-stored-order.md)
-- [A job with a small `max_docs` passed over ten matches a second](bugs/max-docs-crawls.md)
 - [A slow bulk that repeated its ids advanced by a few items in each turn](bugs/look-ahead-used-up-the-turn.md)
 - [A bulk of long expressions got no answer](bugs/long-expressions-hold-a-worker.md)
-- [A later export did not replace all of an earlier one](bugs/later-export-keeps-old-documents.md)
-- [A cancellation or a new rate could land after its request's 30 s](bugs/late-cancellation.md)
-- [A query on `_index` was refused in a text query, an alias's filter and a job](bugs/index-field-refused.md)
-- [A hybrid search failed if two nodes in a row died between its rounds](bugs/hybrid-search-loses-two-nodes.md)
-- [The high-level Java client could not update by query, or steer a job](bugs/high-level-client-refused.md)
-- [A slot that was given up left its sequence numbers to other writes](bugs/given-up-slot-reuses-numbers.md)
-- [A clone that its client had given up came after its deletion](bugs/given-up-clone-comes-late.md)
-- [An alias's or a hybrid query's filter only thinned out the nearest](bugs/filter-thins-out-nearest.md)
 - [A 400 quoted a malformed `Authorization` header](bugs/error-echoes-password.md)
 - [The JavaScript client's bulk helper got a 413 for deletes](bugs/default-bulk-has-too-many-items.md)
-- [A search of an index name with date math found nothing](bugs/date-math-name-finds-nothing.md)
-- [A damaged head turned all its writer's shards red](bugs/damaged-head-stops-shards.md)
-- [A node stayed aside for 100 s among nodes that were as starved](bugs/aside-among-starved-nodes.md)
 - [One odd text held its shard for minutes](bugs/analysis-outruns-its-steps.md)
 - [A change in place garbled a source with a vector](bugs/update-garbles-vector-source.md)
 - [A saved write got a 503, and clients ran its script again](bugs/saved-write-gets-503.md)
@@ -261,6 +234,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Jobs by query
 
+- [The high-level Java client could not update by query, or steer a job](bugs/high-level-client-refused.md)
+- [A cancellation or a new rate could land after its request's 30 s](bugs/late-cancellation.md)
+- [A job with a small `max_docs` passed over ten matches a second](bugs/max-docs-crawls.md)
 - [A switch still stopped, or left behind, three kinds of job](bugs/switch-stops-more-jobs.md)
 - [A job on a pattern reported success where its alias no longer led](bugs/pattern-job-left-behind.md)
 - [A job took a client's write for a rebuild's copy, and the reverse](bugs/job-takes-write-for-copy.md)
@@ -296,6 +272,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### The log, merges and failover
 
+- [A slot that was given up left its sequence numbers to other writes](bugs/given-up-slot-reuses-numbers.md)
 - [A witness that knew nothing hid one that was slow](bugs/blank-witness-hides-slow-one.md)
 - [A lost last slot went unnoticed if its witnesses were slow](bugs/slow-witnesses-hide-lost-slot.md)
 - [A forced merge left out the last documents of a load](bugs/forced-merge-skips-drafts.md)
@@ -351,6 +328,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Damage and local disks
 
+- [A damaged head turned all its writer's shards red](bugs/damaged-head-stops-shards.md)
 - [A primary whose disk hung kept its shard](bugs/hung-disk-keeps-primary.md)
 - [A node whose disk hung did not stop](bugs/hung-disk-blocks-stop.md)
 - [A replica on a disk that failed its reads was never built elsewhere](bugs/unreadable-disk-kept-its-replica.md)
@@ -404,6 +382,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### History
 
+- [A clone that its client had given up came after its deletion](bugs/given-up-clone-comes-late.md)
 - [A rewind has to choose, where a clock went back](bugs/rewind-under-a-clock-that-went-back.md)
 - [A retention that went during a takeover stopped the shard's history for the term](bugs/cancelled-reading-stops-a-history.md)
 - [A rewind asked for a definition that cleanup had rightly deleted](bugs/rewind-needs-deleted-definition.md)
@@ -415,6 +394,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Rebuilds
 
+- [A change to a rebuild's source overrode a setting that the request had given](bugs/source-overrides-asked-setting.md)
+- [A switch emptied an alias whose filter named its index](bugs/switch-changes-filter-on-index.md)
+- [The target of a rebuild from 0.4.0 could not be opened](bugs/upgraded-target-cannot-open.md)
 - [A split was acknowledged with no target](bugs/split-acknowledged-without-target.md)
 - [A half-copied index was opened without being named](bugs/restore-opens-half-index.md)
 - [A left-out document counted as deleted, or as never written](bugs/left-out-marker.md)
@@ -435,7 +417,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### The catalog and aliases
 
-- [An alias's filter scored the hits under `global`](bugs/alias-filter-scores-global-hits.md)
 - [A deletion that had timed out took the next index of its name](bugs/timed-out-change-lands-late.md)
 - [An answer through an old alias was reported as fresh](bugs/staleness-hides-old-alias.md)
 - [A new primary answered a get through an alias that had moved](bugs/new-primary-skips-alias-of-get.md)
@@ -465,6 +446,15 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Membership and the controller
 
+- [A leaked certificate kept its open connections](bugs/removed-authority-keeps-connections.md)
+- [A node stayed aside for 100 s among nodes that were as starved](bugs/aside-among-starved-nodes.md)
+- [A primary moved for an order that was never stored](bugs/move-before-stored-order.md)
+- [A node without the store passed `/_ready` while it refused everything](bugs/ready-while-cut-off.md)
+- [A rebuilt key of the roll forgot a vote that a round still counted](bugs/rebuilt-roll-key-forgets-vote.md)
+- [A writer that returned was handed thousands of primaries at once](bugs/returning-writer-holds-writes.md)
+- [Starved nodes fail each other over](bugs/starved-nodes-depose-each-other.md)
+- [One key of the roll that could not be mended stopped every election](bugs/unmendable-roll-key-stops-all.md)
+- [A node started beside running nodes of 0.1.0 or 0.2.0](bugs/upgrade-beside-first-releases.md)
 - [A controller behind a one-way cut kept its office](bugs/one-way-controller-keeps-office.md)
 - [A node whose machine was suspended carried out requests that had been given up](bugs/suspended-machine-saw-no-pause.md)
 - [A node that returned at a new address took its old entry for a running node](bugs/node-takes-its-old-entry-for-another.md)
@@ -596,6 +586,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Queries
 
+- [An alias's or a hybrid query's filter only thinned out the nearest](bugs/filter-thins-out-nearest.md)
+- [A query on `_index` was refused in a text query, an alias's filter and a job](bugs/index-field-refused.md)
+- [A nested sort's filter ignored the field's similarity](bugs/nested-sort-ignores-similarity.md)
 - [A nested `knn` filter mistook which fields a clause is about](bugs/knn-filter-misreads-fields.md)
 - [One document filled several completions](bugs/document-fills-several-completions.md)
 - [A completion that 0.4.0 took could not be replayed](bugs/old-completion-stops-shard.md)
@@ -625,6 +618,10 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Searching
 
+- [A search of an index name with date math found nothing](bugs/date-math-name-finds-nothing.md)
+- [A hybrid search failed if two nodes in a row died between its rounds](bugs/hybrid-search-loses-two-nodes.md)
+- [A search got a 503 just after a wiped node's refresh](bugs/refresh-before-own-proof.md)
+- [A reopened copy served a checkpoint from before a refresh](bugs/reopened-copy-misses-a-refresh.md)
 - [After a switch, a stale copy answered a token without its write](bugs/token-misses-switched-target.md)
 - [A token did not cover the alias or the new index that its write went to](bugs/token-without-catalog.md)
 - [A token got a 503 on a healthy index that refreshes seldom](bugs/token-with-a-distant-refresh.md)
@@ -656,6 +653,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Aggregations
 
+- [An alias's filter scored the hits under `global`](bugs/alias-filter-scores-global-hits.md)
+- [The patterns of aggregations were compiled on the event loop](bugs/patterns-compiled-on-the-loop.md)
 - [`top_hits` ignored the search's `rescore`](bugs/top-hits-ignores-rescore.md)
 - [A composite page of ten buckets was refused for too many buckets](bugs/composite-page-too-many-buckets.md)
 - [After a price changed in place, a composite counted documents in others' buckets](bugs/composite-miscounts-after-price-change.md)
@@ -758,6 +757,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Commands
 
+- [A later export did not replace all of an earlier one](bugs/later-export-keeps-old-documents.md)
 - [`verify` passed over an outdated list of a history](bugs/verify-passes-outdated-history.md)
 - [`verify` listed the nodes' probes as unreferenced](bugs/verify-lists-probes.md)
 - [A load that met a rebuild's switch left ids twice](bugs/load-across-switch.md)
