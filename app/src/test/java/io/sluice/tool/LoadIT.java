@@ -496,6 +496,52 @@ class LoadIT {
     }
 
     @Test
+    void aLineThatMeetsADeleteMarkerDeletesNothing() throws IOException {
+        create("marked", FOUR_SHARDS);
+        CLUSTER.call("DELETE", "/marked/_doc/1?routing=bob&version=6&version_type=external", "");
+        loadRouted("marked", line(1, "ann", 4) + line(2, "bob", 5), "--version-field=v");
+        assertLines("marked", Map.of("1", 1));
+    }
+
+    @Test
+    void aDocumentThatASkippedLineLeftIsMovedByALaterOne() throws IOException {
+        create("spared", FOUR_SHARDS);
+        CLUSTER.call("DELETE", "/spared/_doc/1?routing=bob&version=6&version_type=external", "");
+        loadRouted("spared", line(1, "ann", 4) + line(2, "bob", 5) + line(3, "bob", 7), "--version-field=v");
+        assertLines("spared", Map.of("1", 3));
+    }
+
+    @Test
+    void aLineThatWasSkippedBeforeASwitchWinsNoTieAfterIt() throws IOException {
+        create("tied-1", """
+            {"settings": {"number_of_shards": 1, "number_of_replicas": 0}, "aliases": {"tied": {}}}""");
+        CLUSTER.call("PUT", "/tied/_doc/1?routing=ann&version=5&version_type=external", "{\"line\": 0}")
+                .ok();
+        String rebuild = "/tied-1/_rebuild/tied-2";
+        CLUSTER.call("POST", rebuild, FOUR_SHARDS).ok();
+        Path file = Files.writeString(folder.resolve("input"), line(1, "bob", 3) + line(2, "bob", 5));
+        try (Interceptor proxy = new Interceptor(
+                CLUSTER, "_mget", () -> CLUSTER.call("POST", rebuild + "/_switch?max_wait=10s", "").ok())) {
+            Script.run("load", "tied", file.toString(), "--id-field=id", "--routing-field=seller", "--version-field=v", "--url=" + proxy.url())
+                    .succeeded();
+            assertThat(proxy.hasActed()).isTrue();
+        }
+        assertLines("tied", Map.of("1", 0));
+    }
+
+    @Test
+    void anExportThatReplacesKeepsVersionZero() throws IOException {
+        CLUSTER.call("PUT", "/zero/_doc/written", "{\"line\": 0}").ok();
+        String hits = """
+                {"_id": "new", "_version": 0, "_source": {"line": 1}}
+                {"_id": "written", "_version": 0, "_source": {"line": 2}}
+                """;
+        load("zero", hits.getBytes(StandardCharsets.UTF_8), "--no-keep-existing").succeeded();
+        assertLines("zero", Map.of("new", 1, "written", 2));
+        assertThat(CLUSTER.get("/zero/_doc/new").ok().path("_version").asInt(-1)).isZero();
+    }
+
+    @Test
     void aTargetThatIsStillBeingFilledIsNotExported() {
         create("filled-1", FOUR_SHARDS);
         CLUSTER.call("POST", "/filled-1/_bulk", "{\"index\": {}}\n{}\n".repeat(100))

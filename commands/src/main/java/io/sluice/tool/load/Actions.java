@@ -10,7 +10,7 @@ final class Actions {
     private Actions() {}
 
     static Action index(Item item, boolean winsTies) {
-        if (item.leastVersion() > Item.LOWEST_VERSION)
+        if (item.hasLeastVersion())
             return index(item, options(item, item.routing(), item.leastVersion(), true));
         return index(item, options(item, item.routing(), item.version(), winsTies));
     }

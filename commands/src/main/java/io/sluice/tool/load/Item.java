@@ -27,6 +27,12 @@ record Item(
 
     static final long NO_ORIGIN = 0;
 
+    static final long NO_LEAST_VERSION = -1;
+
+    boolean hasLeastVersion() {
+        return leastVersion >= LOWEST_VERSION;
+    }
+
     Item withRouting(String key) {
         return new Item(line, id, idKind, key, version, yields, leastVersion, origin, source);
     }

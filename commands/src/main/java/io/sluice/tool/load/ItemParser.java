@@ -105,7 +105,7 @@ final class ItemParser {
                 yields,
                 keepsVersion && Boolean.FALSE.equals(keepExisting)
                         ? document.path(VERSION).asLong()
-                        : Item.LOWEST_VERSION,
+                        : Item.NO_LEAST_VERSION,
                 keepsId ? origin(document) : Item.NO_ORIGIN,
                 sourceName == null ? text : written(text, document, sourceName));
         return new Parsed(item, sourceName == null ? document : field(document, sourceName));

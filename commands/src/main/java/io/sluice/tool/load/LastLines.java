@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,10 @@ final class LastLines implements Closeable {
         boolean holdsLine;
 
         final List<Stored> documents = new ArrayList<>();
+
+        /** What a skipped line is taken to have met, if its shard has no document. */
+        @Nullable
+        Stored marker;
     }
 
     /** The pasts of a batch's lines in one index. */
@@ -87,15 +92,16 @@ final class LastLines implements Closeable {
                 && results.values().stream().allMatch(result -> result.index().equals(surveyed))) return loaded;
         Set<Item> written = Set.copyOf(loaded);
         Moves mover = new Moves(sender);
-        List<Move> withdrawn = new ArrayList<>();
+        List<Move> undone = new ArrayList<>();
         var _ = destination.follow(
                 survey.existing(),
                 firstLine,
-                existing -> withdrawn.addAll(mover.settle(
+                existing -> undone.addAll(mover.settle(
                         existing.equals(survey.existing()) ? moves : mover.findAgain(existing, written, moves),
                         written)));
-        for (Move overtaken : withdrawn) {
-            if (loaded.remove(overtaken.item())) countAsSkipped(overtaken);
+        for (Move move : undone) {
+            if (loaded.remove(move.item())) countAsSkipped(move);
+            else if (!written.contains(move.item())) remember(move.item(), move.earlier().routing(), false);
         }
         return loaded;
     }
@@ -105,7 +111,7 @@ final class LastLines implements Closeable {
         return items.stream()
                 .filter(item -> {
                     Result result = results.get(item.line());
-                    return item.leastVersion() > Item.LOWEST_VERSION && result != null && result.isConflict();
+                    return item.hasLeastVersion() && result != null && result.isConflict();
                 })
                 .map(Actions::replace)
                 .toList();
@@ -120,7 +126,7 @@ final class LastLines implements Closeable {
         }
         if (before == null || item.rank() >= before.version()) {
             if (before != null && past.holdsLine) return Actions.index(item, item.rank() == before.version());
-            Stored newer = asNewAs(item, past.documents);
+            Stored newer = asNewAs(item, past);
             if (newer == null) return Actions.indexFirst(item);
             remember(item, newer.routing(), false);
         }
@@ -176,7 +182,7 @@ final class LastLines implements Closeable {
     /** A line is skipped if an earlier try or run has loaded it, and also if somebody else has written or deleted its id. */
     private static void explainSkip(Past past, Seen line, @Nullable JsonNode document) {
         if (document == null) {
-            past.documents.add(new Stored(line.routing(), Math.max(line.version(), Item.LOWEST_VERSION + 1)));
+            past.marker = new Stored(line.routing(), Math.max(line.version(), Item.LOWEST_VERSION + 1));
             return;
         }
         long version = document.path("_version").asLong();
@@ -228,15 +234,15 @@ final class LastLines implements Closeable {
     }
 
     /**
-     * A document under another key that is as new as the line. If one has the line's own key, a run stopped before it could
+     * A document or marker under another key that is as new as the line. If a document has the line's own key, a run stopped before it could
      * delete the others, so a tie with those does not count.
      */
-    private static @Nullable Stored asNewAs(Item item, List<Stored> documents) {
+    private static @Nullable Stored asNewAs(Item item, Past past) {
         if (item.version() == null) return null;
         long rank = item.rankAmongOthers();
         boolean winsTies = rank == Item.LOWEST_VERSION
-                || documents.stream().anyMatch(document -> Objects.equals(document.routing(), item.routing()));
-        return documents.stream()
+                || past.documents.stream().anyMatch(document -> Objects.equals(document.routing(), item.routing()));
+        return Stream.concat(Stream.ofNullable(past.marker), past.documents.stream())
                 .filter(document -> !Objects.equals(document.routing(), item.routing()))
                 .filter(document -> document.version() > rank || (document.version() == rank && !winsTies))
                 .findFirst()

@@ -14,18 +14,39 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Leaves one document for an id that a line has put under another routing key than it had. */
 record Moves(BulkSender sender) {
     /** A line, and a document that had its id under another key. */
-    record Move(Item item, Stored earlier, String index) {}
+    record Move(Item item, Stored earlier, String index) {
+        Place destination() {
+            return new Place(item, index, item.routing());
+        }
+    }
 
-    /** Deletes the older document of each move, and returns those for which that was one of the written lines. */
+    /** Deletes the older document of each move, and returns those whose earlier document stays in place of the line. */
     List<Move> settle(List<Move> moves, Set<Item> written) throws IOException, InterruptedException {
-        List<Move> overtaken = deleteLeftBehind(moves);
+        List<Move> unfounded = withoutSuccessor(moves.stream().filter(move -> !written.contains(move.item())).toList());
+        List<Move> founded = new ArrayList<>(moves);
+        founded.removeAll(Set.copyOf(unfounded));
+        List<Move> overtaken = deleteLeftBehind(founded);
         overtaken.removeIf(move -> !written.contains(move.item()));
         for (Move move : overtaken) withdraw(move);
-        return overtaken;
+        return Stream.concat(overtaken.stream(), unfounded.stream()).toList();
+    }
+
+    /** A line may have been skipped for a delete marker, or for the earlier document itself, which is then the only one. */
+    private List<Move> withoutSuccessor(List<Move> skipped) throws IOException, InterruptedException {
+        List<Place> places = skipped.stream().map(Move::destination).toList();
+        List<Optional<JsonNode>> found = new Documents(sender).at(places, false);
+        List<Move> without = new ArrayList<>();
+        for (int i = 0; i < skipped.size(); i++) {
+            Move move = skipped.get(i);
+            JsonNode document = found.get(i).orElse(null);
+            if (document == null || Documents.hasKey(document, move.earlier().routing())) without.add(move);
+        }
+        return without;
     }
 
     /** The moves in an index that has taken the place of the one for which some were planned. It loses nothing for a line that it lacks. */
@@ -48,7 +69,7 @@ record Moves(BulkSender sender) {
                     new Move(move.item(), move.earlier(), index));
         Set<Item> held = new Documents(sender)
                 .heldAt(moves.values().stream()
-                        .map(move -> new Place(move.item(), index, move.item().routing()))
+                        .map(Move::destination)
                         .toList());
         return moves.values().stream()
                 .filter(move -> held.contains(move.item()))
