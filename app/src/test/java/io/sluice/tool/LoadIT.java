@@ -521,8 +521,18 @@ class LoadIT {
         CLUSTER.call("POST", rebuild, FOUR_SHARDS).ok();
         Path file = Files.writeString(folder.resolve("input"), line(1, "bob", 3) + line(2, "bob", 5));
         try (Interceptor proxy = new Interceptor(
-                CLUSTER, "_mget", () -> CLUSTER.call("POST", rebuild + "/_switch?max_wait=10s", "").ok())) {
-            Script.run("load", "tied", file.toString(), "--id-field=id", "--routing-field=seller", "--version-field=v", "--url=" + proxy.url())
+                CLUSTER,
+                "_mget",
+                () -> CLUSTER.call("POST", rebuild + "/_switch?max_wait=10s", "")
+                        .ok())) {
+            Script.run(
+                            "load",
+                            "tied",
+                            file.toString(),
+                            "--id-field=id",
+                            "--routing-field=seller",
+                            "--version-field=v",
+                            "--url=" + proxy.url())
                     .succeeded();
             assertThat(proxy.hasActed()).isTrue();
         }
@@ -536,9 +546,11 @@ class LoadIT {
                 {"_id": "new", "_version": 0, "_source": {"line": 1}}
                 {"_id": "written", "_version": 0, "_source": {"line": 2}}
                 """;
-        load("zero", hits.getBytes(StandardCharsets.UTF_8), "--no-keep-existing").succeeded();
+        load("zero", hits.getBytes(StandardCharsets.UTF_8), "--no-keep-existing")
+                .succeeded();
         assertLines("zero", Map.of("new", 1, "written", 2));
-        assertThat(CLUSTER.get("/zero/_doc/new").ok().path("_version").asInt(-1)).isZero();
+        assertThat(CLUSTER.get("/zero/_doc/new").ok().path("_version").asInt(-1))
+                .isZero();
     }
 
     @Test

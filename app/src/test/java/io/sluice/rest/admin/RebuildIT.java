@@ -236,6 +236,18 @@ class RebuildIT {
     }
 
     @Test
+    void aLeftOutDocumentIsNotDeletedWithItsCopyOfTheSameVersion() {
+        load("resent", 1);
+        String lamp = "/resent/_doc/lamp?version_type=external";
+        call("PUT", lamp + "&version=9", "{'size':'1'}").ok();
+        awaitFollowing(start("resent", "", "{'mappings':{'properties':{'size':{'type':'long'}}}}"));
+        call("PUT", lamp + "_gte&version=9", "{'size':'large'}").ok();
+        switchOver("resent", "&accept_data_loss=true").ok();
+        assertThat(call("PUT", lamp + "&version=8", "{}").status()).isEqualTo(409);
+        assertThat(call("PUT", lamp + "_initial&version=9", "{}").status()).isEqualTo(201);
+    }
+
+    @Test
     void aRebuildMayNotDoubleAScheduleBeyondWhatTheBucketHolds() {
         load("timed", 1);
         String schedule = "{'snapshot.interval':'1d','snapshot.retention':'300d'}";

@@ -10,8 +10,7 @@ final class Actions {
     private Actions() {}
 
     static Action index(Item item, boolean winsTies) {
-        if (item.hasLeastVersion())
-            return index(item, options(item, item.routing(), item.leastVersion(), true));
+        if (item.hasLeastVersion()) return index(item, options(item, item.routing(), item.leastVersion(), true));
         return index(item, options(item, item.routing(), item.version(), winsTies));
     }
 

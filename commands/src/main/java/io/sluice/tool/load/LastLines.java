@@ -101,7 +101,8 @@ final class LastLines implements Closeable {
                         written)));
         for (Move move : undone) {
             if (loaded.remove(move.item())) countAsSkipped(move);
-            else if (!written.contains(move.item())) remember(move.item(), move.earlier().routing(), false);
+            else if (!written.contains(move.item()))
+                remember(move.item(), move.earlier().routing(), false);
         }
         return loaded;
     }

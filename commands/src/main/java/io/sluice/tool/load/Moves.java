@@ -27,7 +27,8 @@ record Moves(BulkSender sender) {
 
     /** Deletes the older document of each move, and returns those whose earlier document stays in place of the line. */
     List<Move> settle(List<Move> moves, Set<Item> written) throws IOException, InterruptedException {
-        List<Move> unfounded = withoutSuccessor(moves.stream().filter(move -> !written.contains(move.item())).toList());
+        List<Move> unfounded = withoutSuccessor(
+                moves.stream().filter(move -> !written.contains(move.item())).toList());
         List<Move> founded = new ArrayList<>(moves);
         founded.removeAll(Set.copyOf(unfounded));
         List<Move> overtaken = deleteLeftBehind(founded);
@@ -68,9 +69,7 @@ record Moves(BulkSender sender) {
                     new Place(move.item(), index, move.earlier().routing()),
                     new Move(move.item(), move.earlier(), index));
         Set<Item> held = new Documents(sender)
-                .heldAt(moves.values().stream()
-                        .map(Move::destination)
-                        .toList());
+                .heldAt(moves.values().stream().map(Move::destination).toList());
         return moves.values().stream()
                 .filter(move -> held.contains(move.item()))
                 .toList();

@@ -57,8 +57,13 @@ record CopyRules(IndexMetadata source, int sourceShard, boolean carriesMarkers) 
 
     /** What gives its version to the marker of a delete that is to be written. */
     WriteCondition ofMarker(WriteCondition sent, @Nullable Document current) {
-        // This marker would count under the keys of every source shard, so it must stop no write.
-        if (sent.kind() == WriteCondition.Kind.OUTDATED) return carriesMarkers ? WriteCondition.copied(0) : sent;
+        if (sent.kind() == WriteCondition.Kind.OUTDATED) {
+            // This marker would count under the keys of every source shard, so it must stop no write.
+            if (carriesMarkers) return WriteCondition.copied(0);
+            if (current == null || sent.equals(WriteCondition.outdatedBy(null))) return sent;
+            // The state that is left out may have this copy's version, and can be sent again with it.
+            return WriteCondition.copied(Math.max(0, current.revision().version() - 1));
+        }
         return current != null && current.deleted()
                 ? WriteCondition.copied(
                         Math.max(sent.value(), current.revision().version()))
