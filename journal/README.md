@@ -192,6 +192,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Writes and bulks
 
+- [An update by query changed documents that were written after its start](bugs/update-took-later-writes.md)
+- [The office went round a ring of one-way cuts for ever](bugs/one-way-ring-elects-for-ever.md)
 - [`_cat` tables printed line ends and escape codes raw](bugs/table-prints-control-characters.md)
 - [A slow bulk that repeated its ids advanced by a few items in each turn](bugs/look-ahead-used-up-the-turn.md)
 - [A bulk of long expressions got no answer](bugs/long-expressions-hold-a-worker.md)
@@ -234,6 +236,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Jobs by query
 
+- [A write to the old index just after a switch makes a job skip a match](bugs/write-to-old-index-derails-job.md)
+- [A split with a new alias stopped a job on a pattern](bugs/new-alias-stopped-pattern-job.md)
 - [The high-level Java client could not update by query, or steer a job](bugs/high-level-client-refused.md)
 - [A cancellation or a new rate could land after its request's 30 s](bugs/late-cancellation.md)
 - [A job with a small `max_docs` passed over ten matches a second](bugs/max-docs-crawls.md)
@@ -272,6 +276,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### The log, merges and failover
 
+- [A witness that had been counted out hid one that was slow](bugs/counted-out-witness-hides-slow-one.md)
 - [A slot that was given up left its sequence numbers to other writes](bugs/given-up-slot-reuses-numbers.md)
 - [A witness that knew nothing hid one that was slow](bugs/blank-witness-hides-slow-one.md)
 - [A lost last slot went unnoticed if its witnesses were slow](bugs/slow-witnesses-hide-lost-slot.md)
@@ -394,6 +399,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Rebuilds
 
+- [A left-out document counted as deleted if its older copy had its version](bugs/left-out-same-version.md)
 - [A change to a rebuild's source overrode a setting that the request had given](bugs/source-overrides-asked-setting.md)
 - [A switch emptied an alias whose filter named its index](bugs/switch-changes-filter-on-index.md)
 - [The target of a rebuild from 0.4.0 could not be opened](bugs/upgraded-target-cannot-open.md)
@@ -757,6 +763,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Commands
 
+- [`--no-keep-existing` stored version 0 as 1](bugs/load-raises-version-zero.md)
+- [A skipped line deleted the only document with its id](bugs/load-deletes-only-copy.md)
 - [A later export did not replace all of an earlier one](bugs/later-export-keeps-old-documents.md)
 - [`verify` passed over an outdated list of a history](bugs/verify-passes-outdated-history.md)
 - [`verify` listed the nodes' probes as unreferenced](bugs/verify-lists-probes.md)
