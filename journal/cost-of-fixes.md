@@ -1,15 +1,15 @@
 # What the fixes of 0.5.0 cost
 
-Each build took turns with 0.4.0 three times, on a machine of 32 cores that ran nothing else. Nodes had `--warm-up-rounds=0 --slow-start=0s`. No difference lies beyond the spread between runs, but these runs are short and small, so they would miss a cost of a tenth.
+Each build took turns with 0.4.0 three times, on a machine of 32 cores that ran nothing else. Nodes had `--warm-up-rounds=0 --slow-start=0s`. By medians, a `knn` search costs 7 to 10% more CPU, and an acknowledgment's p99 is 16 ms longer. These runs are short and small, so they could miss a cost of a tenth.
 
-Four nodes with 2 GB each took `sluice bench --items 200000 --markers 30 --warm-up 30s --duration 20s`.
+Four nodes with 2 GB each took `sluice bench --items 200000 --markers 30 --warm-up 30s --duration 20s`. The host withheld 44 s of CPU in the third run of 91b7205b.
 
-| The standard traffic | 0.4.0 | a6459439 |
+| The standard traffic | 0.4.0 | 91b7205b |
 |---|---|---|
-| Nodes' cores | 3.29, 2.81, 3.40 | 3.13, 3.25, 3.17 |
-| Acknowledgment p99, ms | 189, 197, 246 | 192, 201, 196 |
-| Routed p99, ms | 4.6, 4.1, 5.1 | 4.2, 4.6, 4.3 |
-| Freshness p99, ms | 1121, 1099, 1128 | 1093, 1100, 1099 |
+| CPU s of the whole run, with its load and client | 748, 715, 684 | 676, 712, 719 |
+| Acknowledgment p99, ms | 196, 202, 197 | 197, 213, 213 |
+| Routed p99, ms | 6.5, 4.7, 5.0 | 5.0, 4.5, 18.8 |
+| Freshness p99, ms | 1084, 1072, 1070 | 1083, 1103, 1108 |
 
 One node with 4 GB took `sluice bench search-box --items 500000 --searches 400 --merge-wait 3s --cold 10s --warm-up 25s --duration 15s --checks 100`. The host withheld processors in the first run of ee60bd3a and the second of 0.4.0.
 
@@ -19,4 +19,14 @@ One node with 4 GB took `sluice bench search-box --items 500000 --searches 400 -
 | p99, ms | 5.9, 4.9, 3.8 | 6.2, 4.7, 4.3 |
 | CPU s of the whole run, with its load and client | 262, 286, 237 | 277, 268, 238 |
 
-Scripts, offers, composites, `knn`, external versions and TLS were not timed.
+One node with 8 cores and 4 GB took `sluice bench offers --items 200000 --merge-wait 3s --warm-up 12s --duration 10s`, and then `sluice bench vectors --items 100000 --merge-wait 3s --filters none,tenth --warm-up 15s --duration 5s --checks 30`.
+
+| Offers and vectors | 0.4.0 | 91b7205b |
+|---|---|---|
+| CPU µs for a change to an offer, by `doc` | 75, 65, 73 | 67, 63, 65 |
+| The same by script | 82, 81, 77 | 78, 79, 76 |
+| CPU µs to load a vector | 210, 204, 194 | 221, 215, 219 |
+| CPU ms for a `knn` search | 0.72, 0.67, 0.64 | 0.71, 0.78, 0.70 |
+| The same with a filter that passes a tenth | 0.85, 0.76, 0.73 | 0.84, 0.90, 0.82 |
+
+Composites, external versions and TLS were not timed.
