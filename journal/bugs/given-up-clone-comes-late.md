@@ -8,7 +8,7 @@
 
 **Fix.** The first runner of a clone, rewind, rebuild, split or shrink has a restore's guard, `Overtaking`. If its client left unanswered and the catalog has had another change, it ends and creates nothing. That guard always allowed one change for a restore's own start, so one deletion could also pass for it while the restore's last write was held. It now allows that only once.
 
-**What remains.** A job goes on if its node dies, and the next runner cannot tell whether the client was answered. A deletion would have to list the jobs and cancel those of its name. We did not build that. `known-issues/resumed-clone-comes-after-delete.py` shows it.
+**What remained.** A job goes on if its node dies, and the next runner cannot tell whether the client was answered. So a deletion now [stops the jobs of its name](resumed-clone-comes-late.md).
 
 **Cost.** Any other change of the catalog drops a clone whose client has left before its index exists. A client of a node that stood still for over 2 s may get a 503 for the same reason.
 

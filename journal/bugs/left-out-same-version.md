@@ -6,7 +6,7 @@
 
 **Cause.** Evicting the older copy left a delete marker with that copy's version, which beat the left-out marker.
 
-**Fix.** That eviction's marker has the version before. A marker that the source itself had at the same version still wins: see `known-issues/left-out-after-a-delete.py`.
+**Fix.** That eviction's marker has the version before. A marker that the source itself had at the same version [still won](left-out-after-a-delete.md).
 
 **Cost.** A primary of release 0.4.0, which ignores left-out markers, lets the evicted copy's version be written again.
 

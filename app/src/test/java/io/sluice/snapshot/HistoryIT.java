@@ -211,6 +211,48 @@ final class HistoryIT {
         }
     }
 
+    /** A runner that has answered goes on whatever else changes, as does one that follows a dead node. */
+    @Test
+    void aDeletionStopsAJobThatHasYetToCreateItsTarget() {
+        CLUSTER.createIndex("model", "{}");
+        Map.of(
+                        "clone/overdue?wait_for_completion=false",
+                        "overdue",
+                        "rebuild/overdue?timeout=1ms",
+                        "other,overdue?ignore_unavailable=true")
+                .forEach((job, deletion) -> {
+                    CLUSTER.storeFaults(json(
+                            "{'clients': ['node-1'], 'methods': ['PUT'], 'keyPattern': '^catalog', 'hold': true}"));
+                    try {
+                        CLUSTER.callOn("node-1", "POST", "/model/_" + job, "").ok();
+                        assertThat(CLUSTER.callOn("node-2", "DELETE", "/" + deletion, "")
+                                        .status())
+                                .isIn(200, 404);
+                    } finally {
+                        CLUSTER.storeFaults("{}");
+                    }
+                    eventually(() -> assertThat(tasks()).doesNotContain("[overdue]"));
+                    assertThat(CLUSTER.get("/overdue").status()).as(job).isEqualTo(404);
+                });
+    }
+
+    @Test
+    void aLookUpThatMayNotBeLocalNeedsTheBucket() {
+        CLUSTER.createIndex("looked-up", "{}");
+        CLUSTER.storeFaults(
+                json("{'clients': ['node-1'], 'methods': ['GET'], 'keyPattern': '^catalog', 'errorRate': 1}"));
+        try {
+            assertThat(CLUSTER.callOn("node-1", "GET", "/looked-up?local=false", "")
+                            .body())
+                    .contains("cannot read the catalog");
+        } finally {
+            CLUSTER.storeFaults("{}");
+        }
+        eventually(() -> assertThat(CLUSTER.callOn("node-1", "GET", "/looked-up?local=false", "")
+                        .status())
+                .isEqualTo(200));
+    }
+
     private static String tasks() {
         return CLUSTER.callOn("node-2", "GET", "/_tasks?detailed", "").ok().toString();
     }

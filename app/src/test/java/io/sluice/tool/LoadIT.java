@@ -431,9 +431,17 @@ class LoadIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, _bulk, false", "4, delete, false", "4, _search, true", "4, _mget, true"})
-    void aLoadThatMeetsASwitchLeavesOneDocumentForEachId(int shards, String cue, boolean dropsOld) throws IOException {
-        String name = "switched" + cue.hashCode();
+    @CsvSource({
+        "1, _bulk, false, false",
+        "4, delete, false, false",
+        "4, _search, true, false",
+        "4, _mget, true, false",
+        "4, delete, true, false",
+        "4, delete, false, true"
+    })
+    void aLoadThatMeetsASwitchLeavesOneDocumentForEachId(int shards, String cue, boolean dropsOld, boolean unheard)
+            throws IOException {
+        String name = "switched" + cue.hashCode() + dropsOld + unheard;
         create(name + "-1", """
             {"settings": {"number_of_shards": %d, "number_of_replicas": 0}, "aliases": {"%s": {}}}""".formatted(shards, name));
         StringBuilder first = new StringBuilder();
@@ -456,6 +464,7 @@ class LoadIT {
             CLUSTER.call("POST", rebuild + "/_switch?max_wait=10s", "").ok();
             if (dropsOld) CLUSTER.call("DELETE", "/" + name + "-1", "").ok();
         })) {
+            if (unheard) proxy.hearOfNoChange();
             Script.run(
                             "load",
                             name,
@@ -472,6 +481,7 @@ class LoadIT {
         }
 
         assertLines(name, expected);
+        assertThat(CLUSTER.get("/" + name + "-1").status()).isEqualTo(dropsOld ? 404 : 200);
     }
 
     @Test
@@ -563,9 +573,13 @@ class LoadIT {
                 .path("task")
                 .asText();
         Path file = folder.resolve("export");
-        assertThat(Script.run("export", "filled-2", file.toString(), "--url", CLUSTER.url())
-                        .failure())
-                .contains("[filled-2] is still being filled");
+        assertThat(CLUSTER.get("/filled-*/_settings").ok().findValues("rebuild"))
+                .as("what a user sees who may not see the task")
+                .hasToString("[{\"source\":\"filled-1\"}]");
+        for (String names : List.of("filled-2", "filled-2*", "filled-1,filled-2"))
+            assertThat(Script.run("export", names, file.toString(), "--url", CLUSTER.url())
+                            .failure())
+                    .contains("[filled-2] is still being filled");
         assertThat(file).doesNotExist();
         assertThat(Script.run("export", "filled-*", file.toString(), "--url", CLUSTER.url())
                         .succeeded()

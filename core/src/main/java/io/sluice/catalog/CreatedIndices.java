@@ -30,6 +30,24 @@ public final class CreatedIndices {
     public static Catalog note(Catalog catalog, long job, IndexMetadata index) {
         ObjectNode notes = notes(catalog, job);
         notes.putObject(index.name()).put("uuid", index.uuid()).put("open", !index.closed());
+        return withNotes(catalog, job, notes);
+    }
+
+    /** Whether the job has created an index of that name which is gone, or was {@linkplain #forestall forestalled}. */
+    public static boolean isDeleted(Catalog catalog, long job, String name) {
+        String uuid = uuidOf(catalog, job, name);
+        return uuid != null && catalog.byUuid(uuid) == null;
+    }
+
+    /** A job that has yet to create an index of that name will take it for created and deleted. */
+    public static Catalog forestall(Catalog catalog, long job, String name) {
+        ObjectNode notes = notes(catalog, job);
+        if (notes.has(name)) return catalog;
+        notes.putObject(name).put("uuid", "");
+        return withNotes(catalog, job, notes);
+    }
+
+    private static Catalog withNotes(Catalog catalog, long job, ObjectNode notes) {
         return catalog.with(Rebuild.begun(job | NOTES, "", "", notes.toString()).at(Rebuild.Stage.SWITCHED));
     }
 

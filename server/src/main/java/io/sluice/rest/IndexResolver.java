@@ -99,6 +99,11 @@ public final class IndexResolver {
         return catalogs.latest();
     }
 
+    /** Asks that catalog a question that may go over all of it. */
+    public <T> CompletableFuture<T> surveyLatest(Function<Catalog, T> question) {
+        return latest().thenCompose(latest -> Surveys.run(() -> question.apply(latest)));
+    }
+
     /** Completes once no name can lead to an older place than it did for the token's maker, or with a 503. */
     public CompletableFuture<Catalog> covering(@Nullable Token token) {
         Catalog known = cached();

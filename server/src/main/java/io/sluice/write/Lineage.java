@@ -98,6 +98,13 @@ public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
         return source != null && (source.uuid().equals(other.uuid()) || mayStemFrom(source, other, catalog));
     }
 
+    /** The same for a single step. Only an index with no lineage is judged by its numbers, which are alike for all first rebuilds. */
+    public static boolean mayBeMadeFrom(IndexMetadata index, IndexMetadata other) {
+        return index.settings().has(SETTING)
+                ? of(index).sourceUuid.equals(other.uuid())
+                : FirstSeqNo.follows(other, index);
+    }
+
     public boolean carriesMarkersOf(IndexMetadata source) {
         return merged.contains(Routing.Spread.of(source));
     }

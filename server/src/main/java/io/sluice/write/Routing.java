@@ -27,7 +27,7 @@ public final class Routing {
             return shards + "/" + slots;
         }
 
-        int shardOf(String key) {
+        public int shardOf(String key) {
             return Routing.shardOf(shards, slots, key);
         }
     }
@@ -52,7 +52,7 @@ public final class Routing {
     }
 
     /** Whether keys of two shards of an index can lie in one shard of another. */
-    static boolean bringsShardsTogether(IndexMetadata index, IndexMetadata other) {
+    public static boolean bringsShardsTogether(IndexMetadata index, IndexMetadata other) {
         int reached = 0;
         for (int shard = 0; shard < index.shards() && reached <= other.shards(); shard++)
             reached += shardsSharingKeys(index, shard, other).length;

@@ -29,7 +29,7 @@ public record WriteCondition(Kind kind, long value, long term) {
         SEQ_NO,
         /** A rebuild's copy, which always gets that version. */
         COPIED,
-        /** A rebuild's deletion of an older copy. The value is the fingerprint of the one state that stays. */
+        /** A rebuild's deletion of an older copy. The value is the fingerprint of the one state that stays. The term, unless it is 0, is the lowest version that no delete marker may keep. */
         OUTDATED,
         /** A delete that was sent to a rebuild's source. It finds no document that lay in another shard there. Only version 5 has it. */
         OWN_SHARD,
@@ -43,7 +43,22 @@ public record WriteCondition(Kind kind, long value, long term) {
 
     /** It holds of any other state than that one. */
     public static WriteCondition outdatedBy(@Nullable Document latest) {
-        return new WriteCondition(Kind.OUTDATED, latest == null ? 0 : fingerprint(latest), 0);
+        return latest == null
+                ? new WriteCondition(Kind.OUTDATED, 0, 0)
+                : new WriteCondition(
+                        Kind.OUTDATED,
+                        fingerprint(latest),
+                        Math.max(1, latest.revision().version()));
+    }
+
+    /** Whether that marker would stop the state that outdates it from being sent again. */
+    public boolean outdatesMarker(Document marker) {
+        return kind == Kind.OUTDATED && term > 0 && marker.revision().version() >= term;
+    }
+
+    /** The same, but it {@linkplain #outdatesMarker outdates} no marker. */
+    public WriteCondition sparingMarkers() {
+        return new WriteCondition(kind, value, 0);
     }
 
     /** Never 0. */

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single quotes stand for double ones. Each test's alias leads to NAME-1, which it rebuilds into NAME-2. */
@@ -245,6 +246,33 @@ class RebuildIT {
         switchOver("resent", "&accept_data_loss=true").ok();
         assertThat(call("PUT", lamp + "&version=8", "{}").status()).isEqualTo(409);
         assertThat(call("PUT", lamp + "_initial&version=9", "{}").status()).isEqualTo(201);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "3, 1"})
+    void ofALeftOutDocumentAndADeleteWithItsVersionTheLaterCounts(int from, int to) {
+        String name = "tied" + from;
+        call(
+                        "PUT",
+                        "/" + name + "-1",
+                        "{'settings':{'number_of_shards':%d,'gc_deletes':'1d'},'aliases':{'%s':{}}}"
+                                .formatted(from, name))
+                .ok();
+        String revived = "/" + name + "/_doc/revived?version_type=external";
+        String deleted = "/" + name + "/_doc/deleted?version_type=external";
+        assertThat(call("DELETE", revived + "&version=10", "").status()).isEqualTo(404);
+        call("PUT", deleted + "&version=10", "{'size':'large'}").ok();
+        awaitFollowing(start(
+                name,
+                "",
+                "{'settings':{'number_of_shards':%d},'mappings':{'properties':{'size':{'type':'long'}}}}"
+                        .formatted(to)));
+        call("PUT", revived + "_gte&version=10", "{'size':'large'}").ok();
+        call("DELETE", deleted + "_gte&version=10", "").ok();
+        switchOver(name, "&accept_data_loss=true").ok();
+        assertThat(call("PUT", deleted + "&version=10", "{}").status()).isEqualTo(409);
+        assertThat(call("PUT", revived + "&version=9", "{}").status()).isEqualTo(409);
+        assertThat(call("PUT", revived + "_initial&version=10", "{}").status()).isEqualTo(201);
     }
 
     @Test

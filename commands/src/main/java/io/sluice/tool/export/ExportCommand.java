@@ -22,8 +22,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,7 +36,6 @@ import picocli.CommandLine.Parameters;
                 "Writes every document of an index in Sluice or OpenSearch as one line, with its index, id, routing key and version.")
 public final class ExportCommand implements Callable<Integer> {
     private static final int BUFFER_BYTES = 1 << 16;
-    private static final Pattern REBUILD = Pattern.compile("rebuild from \\[(?<source>\\S+)] to \\[(?<target>\\S+)]");
 
     @Parameters(
             index = "0",
@@ -74,7 +72,7 @@ public final class ExportCommand implements Callable<Integer> {
                     .path("_shards");
             if (refreshed.path("failed").asInt() > 0)
                 throw new IOException("some shards could not be refreshed: " + refreshed);
-            long exported = writeAll(connection, unfinished, isSluice && hasHiddenSource(connection));
+            long exported = writeAll(connection, unfinished, isSluice);
             try (FileChannel written = FileChannel.open(unfinished, StandardOpenOption.WRITE)) {
                 written.force(true);
             }
@@ -85,13 +83,16 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     /** A scroll cannot change the size of its pages, so it starts again if one is too large. */
-    private long writeAll(Connection connection, Path path, boolean hiddenSource)
-            throws IOException, InterruptedException {
+    private long writeAll(Connection connection, Path path, boolean isSluice) throws IOException, InterruptedException {
+        boolean hiddenSource = isSluice && hasHiddenSource(connection);
         for (int pageSize = batchSize; ; pageSize = Math.ceilDiv(pageSize, 4)) {
             try (Scroll scroll = new Scroll(connection.client(), index, pageSize, hiddenSource);
                     OutputStream out = open(path);
                     Progress progress = new Progress()) {
-                for (var page = scroll.next(); !page.isEmpty(); page = scroll.next()) {
+                var page = scroll.next();
+                // The name may have come to lead to a target just before the scroll opened.
+                if (isSluice) requireFilled(connection);
+                for (; !page.isEmpty(); page = scroll.next()) {
                     for (Map<String, RawJson> hit : page) out.write(line(hit));
                     progress.show(scroll.given(), scroll.total(), () -> Text.count(scroll.given()) + " exported");
                 }
@@ -114,16 +115,19 @@ public final class ExportCommand implements Callable<Integer> {
 
     /** A rebuild's target can be searched before it has all the documents. A wildcard that also matches its source reads only that. */
     private void requireFilled(Connection connection) throws IOException, InterruptedException {
-        JsonNode indices = connection.call("GET", "/" + Connection.segment(index) + "/_alias");
-        JsonNode rebuilds = connection.call("GET", "/_tasks?actions=indices:admin/rebuild&detailed=true&group_by=none");
-        for (JsonNode task : rebuilds.path("tasks")) {
-            Matcher parties = REBUILD.matcher(task.path("description").asText());
-            if (task.at("/status/phase").asText().equals("copying")
-                    && parties.matches()
-                    && indices.has(parties.group("target"))
-                    && !indices.has(parties.group("source")))
-                throw new IOException("[" + parties.group("target") + "] is still being filled. Export ["
-                        + parties.group("source") + "], or wait until the rebuild has caught up");
+        JsonNode indices = connection.call(
+                "GET",
+                "/" + Connection.segment(index)
+                        + "?filter_path=*.aliases,*.settings.index.uuid,*.settings.index.rebuild");
+        for (Map.Entry<String, JsonNode> found : indices.properties()) {
+            String source =
+                    found.getValue().at("/settings/index/rebuild/source").textValue();
+            boolean isNamed = Stream.of(index.split(",", -1))
+                    .anyMatch(name -> name.equals(found.getKey())
+                            || found.getValue().path("aliases").has(name));
+            if (source != null && (isNamed || !indices.has(source)))
+                throw new IOException(
+                        "[" + found.getKey() + "] is still being filled. Export [" + source + "], or switch first");
         }
     }
 

@@ -33,6 +33,9 @@ final class Actions {
     /** It names the index, since an alias may refuse the key. A document of a later version is left alone. */
     static Action delete(Item item, String index, @Nullable String routing, long version) {
         ObjectNode options = options(item, routing, item.version() == null ? null : version, true);
+        // A delete with a version would create its index again if that has gone. This option stops that, and asks
+        // nothing else of a delete.
+        options.put("require_alias", true);
         return action(item, Json.object().set("delete", options.put("_index", index)) + "\n");
     }
 

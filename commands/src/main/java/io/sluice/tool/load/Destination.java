@@ -12,6 +12,7 @@ final class Destination {
     private final Connection connection;
     private final BulkSender sender;
     private final String lookup;
+    private final String latestLookup;
     private volatile Existing known;
 
     /**
@@ -38,6 +39,7 @@ final class Destination {
         this.sender = sender;
         lookup = "/" + Connection.segment(sender.index())
                 + "?ignore_unavailable=true&filter_path=*.aliases,*.settings.index.uuid,*.settings.index.number_of_shards";
+        latestLookup = lookup + "&local=false";
         known = Existing.in(connection, sender.index(), targetOf(sender.index(), connection.call("GET", lookup)));
     }
 
@@ -61,28 +63,35 @@ final class Destination {
 
     /** Does the step until the name still leads to its index afterwards. A failure counts only then, since an old index may be gone. */
     <T> T follow(Existing first, long line, Step<T> step) throws IOException, InterruptedException {
-        for (Existing existing = first; ; existing = after(existing, line)) {
+        return follow(first, line, step, latestLookup);
+    }
+
+    /** The same for a step that writes nothing. It spares the store a read, so it may miss a change that has not been acknowledged. */
+    <T> T followForReading(long line, Step<T> step) throws IOException, InterruptedException {
+        return follow(known, line, step, lookup);
+    }
+
+    private <T> T follow(Existing first, long line, Step<T> step, String firstLookup)
+            throws IOException, InterruptedException {
+        String path = firstLookup;
+        for (Existing existing = first; ; existing = after(existing, line), path = latestLookup) {
             T result;
             try {
                 result = step.in(existing);
             } catch (IOException e) {
-                if (!(e instanceof BulkSender.GaveUp) && !leadsTo(existing, line)) continue;
+                if (!(e instanceof BulkSender.GaveUp) && !existing.target().isStill(look(line, latestLookup))) continue;
                 throw e;
             }
-            if (leadsTo(existing, line)) return result;
+            if (existing.target().isStill(look(line, path))) return result;
         }
     }
 
-    private boolean leadsTo(Existing existing, long line) throws IOException, InterruptedException {
-        return existing.target().isStill(look(line));
-    }
-
-    private Target look(long line) throws IOException, InterruptedException {
-        return targetOf(sender.index(), sender.read(line, Request.get(lookup)));
+    private Target look(long line, String path) throws IOException, InterruptedException {
+        return targetOf(sender.index(), sender.read(line, Request.get(path)));
     }
 
     private synchronized Existing after(Existing outdated, long line) throws IOException, InterruptedException {
-        if (known.equals(outdated)) known = Existing.in(connection, sender.index(), look(line));
+        if (known.equals(outdated)) known = Existing.in(connection, sender.index(), look(line, latestLookup));
         return known;
     }
 }

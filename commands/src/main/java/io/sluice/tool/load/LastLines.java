@@ -65,7 +65,7 @@ final class LastLines implements Closeable {
         long firstLine = batch.getFirst().line();
         Survey survey = batch.stream().allMatch(item -> item.idKind() == Item.IdKind.MADE_UP)
                 ? survey(batch, destination.known())
-                : destination.follow(destination.known(), firstLine, existing -> survey(batch, existing));
+                : destination.followForReading(firstLine, existing -> survey(batch, existing));
         Map<Item, Past> pasts = survey.pasts();
         List<Action> actions = new ArrayList<>();
         for (Map.Entry<Item, Past> entry : pasts.entrySet()) {

@@ -23,6 +23,7 @@ import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.NodeReports;
 import io.sluice.rest.admin.indices.AliasEndpoints;
 import io.sluice.rest.admin.indices.AnalyzeEndpoint;
+import io.sluice.rest.admin.indices.AwaitedTargets;
 import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.rest.admin.indices.ForceMergeEndpoint;
 import io.sluice.rest.admin.indices.HistoryEndpoints;
@@ -79,7 +80,14 @@ public final class AdminEndpoints {
         lifecycle = new IndexLifecycle(resolver, editor, cluster, health);
         TaskDirectory tasks = new TaskDirectory(cluster, taskSources);
         routes = Stream.of(
-                        new IndexEndpoints(resolver, editor, lifecycle, schemas, wildcards, new SwitchedSources(jobs))
+                        new IndexEndpoints(
+                                        resolver,
+                                        editor,
+                                        lifecycle,
+                                        schemas,
+                                        wildcards,
+                                        new SwitchedSources(jobs),
+                                        new AwaitedTargets(jobs, editor))
                                 .routes(),
                         new AnalyzeEndpoint(resolver, schemas).routes(),
                         new ScriptEndpoints(resolver, editor).routes(),

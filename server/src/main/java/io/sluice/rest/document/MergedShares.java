@@ -2,7 +2,6 @@ package io.sluice.rest.document;
 
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
-import io.sluice.write.FirstSeqNo;
 import io.sluice.write.Lineage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -49,7 +48,7 @@ final class MergedShares {
     /** For a write that is about to go to that index. A plain delete is made to spare such a document, and an earlier write of another kind fails. */
     void check(WriteRequest write, IndexMetadata target) {
         Sent own = sent.get(write);
-        if (own == null || !FirstSeqNo.follows(own.item.index(), target)) return;
+        if (own == null || !Lineage.mayBeMadeFrom(target, own.item.index())) return;
         Operation operation = own.item.operation();
         boolean canSpare = operation.action() instanceof Operation.Delete
                 && operation.condition().equals(WriteCondition.NONE)

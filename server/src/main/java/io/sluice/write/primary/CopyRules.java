@@ -44,8 +44,9 @@ record CopyRules(IndexMetadata source, int sourceShard, boolean carriesMarkers) 
         if (copied != null && operation.routing() == null && schema.routingRequired())
             return new Outcome.Failed(
                     SluiceException.mapping("it has no routing key, and the new mapping requires one"));
+        if (current == null) return evicts ? NOTHING_TO_DO : null;
         // A marker is written again, since a delete that was repeated in the source lasts longer there.
-        if (current == null || current.deleted()) return evicts ? NOTHING_TO_DO : null;
+        if (current.deleted()) return evicts && !condition.outdatesMarker(current) ? NOTHING_TO_DO : null;
         String key = Objects.requireNonNullElse(current.routing(), current.id());
         if (Routing.shardOf(source, key) != sourceShard) return copied == null ? NOTHING_TO_DO : collision(key);
         if (evicts) return condition.allows(current) ? null : NOTHING_TO_DO;
@@ -58,6 +59,7 @@ record CopyRules(IndexMetadata source, int sourceShard, boolean carriesMarkers) 
     /** What gives its version to the marker of a delete that is to be written. */
     WriteCondition ofMarker(WriteCondition sent, @Nullable Document current) {
         if (sent.kind() == WriteCondition.Kind.OUTDATED) {
+            if (current != null && current.deleted()) return WriteCondition.copied(sent.term() - 1);
             // This marker would count under the keys of every source shard, so it must stop no write.
             if (carriesMarkers) return WriteCondition.copied(0);
             if (current == null || sent.equals(WriteCondition.outdatedBy(null))) return sent;

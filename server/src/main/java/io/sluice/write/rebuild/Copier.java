@@ -43,7 +43,12 @@ final class Copier {
     private final long job;
     private final int sourceShard;
     private final Routing.Spread sourceSpread;
+    private final Lineage lineage;
     private final boolean carriesMarkers;
+
+    /** Whether a marker in the target may be that of another shard of the source. */
+    private final boolean mixesMarkers;
+
     private final Setback setback;
     private final BooleanSupplier wanted;
     private final long catalogVersion;
@@ -62,7 +67,9 @@ final class Copier {
         catalogVersion = parties.catalogVersion();
         target = parties.target();
         sourceSpread = Routing.Spread.of(parties.source());
-        carriesMarkers = Lineage.of(target).carriesMarkersOf(parties.source());
+        lineage = Lineage.of(target);
+        carriesMarkers = lineage.carriesMarkersOf(parties.source());
+        mixesMarkers = !carriesMarkers && Routing.bringsShardsTogether(parties.source(), target);
         reach = Routing.shardsSharingKeys(parties.source(), sourceShard, target);
     }
 
@@ -88,15 +95,27 @@ final class Copier {
     }
 
     private void leaveOut(Document refused, Map<Integer, Map<String, Operation>> into) {
-        int home = homeOf(refused);
         // It spares the document itself, which a later try may have brought in before this arrives again.
-        add(home, eviction(refused.id(), WriteCondition.outdatedBy(refused)), into);
+        WriteCondition outdated = WriteCondition.outdatedBy(refused);
+        if (mixesMarkers) add(homeOf(refused), eviction(refused.id(), outdated.sparingMarkers()), into);
+        else outdateEverywhere(refused, outdated, into);
         // Older writes are stopped, and the document itself can be mended and sent again after the switch.
         long older = refused.revision().version() - 1;
         if (older <= 0) return;
         String name = LeftOut.nameOf(refused.id());
         if (carriesMarkers) name = Lineage.carriedName(sourceSpread, sourceShard, name);
         for (int shard : reach) add(shard, eviction(name, WriteCondition.copied(older)), into);
+    }
+
+    /** The source had the document after any delete that was copied, so no marker that its key leads to may count as later. */
+    private void outdateEverywhere(
+            Document refused, WriteCondition outdated, Map<Integer, Map<String, Operation>> into) {
+        String key = Objects.requireNonNullElse(refused.routing(), refused.id());
+        for (int shard : reach) {
+            add(shard, eviction(refused.id(), outdated), into);
+            for (Routing.Spread spread : lineage.merged())
+                add(shard, eviction(Lineage.carriedName(spread, spread.shardOf(key), refused.id()), outdated), into);
+        }
     }
 
     private void place(ChangeRun.Change change, Map<Integer, Map<String, Operation>> into) {

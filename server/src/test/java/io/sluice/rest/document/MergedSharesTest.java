@@ -46,11 +46,13 @@ final class MergedSharesTest {
             rebuilt   | index INDEX DELETE  | NONE
             level-one | delete INDEX        | 409
             unrelated | index delete INDEX  | NONE NONE
+            stranger  | index delete INDEX  | NONE NONE
             """)
     void noItemUndoesWhatAnotherShardsShareHasWrittenOutOfTurn(String kind, String bulk, String expected) {
         IndexMetadata target = switch (kind) {
             case "rebuilt" -> Lineage.descend(SOURCE, FirstSeqNo.beyond(SOURCE, UNRELATED));
             case "level-one" -> FirstSeqNo.beyond(SOURCE, UNRELATED);
+            case "stranger" -> Lineage.descend(SOURCE.copy("other", "u3", 0), FirstSeqNo.beyond(SOURCE, UNRELATED));
             default -> UNRELATED;
         };
         List<WriteRequest> writes =

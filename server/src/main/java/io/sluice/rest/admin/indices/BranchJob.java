@@ -120,8 +120,8 @@ record BranchJob(
         List<String> tries = tries(run);
         if (tries.isEmpty()) return null;
         Catalog latest = run.fence().settle();
-        String made = CreatedIndices.uuidOf(latest, run.id(), order.target());
-        if (made != null && latest.byUuid(made) == null) throw SluiceException.indexNotFound(order.target());
+        if (CreatedIndices.isDeleted(latest, run.id(), order.target()))
+            throw SluiceException.indexNotFound(order.target());
         // A runner of release 0.4.0 leaves no note.
         return tries.stream()
                 .map(latest::byUuid)

@@ -24,6 +24,7 @@ final class CopiedSettings {
             "version.upgraded",
             "version.upgraded_string",
             "verified_before_close",
+            IndexEndpoints.REBUILD_SOURCE,
             "resize.source.*",
             "shrink.source.*",
             "routing.allocation.initial_recovery.*",

@@ -3,6 +3,7 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.history.Retrospect;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code _history} shows an index's writes over time. {@code _rewind} and {@code _clone} make a new index on its files. */
 public final class HistoryEndpoints {
-    private static final String REWIND = "indices:admin/rewind";
-    private static final String CLONE = "indices:admin/clone";
+    static final String REWIND = "indices:admin/rewind";
+    static final String CLONE = "indices:admin/clone";
     private static final int MAX_BUCKETS = 1_500;
 
     /** Intervals that are not whole minutes need every chapter of the span read. */
@@ -223,7 +224,9 @@ public final class HistoryEndpoints {
                     .filter(job -> job.label().description().equals(order.description())
                             && !job.wishes().cancelled()
                             && (job.ending() == null
-                                    || hasMade(
+                                    ? !CreatedIndices.isDeleted(
+                                            resolver.cached(), job.label().id(), order.target())
+                                    : hasMade(
                                             job.ending(),
                                             resolver.cached().indices().get(order.target()))))
                     .map(JobRecord::label)

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schemas;
@@ -18,13 +20,18 @@ import io.sluice.snapshot.SnapshotSchedule;
 import io.sluice.source.Wildcards;
 import io.sluice.write.primary.PassedMappings;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Creating, reading and deleting indices, their mappings and their settings. */
 public final class IndexEndpoints {
+    /** Shown among a target's settings until it is whole, since only an admin sees the task. It is not stored. */
+    static final String REBUILD_SOURCE = "rebuild.source";
+
     private static final List<String> SETTINGS_FORM = List.of("flat_settings", "include_defaults");
 
     private final IndexResolver resolver;
@@ -33,6 +40,7 @@ public final class IndexEndpoints {
     private final Schemas schemas;
     private final WildcardDeletes wildcards;
     private final SwitchedSources switched;
+    private final AwaitedTargets awaited;
 
     public IndexEndpoints(
             IndexResolver resolver,
@@ -40,7 +48,9 @@ public final class IndexEndpoints {
             IndexLifecycle lifecycle,
             Schemas schemas,
             WildcardDeletes wildcards,
-            SwitchedSources switched) {
+            SwitchedSources switched,
+            AwaitedTargets awaited) {
+        this.awaited = awaited;
         this.switched = switched;
         this.resolver = resolver;
         this.editor = editor;
@@ -115,17 +125,16 @@ public final class IndexEndpoints {
         IndexExpression expression =
                 IndexExpression.explicit(request).andClosed().withOptions(request);
         wildcards.check(expression.parts(), "indices");
-        return switched.awaitUnneeded(expression.parts(), resolver.cached())
-                .thenCompose(_ -> delete(request, expression));
-    }
-
-    private CompletableFuture<RestResponse> delete(RestRequest request, IndexExpression expression) {
-        return editor.edit(request, catalog -> {
+        UnaryOperator<Catalog> deletion = catalog -> {
             Catalog next = catalog;
             for (IndexMetadata index : expression.concreteIndices(catalog))
                 next = RebuildOrder.beforeDeleting(index, next).without(CatalogEditor.changeable(index));
             return next;
-        });
+        };
+        ChangeTerms terms = CatalogEditor.terms(request);
+        return switched.awaitUnneeded(expression.parts(), resolver.cached())
+                .thenCompose(_ -> awaited.forestall(expression, deletion, terms))
+                .thenCompose(_ -> editor.edit(request, deletion));
     }
 
     private CompletableFuture<RestResponse> exists(RestRequest request) {
@@ -135,29 +144,32 @@ public final class IndexEndpoints {
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {
-        return describeEach(IndexExpression.of(request), index -> {
+        return describeEach(request, IndexExpression.of(request), (index, catalog) -> {
             ObjectNode json = Json.object();
             json.set("aliases", index.aliases());
             json.setAll(mappings(index, request));
-            return json.setAll(settings(index, request));
+            return json.setAll(settings(index, catalog, request));
         });
     }
 
     private CompletableFuture<RestResponse> getMapping(RestRequest request) {
-        return describeEach(IndexExpression.of(request), index -> mappings(index, request));
+        return describeEach(request, IndexExpression.of(request), (index, _) -> mappings(index, request));
     }
 
     private CompletableFuture<RestResponse> getSettings(RestRequest request) {
-        return describeEach(IndexExpression.openOrClosed(request), index -> settings(index, request));
+        return describeEach(
+                request, IndexExpression.openOrClosed(request), (index, catalog) -> settings(index, catalog, request));
     }
 
+    /** With {@code local=false} it also shows a change that is stored, and of which this node has yet to be told. */
     private CompletableFuture<RestResponse> describeEach(
-            IndexExpression expression, Function<IndexMetadata, JsonNode> description) {
-        return resolver.lookUp(expression::indices).thenApply(indices -> {
+            RestRequest request, IndexExpression expression, BiFunction<IndexMetadata, Catalog, JsonNode> description) {
+        Function<Catalog, RestResponse> describe = catalog -> {
             ObjectNode answer = Json.object();
-            indices.forEach(index -> answer.set(index.name(), description.apply(index)));
+            expression.indices(catalog).forEach(index -> answer.set(index.name(), description.apply(index, catalog)));
             return RestResponse.ok(answer);
-        });
+        };
+        return request.flag("local", true) ? resolver.lookUp(describe) : resolver.surveyLatest(describe);
     }
 
     /** As a tree, those of a few hundred wide indices would fill a small heap. */
@@ -167,7 +179,7 @@ public final class IndexEndpoints {
         return Json.object().putRawValue("mappings", new RawValue(text));
     }
 
-    private static ObjectNode settings(IndexMetadata index, RestRequest request) {
+    private static ObjectNode settings(IndexMetadata index, Catalog catalog, RestRequest request) {
         List<String> names = request.list("name");
         Predicate<String> wanted =
                 name -> names.isEmpty() || names.contains("_all") || Wildcards.matchesAny(names, name);
@@ -176,6 +188,11 @@ public final class IndexEndpoints {
                 .with("uuid", index.uuid())
                 .with("provided_name", index.name())
                 .with("creation_date", String.valueOf(index.createdMillis()));
+        Rebuild rebuild = catalog.rebuildInto(index.uuid());
+        if (rebuild != null)
+            settings = settings.with(
+                    REBUILD_SOURCE,
+                    Objects.requireNonNull(catalog.byUuid(rebuild.source())).name());
         ObjectNode json = Json.object().set("settings", settings.filter(wanted).toJson(flat));
         if (request.flag("include_defaults", false))
             json.set("defaults", settings.defaults().filter(wanted).toJson(flat));

@@ -26,6 +26,9 @@ import java.util.Objects;
  */
 public record RebuildOrder(
         Kind kind, String source, String sourceUuid, String target, String targetUuid, ObjectNode body) {
+    /** Of its task. */
+    public static final String ACTION = "indices:admin/rebuild";
+
     /** A split or shrink keeps the mapping, ends by itself, and moves no alias. Its target is closed until it is whole. */
     public enum Kind {
         REBUILD,

@@ -52,8 +52,12 @@ public record SwitchedSources(JobService jobs) {
                                     + "] to go over to the index that replaced it. Try again later, or cancel that task");
             }
         } catch (CancellationException _) {
-            throw new SluiceException(
-                    503, "blob_store_exception", "the blob store did not answer in time, and nothing was deleted");
+            throw jobsUnknown();
         }
+    }
+
+    static SluiceException jobsUnknown() {
+        return new SluiceException(
+                503, "blob_store_exception", "the blob store did not answer in time, and nothing was deleted");
     }
 }

@@ -46,7 +46,6 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code _rebuild} and its {@code _switch}, and {@code _split} and {@code _shrink}, which are rebuilds that end by themselves. */
 public final class RebuildEndpoints {
-    static final String ACTION = "indices:admin/rebuild";
     private static final long POLL_MILLIS = 100;
 
     /** For a task to record that it has ended. Its runner may be dead. */
@@ -80,7 +79,8 @@ public final class RebuildEndpoints {
         this.health = health;
         this.branches = branches;
         jobs.register(
-                ACTION, (order, run) -> job(order, run).run(new CompletableFuture<>(), Overtaking.ofResumedJob()));
+                RebuildOrder.ACTION,
+                (order, run) -> job(order, run).run(new CompletableFuture<>(), Overtaking.ofResumedJob()));
     }
 
     private RebuildJob job(byte[] order, JobRun run) {
@@ -163,7 +163,7 @@ public final class RebuildEndpoints {
         Overtaking overtaking = Overtaking.ofJob(catalog, 0, request.arrival()::isSurelyAwaited);
         CompletableFuture<Void> begun = new CompletableFuture<>();
         JobService.Started job = jobs.start(
-                ACTION,
+                RebuildOrder.ACTION,
                 order.description(),
                 request.caller(),
                 request.arrival().deadline(),

@@ -33,7 +33,7 @@ public record SwitchedTasks(TaskSource jobs, IndexResolver resolver) implements 
     }
 
     private static boolean isRunningRebuild(TaskState task) {
-        return task.outcome() == null && task.action().equals(RebuildEndpoints.ACTION);
+        return task.outcome() == null && task.action().equals(RebuildOrder.ACTION);
     }
 
     private static TaskState asOf(Catalog catalog, TaskState task) {

@@ -49,16 +49,7 @@ final class SwitchedTasksTest implements TaskSource {
     public CompletableFuture<Found> find(TaskFilter filter) {
         var order = new RebuildOrder(RebuildOrder.Kind.SPLIT, "old", "u1", "new", "u2", Json.object());
         var task = new TaskState(
-                "node",
-                7,
-                RebuildEndpoints.ACTION,
-                order.description(),
-                0,
-                0,
-                null,
-                false,
-                recorded.status(null),
-                null);
+                "node", 7, RebuildOrder.ACTION, order.description(), 0, 0, null, false, recorded.status(null), null);
         return CompletableFuture.completedFuture(new Found(List.of(task), List.of()));
     }
 

@@ -1,0 +1,46 @@
+package io.sluice.rest.admin.indices;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CreatedIndices;
+import io.sluice.rest.IndexExpression;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class AwaitedTargetsTest {
+    @ParameterizedTest
+    @CsvSource({
+        "copy, true",
+        "cop, false",
+        "a copy, true",
+        "_all, true",
+        "c* -copy, false",
+        "* -c* copy, true",
+        "copy -copy, true"
+    })
+    void aDeletionReachesATargetAsItWouldAnIndex(String parts, boolean reached) {
+        assertThat(AwaitedTargets.wouldReach(IndexExpression.of(List.of(parts.split(" ", -1))), "copy"))
+                .isEqualTo(reached);
+    }
+
+    @Test
+    void aDeletionThatFindsNothingStopsAJobOnlyIfItNamesNothingElse() {
+        assertThat(CreatedIndices.isDeleted(afterDeleting("copy"), 7, "copy")).isTrue();
+        assertThatThrownBy(() -> afterDeleting("typo", "copy")).hasMessageContaining("no such index [typo]");
+    }
+
+    private static Catalog afterDeleting(String... parts) {
+        IndexExpression names = IndexExpression.of(List.of(parts));
+        return AwaitedTargets.forestalled(
+                new Catalog("cluster", 1, new TreeMap<>(), List.of()), Map.of(7L, "copy"), names, catalog -> {
+                    var _ = names.concreteIndices(catalog);
+                    return catalog;
+                });
+    }
+}
