@@ -31,7 +31,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * One update or deletion of every document, with a client's, an operator's and the runners' deeds between its steps. It keeps a model of
+ * One job on every document, with a client's, an operator's and the runners' deeds between its steps. It keeps a model of
  * what the client has written to each index, and judges the end by that. One thread drives it.
  */
 final class JobAtSwitches implements AutoCloseable {
@@ -44,9 +44,19 @@ final class JobAtSwitches implements AutoCloseable {
     /** Longer than a throttled job takes to notice a change. */
     private static final long IDLE_MILLIS = 3 * JobRun.WAKE_MILLIS;
 
+    /** A reindex creates each copy under an id that is so much higher, which no client writes. */
+    private static final int TO_COPY = 100;
+
+    enum Kind {
+        UPDATE,
+        DELETION,
+        COPY_FROM_ALIAS,
+        COPY_INTO_ALIAS
+    }
+
     final RebuiltShop shop;
 
-    private final boolean deletes;
+    private final Kind kind;
     private final InstantStore store = new InstantStore();
     private final JobService tasks;
     private final BlockingDeque<SteppedRunner.Step> steps = new LinkedBlockingDeque<>();
@@ -63,15 +73,25 @@ final class JobAtSwitches implements AutoCloseable {
     private boolean hasWritten;
     private boolean mayStop;
 
-    JobAtSwitches(Path folder, int shards, boolean deletes) throws IOException {
-        this.deletes = deletes;
+    JobAtSwitches(Path folder, int shards, Kind kind) throws IOException {
+        this.kind = kind;
         shop = new RebuiltShop(folder, shards);
         tasks = SteppedRunner.serviceOn(shop, store);
-        for (int id = 0; id < DOCUMENTS; id++) shop.send(present(), Operations.index("" + id, ORIGINAL));
-        shop.refresh();
+        fill(present());
+        if (copies()) shop.addOutsideIndex();
+        if (kind == Kind.COPY_INTO_ALIAS) fill(RebuiltShop.OUTSIDE);
         written.put(present(), new TreeMap<>());
         // A deletion takes only what is measurably older than its request.
         JobRun.sleep(IDLE_MILLIS);
+    }
+
+    private void fill(String index) {
+        for (int id = 0; id < DOCUMENTS; id++) shop.send(index, Operations.index("" + id, ORIGINAL));
+        shop.refresh(index);
+    }
+
+    private boolean copies() {
+        return kind == Kind.COPY_FROM_ALIAS || kind == Kind.COPY_INTO_ALIAS;
     }
 
     private String present() {
@@ -81,13 +101,22 @@ final class JobAtSwitches implements AutoCloseable {
     /** One that has a task waits after a third of its matches, until {@link #unthrottle}. */
     void start(String names, boolean hasTask) {
         runners.add(new SteppedRunner(shop, store, steps));
-        Map<String, String> params = new HashMap<>(Map.of("index", names, "conflicts", "proceed"));
-        if (hasTask)
-            params.putAll(Map.of(
-                    "wait_for_completion", "false", "requests_per_second", "0.001", "scroll_size", "" + DOCUMENTS / 3));
-        answer = deletes
-                ? runners.getFirst().post("delete_by_query", params, "{'query':{'match_all':{}}}")
-                : runners.getFirst().post("update_by_query", params, "{'script':'ctx._source.n += 1'}");
+        Map<String, String> params = new HashMap<>();
+        if (hasTask) params.putAll(Map.of("wait_for_completion", "false", "requests_per_second", "0.001"));
+        if (!copies()) params.putAll(Map.of("index", names, "conflicts", "proceed", "scroll_size", "" + DOCUMENTS / 3));
+        SteppedRunner first = runners.getFirst();
+        answer = switch (kind) {
+            case UPDATE -> first.post("update_by_query", params, "{'script':'ctx._source.n += 1'}");
+            case DELETION -> first.post("delete_by_query", params, "{'query':{'match_all':{}}}");
+            case COPY_FROM_ALIAS -> first.post("reindex", params, reindex(names, RebuiltShop.OUTSIDE));
+            case COPY_INTO_ALIAS -> first.post("reindex", params, reindex(RebuiltShop.OUTSIDE, RebuiltShop.ALIAS));
+        };
+    }
+
+    private static String reindex(String from, String to) {
+        return """
+                {'source':{'index':'%s','size':%d},'dest':{'index':'%s','op_type':'create'},
+                 'script':'ctx._source.n += 1; ctx._id = Integer.parseInt(ctx._id) + %d'}""".formatted(from, DOCUMENTS / 3, to, TO_COPY);
     }
 
     boolean hasChosen() {
@@ -112,6 +141,14 @@ final class JobAtSwitches implements AutoCloseable {
         SteppedRunner.Step next = steps.poll(IDLE_MILLIS, TimeUnit.MILLISECONDS);
         if (next != null) steps.addFirst(next);
         return next != null;
+    }
+
+    void stepUntilItWouldWrite() throws InterruptedException {
+        while (true) {
+            if (!awaitStep()) continue;
+            if (steps.getFirst().writesDocuments()) return;
+            step();
+        }
     }
 
     /** Says whether there was one. */
@@ -179,6 +216,18 @@ final class JobAtSwitches implements AutoCloseable {
         written.get(index).put(id, ABSENT);
     }
 
+    /** Writes or deletes by the name of each index that the alias has left. */
+    void changeInOthers(int id, boolean deletes) {
+        for (String index : written.keySet()) {
+            if (index.equals(present())) continue;
+            Outcome outcome = shop.send(
+                    index,
+                    deletes ? Operations.delete("" + id, WriteCondition.NONE) : Operations.index("" + id, "{'n':70}"));
+            assertThat(outcome).isInstanceOf(Outcome.Written.class);
+            written.get(index).put(id, deletes ? ABSENT : "{\"n\":70}");
+        }
+    }
+
     private void write(int id, Operation operation, String result) {
         shop.setClosed(false);
         Outcome outcome = shop.send(present(), operation);
@@ -219,7 +268,7 @@ final class JobAtSwitches implements AutoCloseable {
     }
 
     private String treated() {
-        return deletes ? ABSENT : "{\"n\":1}";
+        return kind == Kind.DELETION ? ABSENT : "{\"n\":1}";
     }
 
     boolean isUntreated(int id) {
@@ -228,7 +277,8 @@ final class JobAtSwitches implements AutoCloseable {
 
     boolean hasDoneAThird() {
         return IntStream.range(0, DOCUMENTS)
-                        .filter(id -> read(present(), id).equals(treated()))
+                        .filter(id ->
+                                read(present(), copies() ? id + TO_COPY : id).equals(treated()))
                         .count()
                 >= DOCUMENTS / 3;
     }
@@ -239,7 +289,7 @@ final class JobAtSwitches implements AutoCloseable {
         stepUntil(() -> answer.isDone());
         unthrottle();
         stepUntil(() -> response().isPresent());
-        Set<String> places = Set.copyOf(lastPlaces);
+        Set<String> places = mayStop ? Set.copyOf(lastPlaces) : Set.of(present());
         // Runners that were replaced must do no harm after the end.
         while (!steps.isEmpty()) step();
         shop.setClosed(false);
@@ -254,18 +304,45 @@ final class JobAtSwitches implements AutoCloseable {
         }
         List<Integer> untouched = IntStream.range(0, DOCUMENTS)
                 .boxed()
-                .filter(id -> written.values().stream().noneMatch(own -> own.containsKey(id)))
+                .filter(id -> !wasTouched(id))
                 .toList();
-        assertThat(mayStop ? places : Set.of(present()))
+        if (copies()) {
+            judgeCopies(response, kind == Kind.COPY_FROM_ALIAS ? Set.of(RebuiltShop.OUTSIDE) : places, untouched);
+            return response;
+        }
+        assertThat(places)
                 .as("an index that has all the work of %s", response)
                 .anyMatch(index ->
                         untouched.stream().allMatch(id -> read(index, id).equals(treated())));
-        int done = response.path(deletes ? "deleted" : "updated").asInt();
+        int done = response.path(kind == Kind.DELETION ? "deleted" : "updated").asInt();
         assertThat(done)
                 .as("the writes in %s", response)
                 .isGreaterThanOrEqualTo(untouched.size())
                 .isEqualTo(DOCUMENTS - response.path("version_conflicts").asInt());
         return response;
+    }
+
+    /** While the alias moves only by switches, the present index has every write that counts. */
+    private boolean wasTouched(int id) {
+        if (kind == Kind.COPY_INTO_ALIAS) return false;
+        return mayStop
+                ? written.values().stream().anyMatch(own -> own.containsKey(id))
+                : written.get(present()).containsKey(id);
+    }
+
+    private void judgeCopies(JsonNode response, Set<String> places, List<Integer> untouched) {
+        int created = response.path("created").asInt();
+        assertThat(created + response.path("noops").asInt())
+                .as("the matches in %s", response)
+                .isEqualTo(response.path("total").asInt());
+        assertThat(places)
+                .as("an index that has all the copies of %s", response)
+                .anyMatch(index -> untouched.stream()
+                                .allMatch(id -> read(index, id + TO_COPY).equals(treated()))
+                        && created
+                                == IntStream.range(0, DOCUMENTS)
+                                        .filter(id -> !read(index, id + TO_COPY).equals(ABSENT))
+                                        .count());
     }
 
     private void judgeDocuments(String index, Map<Integer, String> byClient) {

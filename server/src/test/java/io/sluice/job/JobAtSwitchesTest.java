@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.binary.AtFeatureLevel;
 import io.sluice.binary.Formats;
+import io.sluice.job.JobAtSwitches.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -33,26 +34,45 @@ final class JobAtSwitchesTest {
     @MethodSource("seeds")
     void anyDeedMayComeAfterAnyStep(long seed) throws Exception {
         SplittableRandom random = new SplittableRandom(seed);
-        try (var job = new JobAtSwitches(folder, anyShards(random), random.nextBoolean())) {
-            boolean isPattern = random.nextBoolean();
-            boolean isOvertaken = !isPattern && random.nextBoolean() && job.shop.beginRebuild(anyShards(random));
-            job.start(isPattern ? "items*" : "items", random.nextInt(4) > 0);
-            if (isOvertaken) {
-                while (!job.awaitStep()) Thread.onSpinWait();
-                for (int steps = random.nextInt(3); steps > 0; steps--) job.step();
-                job.rebuild(1, true);
-            }
-            job.stepUntil(job::hasChosen);
-            boolean mayStopIt = random.nextBoolean();
-            for (int turn = 0; turn < 40 && job.response().isEmpty(); turn++) {
-                for (int deeds = random.nextInt(-3, 4); deeds > 0; deeds--) act(job, random, mayStopIt);
-                if (job.step()) continue;
-                job.rebuild(anyShards(random), true);
-                job.wakeRunners();
-                job.unthrottle();
-            }
-            job.finishAndJudge();
+        try (var job =
+                new JobAtSwitches(folder, anyShards(random), random.nextBoolean() ? Kind.DELETION : Kind.UPDATE)) {
+            harass(job, random, () -> {});
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItMayInAnyKindOfJobBesideWritesToIndicesThatTheAliasHasLeft(long seed) throws Exception {
+        SplittableRandom random = new SplittableRandom(~seed);
+        try (var job =
+                new JobAtSwitches(folder, anyShards(random), Kind.values()[(int) (seed % Kind.values().length)])) {
+            harass(
+                    job,
+                    random,
+                    () -> job.changeInOthers(random.nextInt(JobAtSwitches.DOCUMENTS), random.nextBoolean()));
+        }
+    }
+
+    private static void harass(JobAtSwitches job, SplittableRandom random, Runnable beforeEachStep) throws Exception {
+        boolean isPattern = random.nextBoolean();
+        boolean isOvertaken = !isPattern && random.nextBoolean() && job.shop.beginRebuild(anyShards(random));
+        job.start(isPattern ? "items*" : "items", random.nextInt(4) > 0);
+        if (isOvertaken) {
+            while (!job.awaitStep()) Thread.onSpinWait();
+            for (int steps = random.nextInt(3); steps > 0; steps--) job.step();
+            job.rebuild(1, true);
+        }
+        job.stepUntil(job::hasChosen);
+        boolean mayStopIt = random.nextBoolean();
+        for (int turn = 0; turn < 40 && job.response().isEmpty(); turn++) {
+            for (int deeds = random.nextInt(-3, 4); deeds > 0; deeds--) act(job, random, mayStopIt);
+            beforeEachStep.run();
+            if (job.step()) continue;
+            job.rebuild(anyShards(random), true);
+            job.wakeRunners();
+            job.unthrottle();
+        }
+        job.finishAndJudge();
     }
 
     private static int anyShards(SplittableRandom random) {
@@ -81,7 +101,7 @@ final class JobAtSwitchesTest {
     }
 
     private JobAtSwitches deletionAtAThird(String names) throws Exception {
-        var job = new JobAtSwitches(folder, 2, true);
+        var job = new JobAtSwitches(folder, 2, Kind.DELETION);
         job.start(names, true);
         job.stepUntil(job::hasDoneAThird);
         return job;
@@ -109,7 +129,7 @@ final class JobAtSwitchesTest {
     @ParameterizedTest
     @ValueSource(ints = {2, JobAtSwitches.DOCUMENTS})
     void anUpdateThatLosesItsRunnerBeforeItsListIsStoredKeepsToItsChoice(int changed) throws Exception {
-        try (var job = new JobAtSwitches(folder, 2, false)) {
+        try (var job = new JobAtSwitches(folder, 2, Kind.UPDATE)) {
             job.start("items", true);
             job.stepUntil(job::hasChosen);
             job.loseRunner(true);
@@ -145,7 +165,7 @@ final class JobAtSwitchesTest {
     }
 
     private JobAtSwitches overtakenDeletion(boolean hasTask) throws Exception {
-        var job = new JobAtSwitches(folder, 2, true);
+        var job = new JobAtSwitches(folder, 2, Kind.DELETION);
         job.shop.beginRebuild(3);
         job.start("items", hasTask);
         while (!job.awaitStep()) Thread.onSpinWait();
@@ -197,13 +217,21 @@ final class JobAtSwitchesTest {
         return job.finishAndJudge().path("deleted").asInt();
     }
 
-    /** A known issue: it should delete them all. It takes these writes for ones that came before the switch. */
     @Test
-    void writesToTheOldIndexAfterASwitchCountAsConflicts() throws Exception {
+    void writesToTheOldIndexAfterASwitchAreNoConflicts() throws Exception {
         try (var job = deletionAtAThird("items")) {
-            int deleted = deletedIfTheOldIndexIsEmptiedAfterASwitch(job);
-            assertThatThrownBy(() -> assertThat(deleted).isEqualTo(JobAtSwitches.DOCUMENTS))
-                    .isInstanceOf(AssertionError.class);
+            assertThat(deletedIfTheOldIndexIsEmptiedAfterASwitch(job)).isEqualTo(JobAtSwitches.DOCUMENTS);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norAreWritesToAnIndexBetweenTwoSwitches(boolean hasTask) throws Exception {
+        try (var job = overtakenDeletion(hasTask)) {
+            job.stepUntil(job::hasChosen);
+            job.rebuild(1, true);
+            IntStream.range(0, JobAtSwitches.DOCUMENTS).forEach(id -> job.changeInOthers(id, id % 2 == 0));
+            assertThat(job.finishAndJudge().path("deleted").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS);
         }
     }
 
@@ -216,13 +244,24 @@ final class JobAtSwitchesTest {
         }
     }
 
-    /** A known issue: it should go on. It takes these writes for its own, and the target for one that lacks them. */
     @Test
-    void writesToTheOldIndexAfterASwitchStopAJob() throws Exception {
+    void writesToTheOldIndexAfterASwitchDoNotPassForAJobsOwn() throws Exception {
         try (var job = deletionAtAThird("items")) {
             IntStream.range(0, JobAtSwitches.DOCUMENTS).forEach(job::resend);
-            assertThatThrownBy(() -> deletedIfTheOldIndexIsEmptiedAfterASwitch(job))
-                    .hasMessageContainingAll("a cause to stop", "alias_changed_exception");
+            assertThat(deletedIfTheOldIndexIsEmptiedAfterASwitch(job)).isEqualTo(JobAtSwitches.DOCUMENTS / 3);
+        }
+    }
+
+    @Test
+    void aReindexStopsAtATargetThatMissedARoundWhichWasUnderWayAtTheSwitch() throws Exception {
+        try (var job = new JobAtSwitches(folder, 1, Kind.COPY_INTO_ALIAS)) {
+            job.start("items", true);
+            job.stepUntilItWouldWrite();
+            job.rebuild(2, true);
+            job.moveAlias(0);
+            job.stepUntil(job::hasDoneAThird);
+            job.moveAlias(1);
+            assertStops(job);
         }
     }
 

@@ -60,6 +60,9 @@ import org.apache.lucene.util.IOUtils;
  */
 final class RebuiltShop implements Transport, Closeable {
     static final String ALIAS = "items";
+    /** An index with one shard that is never rebuilt. */
+    static final String OUTSIDE = "outside";
+
     static final int MOST_INDICES = 4;
     static final int MOST_SHARDS = 3;
 
@@ -102,11 +105,21 @@ final class RebuiltShop implements Transport, Closeable {
                         new ShardId(ALIAS + "-" + index, shard),
                         new Layout.Assignment(node, 0, false, List.of(), List.of()));
         }
+        shards.put(new ShardId(OUTSIDE, 0), shards.get(shards.firstKey()));
         return new Layout(1, 1, nodes.firstKey(), nodes, shards);
     }
 
     private IndexMetadata nextIndex(int shards) {
-        String name = ALIAS + "-" + ++indices;
+        return newIndex(ALIAS + "-" + ++indices, shards);
+    }
+
+    void addOutsideIndex() throws IOException {
+        IndexMetadata outside = newIndex(OUTSIDE, 1);
+        edit(old -> old.with(outside));
+        openShardsOf(outside);
+    }
+
+    private static IndexMetadata newIndex(String name, int shards) {
         ObjectNode mappings = Json.object();
         mappings.withObject("/properties/n").put("type", "long");
         return new IndexMetadata(
@@ -145,7 +158,11 @@ final class RebuiltShop implements Transport, Closeable {
     }
 
     void refresh() {
-        router.refresh(List.of(present())).join();
+        refresh(present().name());
+    }
+
+    void refresh(String index) {
+        router.refresh(List.of(catalog.current().byUuid(index))).join();
     }
 
     void setClosed(boolean closed) {

@@ -20,9 +20,13 @@ final class Destinations {
     /** Targets that had stopped following while the job still wrote to their source, as after a switch that was undone. */
     final SortedSet<String> outdated = new TreeSet<>();
 
+    /** Of the catalog by which those were last noted. */
+    long catalogVersion;
+
     /** Goes over to the targets that its aliases have been switched to, and says whether there were any. */
     boolean follow(Catalog catalog) {
         boolean due = areSwitchedIn(catalog);
+        catalogVersion = catalog.version();
         uuids.replaceAll((name, uuid) -> leftBy(name, catalog).isEmpty()
                 ? uuid
                 : Objects.requireNonNull(catalog.writeIndexOf(name)).uuid());

@@ -66,6 +66,7 @@ final class QueryJob {
 
     private long partStart;
     private int roundSize;
+    private int outdatedSaved;
 
     /** A round that is being written while the next is prepared. */
     private record Flight(long end, JobCounts unwritten, CompletableFuture<TalliedWrites.Sent> sent) {}
@@ -248,10 +249,12 @@ final class QueryJob {
             if (round == null || progress.done != from || hasWrittenEnough() || !goesOn()) return;
             WriteRound enlisted = enlist(round);
             WriteQuota quota = WriteQuota.of(order, progress);
+            long catalogVersion =
+                    order.copy() == null ? means.resolver().cached().version() : progress.destinations.catalogVersion;
             flight = new Flight(
                     from + matches.size(),
                     enlisted.unwritten(),
-                    JobService.aside(() -> writes.send(enlisted.writes(), quota)));
+                    JobService.aside(() -> writes.send(enlisted.writes(), quota, catalogVersion)));
             memory.holdUntil(flight.sent());
 
             roundSize = Math.clamp(
@@ -308,7 +311,10 @@ final class QueryJob {
                 .map(write -> write.item().shard())
                 .distinct()
                 .forEach(shard -> progress.shards.putIfAbsent(shard, JobCounts.NONE));
-        if (redirected || progress.shards.size() > known || progress.placements.end() > placed) run.save(snapshot());
+        boolean outdatedMore = progress.destinations.outdated.size() > outdatedSaved;
+        outdatedSaved = progress.destinations.outdated.size();
+        if (redirected || outdatedMore || progress.shards.size() > known || progress.placements.end() > placed)
+            run.save(snapshot());
         JobCounts leftOut = JobCounts.ofNoops((long) round.writes().size() - enlisted.size());
         return new WriteRound(enlisted, round.unwritten().plus(leftOut), round.readBytes());
     }

@@ -3,10 +3,12 @@ package io.sluice.rest.byquery;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.byquery.Sighting.Place;
 import io.sluice.write.Document;
 import io.sluice.write.LastCopies;
 import io.sluice.write.Lineage;
-import io.sluice.write.Outcome;
+import io.sluice.write.ReplacedOriginal;
+import io.sluice.write.Revision;
 import io.sluice.write.route.WriteRouter.Item;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,11 +25,13 @@ import org.jspecify.annotations.Nullable;
  * Finds the matches of an update or deletion again in the target of a rebuild that has switched.
  *
  * <p>Sequence numbers do not carry over. So the old index, which the alias has left, must say that a match did not change up to the switch,
- * and each index since must still have the rebuild's copy of it.
+ * and each index since must have kept the rebuild's copy of it up to its own. What was written to an index after the alias had left it does
+ * not count, and a {@link ReplacedOriginal} says what was there before.
  *
  * @param newHeirs as {@link Whereabouts#newHeirsIn} gives them
+ * @param job its number, or {@link ReplacedOriginal#ANY_SHORT_JOB}
  */
-record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeirs) {
+record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeirs, long job) {
     boolean moves(ListedMatch match) {
         return !match.isDone()
                 && newHeirs.containsKey(before.sourceOf(match).shard().indexUuid());
@@ -38,8 +42,8 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
         return get(match, before.uuidOf(before.sourceOf(match)));
     }
 
-    /** Gets of the match in the index that it leaves, and then in the target of each switch since. */
-    private List<Item> places(ListedMatch match) {
+    /** In the index that it leaves, and then in the target of each switch since. */
+    private List<Place> places(ListedMatch match, Map<String, LastCopies> switches) {
         Item old = oldPlace(match);
         Item last = get(
                 match,
@@ -48,8 +52,20 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
         List<String> earlier = Lineage.forebearsBackTo(
                 old.index().uuid(), last.index(), means.resolver().cached());
         if (earlier.isEmpty()) throw before.changed(before.sourceOf(match));
-        return Stream.concat(earlier.reversed().stream().map(uuid -> get(match, uuid)), Stream.of(last))
+        List<Item> gets = Stream.concat(earlier.reversed().stream().map(uuid -> get(match, uuid)), Stream.of(last))
                 .toList();
+        List<Place> places = new ArrayList<>();
+        long entered = -1;
+        for (Item target : gets.subList(1, gets.size())) {
+            Item source = gets.get(places.size());
+            LastCopies atSwitch = switches.computeIfAbsent(target.index().uuid(), _ -> LastCopies.of(target.index()));
+            if (atSwitch.seqNos().isEmpty()) throw before.changed(before.sourceOf(match));
+            places.add(new Place(
+                    source, entered, atSwitch.inSourceShard(source.shard().number())));
+            entered = atSwitch.inShard(target.shard().number());
+        }
+        places.add(new Place(last, entered, entered));
+        return places;
     }
 
     private Item get(ListedMatch match, String uuid) {
@@ -64,55 +80,61 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
      * @param handled the places of those that the old index has counted. It must take no more of the job's writes
      */
     List<ListedMatch> of(List<ListedMatch> matches, IntPredicate handled) {
-        List<List<Item>> gets = matches.stream()
-                .map(match -> moves(match) ? places(match) : List.<Item>of())
+        Map<String, LastCopies> switches = new HashMap<>();
+        List<List<Place>> chains = matches.stream()
+                .map(match -> moves(match) ? places(match, switches) : List.<Place>of())
                 .toList();
-        Map<String, LastCopies> lastCopies = new HashMap<>();
         try (MemoryClaim memory = means.memory().open()) {
-            Iterator<Outcome> found = means.read(
-                            gets.stream().flatMap(List::stream).toList(), memory)
+            Iterator<Sighting> found = Sighting.at(
+                            chains.stream().flatMap(List::stream).toList(), means, memory)
                     .iterator();
             List<ListedMatch> next = new ArrayList<>(matches);
             for (int i = 0; i < matches.size(); i++) {
-                ListedMatch match = matches.get(i);
-                if (!moves(match)) continue;
-                Document old = take(found);
-                List<@Nullable Document> copies = new ArrayList<>();
-                for (Item get : gets.get(i).subList(1, gets.get(i).size())) {
-                    LastCopies last = lastCopies.computeIfAbsent(get.index().uuid(), _ -> LastCopies.of(get.index()));
-                    if (last.seqNos().isEmpty()) throw before.changed(before.sourceOf(match));
-                    Document now = take(found);
-                    copies.add(
-                            now != null
-                                            && now.revision().seqNo()
-                                                    <= last.inShard(get.shard().number())
-                                    ? now
-                                    : null);
-                }
-                next.set(i, moved(match, handled.test(i), old, copies));
+                List<Sighting> chain =
+                        chains.get(i).stream().map(_ -> found.next()).toList();
+                if (!chain.isEmpty())
+                    next.set(i, handled.test(i) ? done(matches.get(i), chain) : moved(matches.get(i), chain));
             }
             return next;
         }
     }
 
-    private static @Nullable Document take(Iterator<Outcome> outcomes) {
-        return outcomes.next() instanceof Outcome.Found(Document document) ? document : null;
+    /** Throws if the job wrote it after the switch, as when the alias was moved back for a while, so that the target lacks this write. */
+    private ListedMatch done(ListedMatch match, List<Sighting> chain) {
+        Document chosen = match.document();
+        ReplacedOriginal original = chain.getFirst().replaced();
+        boolean anotherCameFirst = original != null
+                && original.writer() != job
+                && original.seqNo() >= chosen.revision().seqNo();
+        if (!anotherCameFirst
+                && lacksWrite(chosen, chain.getFirst().now(), chain.get(1).copy()))
+            throw before.changed(before.sourceOf(match));
+        return match.asDone();
     }
 
-    /** @param copies one for each switch, in their order. It is null if there was none, or a client has written over it */
-    private ListedMatch moved(
-            ListedMatch match, boolean handled, @Nullable Document old, List<@Nullable Document> copies) {
+    private static ListedMatch moved(ListedMatch match, List<Sighting> chain) {
         Document chosen = match.document();
-        if (handled) {
-            // The alias was moved by hand to a target that had stopped following, and that lacks this write.
-            if (lacksWrite(chosen, old, copies.getFirst())) throw before.changed(before.sourceOf(match));
-            return match.asDone();
-        }
-        Document now = copies.contains(null) ? null : copies.getLast();
-        if (old == null || now == null || !old.revision().equals(chosen.revision()) || !areAlike(old, now))
-            return match;
-        return new ListedMatch(
-                match.source(), new Document(chosen.id(), now.revision(), chosen.routing(), chosen.source()));
+        Document copy = chain.getLast().copy();
+        if (!wasCopied(chosen, chain.getFirst(), copy)
+                || !chain.stream().skip(1).allMatch(Sighting::keptItsCopy)) return match;
+        // If the alias has left the last index too, only the sequence number is needed to go on from there.
+        Revision revision = copy != null
+                ? copy.revision()
+                : new Revision(
+                        chosen.revision().version(),
+                        Objects.requireNonNull(chain.getLast().replaced()).seqNo(),
+                        0);
+        return new ListedMatch(match.source(), new Document(chosen.id(), revision, chosen.routing(), chosen.source()));
+    }
+
+    private static boolean wasCopied(Document chosen, Sighting old, @Nullable Document copy) {
+        if (copy != null && !(hasVersionOf(chosen, copy) && Objects.equals(chosen.routing(), copy.routing())))
+            return false;
+        if (old.replaced() != null)
+            return old.replaced().seqNo() == chosen.revision().seqNo();
+        return old.now() != null
+                && old.now().revision().equals(chosen.revision())
+                && (copy == null || haveOneSource(old.now(), copy));
     }
 
     /** Whether the target still has the match as it was chosen, or older, and the old index does not. Another key's document is not it. */
@@ -127,11 +149,9 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
         return other != null && other.revision().version() == one.revision().version();
     }
 
-    private static boolean areAlike(Document old, Document now) {
+    private static boolean haveOneSource(Document old, Document now) {
         byte[] was = Objects.requireNonNull(old.source());
         byte[] is = Objects.requireNonNull(now.source());
-        return hasVersionOf(old, now)
-                && Objects.equals(old.routing(), now.routing())
-                && (Arrays.equals(was, is) || Json.parse(was).equals(Json.parse(is)));
+        return Arrays.equals(was, is) || Json.parse(was).equals(Json.parse(is));
     }
 }

@@ -11,6 +11,7 @@ import io.sluice.rest.byquery.Treatment.WriteRound;
 import io.sluice.write.JobCounts;
 import io.sluice.write.MatchPage;
 import io.sluice.write.Outcome;
+import io.sluice.write.ReplacedOriginal;
 import io.sluice.write.message.Addressing;
 import io.sluice.write.route.Hold;
 import io.sluice.write.route.WriteRouter;
@@ -97,7 +98,8 @@ final class ShortJob {
     private void goOver(
             Whereabouts places, Map<String, String> newHeirs, List<ListedMatch> matches, IntPredicate handled) {
         if (order.copy() == null) {
-            List<ListedMatch> moved = new Relisting(means, places, newHeirs).of(matches, handled);
+            List<ListedMatch> moved =
+                    new Relisting(means, places, newHeirs, ReplacedOriginal.ANY_SHORT_JOB).of(matches, handled);
             for (int i = 0; i < moved.size(); i++)
                 matches.set(i, handled.test(i) ? moved.get(i).asDone() : moved.get(i));
         }

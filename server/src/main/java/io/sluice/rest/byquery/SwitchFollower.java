@@ -98,7 +98,7 @@ final class SwitchFollower {
     }
 
     private boolean relist(Map<ShardId, Long> handledByShard) {
-        Relisting relisting = new Relisting(means, places, progress.newHeirs);
+        Relisting relisting = new Relisting(means, places, progress.newHeirs, run.id());
         long listing = ThreadLocalRandom.current().nextLong();
         for (int number = 0; number < progress.partSizes.size(); number++) {
             try (var memory = means.memory().open()) {

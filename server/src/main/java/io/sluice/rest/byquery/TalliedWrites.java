@@ -64,8 +64,8 @@ final class TalliedWrites {
         this.proceeds = proceeds;
     }
 
-    /** Every earlier position must be done with. */
-    Sent send(List<PlacedWrite> writes, WriteQuota quota) {
+    /** Every earlier position must be done with. The version is that of the catalog by which the writes were addressed. */
+    Sent send(List<PlacedWrite> writes, WriteQuota quota, long catalogVersion) {
         Map<ShardId, List<PlacedWrite>> left = writes.stream()
                 .collect(Collectors.groupingBy(
                         write -> write.item().shard(), LinkedHashMap::new, Collectors.toCollection(ArrayList::new)));
@@ -83,7 +83,8 @@ final class TalliedWrites {
                         : own.stream()
                                 .filter(write -> write.position() < writesBelow)
                                 .toList();
-                if (!sent.isEmpty()) steps.put(shard, stepsOf(sent, reached.getOrDefault(shard, 0L), writesBelow));
+                if (!sent.isEmpty())
+                    steps.put(shard, stepsOf(sent, reached.getOrDefault(shard, 0L), writesBelow, catalogVersion));
             });
             SluiceException refusal = exchange(steps, counts);
             boolean advanced = false;
@@ -138,7 +139,8 @@ final class TalliedWrites {
         return List.of(new ShardRequest.Writes(step, index.mappingVersion(), Addressing.BY_NAME, List.of()));
     }
 
-    private List<ShardRequest.Writes> stepsOf(List<PlacedWrite> writes, long reachedBefore, long writesBelow) {
+    private List<ShardRequest.Writes> stepsOf(
+            List<PlacedWrite> writes, long reachedBefore, long writesBelow, long catalogVersion) {
         IndexMetadata index = writes.getLast().item().index();
         List<Addressing.Alias> aliases = writes.stream()
                 .map(PlacedWrite::item)
@@ -146,8 +148,8 @@ final class TalliedWrites {
                 .map(item -> Addressing.Alias.of(item.index(), Objects.requireNonNull(item.alias())))
                 .distinct()
                 .toList();
-        var addressing = new Addressing(
-                means.resolver().cached().version(), aliases, writes.getFirst().views());
+        var addressing =
+                new Addressing(catalogVersion, aliases, writes.getFirst().views());
         List<ShardRequest.Writes> steps = new ArrayList<>();
         long after = reachedBefore;
         for (Iterator<PlacedWrite> rest = writes.iterator(); rest.hasNext(); ) {

@@ -95,6 +95,15 @@ public record Addressing(
         return rebuild == null ? index.writeRefusal() : Rebuild.takesNoWrites(index);
     }
 
+    /** For an index whose aliases a switch took after that version. They may have been moved back, but a reindex must learn that the target misses its copies. */
+    public @Nullable SluiceException refusalSince(long version, Catalog catalog) {
+        // A restored index may have the number from another cluster.
+        if (version >= catalog.version()) return null;
+        return aliases.isEmpty() || catalogVersion > version
+                ? null
+                : changed(aliases.getFirst().name());
+    }
+
     /** Why gets must look their name up again, or null. Since a switch, the index that an alias has left may be out of date. */
     public @Nullable SluiceException readRefusalBy(Catalog catalog, String indexUuid) {
         IndexMetadata index = catalog.byUuid(indexUuid);

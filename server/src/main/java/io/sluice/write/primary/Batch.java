@@ -48,6 +48,7 @@ final class Batch {
     private final Decider decider;
     private final ShardDocuments documents;
     private final WriteLedger ledger;
+    private final OriginalsMet originals;
     private final @Nullable Decision[] prepared;
 
     private final List<Outcome> outcomes = new ArrayList<>();
@@ -70,6 +71,7 @@ final class Batch {
             Decider decider,
             ShardDocuments documents,
             WriteLedger ledger,
+            OriginalsMet originals,
             WriteMemory memory,
             int threads) {
         this.memory = memory;
@@ -80,6 +82,7 @@ final class Batch {
         this.decider = decider;
         this.documents = documents;
         this.ledger = ledger;
+        this.originals = originals;
         this.prepared = new Decision[operations.size()];
         this.length = operations.size();
     }
@@ -240,8 +243,13 @@ final class Batch {
         return decide(new Operation(operation.id(), null, WriteCondition.NONE, new Operation.Index(source)), null);
     }
 
-    /** After one operation is refused for overload so are the rest, or they would overtake the client's retry of it. */
     void apply(long term) throws IOException {
+        applyOperations(term);
+        written.addAll(originals.markersAfter(written, ledger.nextSeqNo() + written.size()));
+    }
+
+    /** After one operation is refused for overload so are the rest, or they would overtake the client's retry of it. */
+    private void applyOperations(long term) throws IOException {
         memory.beginApplying();
         Outcome refusal = null;
         int indexers = memory.isHeavy() ? 1 : threads;
@@ -297,11 +305,13 @@ final class Batch {
         if (earlier != null) return decide(operation, orCarriedMarker(operation, Held.unindexed(earlier)));
         List<Amendment.Edit> edits = decider.plainEditsOf(operation);
         Held changed = edits == null ? null : documents.findChangedBy(operation.id(), edits);
+        originals.onMet(operation, changed);
         if (edits != null && changed != null && decider.isCurrent(changed))
             return edits.size() <= UNCLAIMED_EDITS
                     ? decider.amend(operation, changed, edits)
                     : memory.decide(operation, null, _ -> decider.amend(operation, changed, edits));
         Held current = documents.findHeld(operation.id(), decider.wantsSource(operation));
+        originals.onMet(operation, current);
         if (current == null) current = Held.unindexed(ledger.markers().find(operation.id()));
         if (isUpdate && current != null)
             loadedBytes.addAndGet(current.document().sourceBytes());

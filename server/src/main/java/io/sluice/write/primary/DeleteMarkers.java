@@ -53,6 +53,8 @@ final class DeleteMarkers {
     /** A new primary holds them until it has read the catalog. */
     private boolean held = true;
 
+    private long heldForMillis;
+
     DeleteMarkers(long nowMillis) {
         originMillis = nowMillis;
     }
@@ -64,11 +66,23 @@ final class DeleteMarkers {
     }
 
     @Nullable
-    synchronized Document find(String id) throws IOException {
-        Marker marker = recent.get(id);
-        for (int i = tables.size() - 1; marker == null && i >= 0 && filed.get(i).newestMillis() >= keptFromMillis; i--)
-            marker = tables.get(i).find(id);
+    Document find(String id) throws IOException {
+        Marker marker = search(id, keptFromMillis);
         return marker == null ? null : unlessExpired(marker);
+    }
+
+    /** Finds one that has expired too, as long as it is held. */
+    @Nullable
+    Revision findHeld(String id) throws IOException {
+        Marker marker = search(id, Long.MIN_VALUE);
+        return marker == null ? null : marker.revision();
+    }
+
+    private synchronized @Nullable Marker search(String id, long filedFromMillis) throws IOException {
+        Marker marker = recent.get(id);
+        for (int i = tables.size() - 1; marker == null && i >= 0 && filed.get(i).newestMillis() >= filedFromMillis; i--)
+            marker = tables.get(i).find(id);
+        return marker;
     }
 
     private @Nullable Document unlessExpired(Marker marker) {
@@ -102,6 +116,15 @@ final class DeleteMarkers {
         held = now;
     }
 
+    /** Likewise for each marker until it is that old. */
+    void holdFor(long millis) {
+        heldForMillis = millis;
+    }
+
+    private long droppedBefore(long clockMillis) {
+        return held ? Long.MIN_VALUE : Math.min(keptFromMillis, clockMillis - heldForMillis + 1);
+    }
+
     /** Takes note of a write that leaves a marker. */
     void record(Document written, long nowMillis) throws IOException {
         forget(written.id());
@@ -120,9 +143,10 @@ final class DeleteMarkers {
             bytes += older.bytes();
             sources.add(older.inOrder());
         }
-        String name = files().write(out -> MarkerTable.write(sources, held ? Long.MIN_VALUE : keptFromMillis, out));
+        long newestMillis = recent.lastEntry().getValue().madeMillis();
+        String name = files().write(out -> MarkerTable.write(sources, droppedBefore(newestMillis), out));
         while (tables.size() > kept) drop(kept);
-        filed.add(new Filed(name, recent.lastEntry().getValue().madeMillis()));
+        filed.add(new Filed(name, newestMillis));
         tables.add(new MarkerTable(files().read(name)));
         recent.clear();
         recentBytes = 0;
@@ -131,11 +155,11 @@ final class DeleteMarkers {
     /** Returns whether a file went, which only a new checkpoint frees in the bucket. */
     boolean expire(long nowMillis, long keepMillis) throws IOException {
         keptFromMillis = Math.max(keptFromMillis, nowMillis - originMillis - keepMillis + 1);
-        if (held) return false;
-        while (!recent.isEmpty() && recent.firstEntry().getValue().madeMillis() < keptFromMillis)
+        long limitMillis = droppedBefore(nowMillis - originMillis);
+        while (!recent.isEmpty() && recent.firstEntry().getValue().madeMillis() < limitMillis)
             forget(recent.firstEntry().getKey());
         int before = filed.size();
-        while (!filed.isEmpty() && filed.getFirst().newestMillis() < keptFromMillis) drop(0);
+        while (!filed.isEmpty() && filed.getFirst().newestMillis() < limitMillis) drop(0);
         return filed.size() < before;
     }
 

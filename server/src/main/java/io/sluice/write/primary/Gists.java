@@ -3,6 +3,7 @@ package io.sluice.write.primary;
 import io.sluice.catalog.Definition;
 import io.sluice.shard.Annalist;
 import io.sluice.shard.WriteCounts;
+import io.sluice.write.ReplacedOriginal;
 
 /** Tells a shard's history what is in a log record. */
 public final class Gists {
@@ -10,16 +11,15 @@ public final class Gists {
 
     public static Annalist.Gist of(byte[] bytes) {
         LogRecord record = LogRecord.parse(bytes);
+        int whole = 0;
         int amended = 0;
         int deleted = 0;
         for (Logged write : record.written()) {
             if (write.edits() != null) amended++;
-            else if (write.document().source() == null) deleted++;
+            else if (!write.document().deleted()) whole++;
+            else if (!ReplacedOriginal.isName(write.document().id())) deleted++;
         }
-        return new Annalist.Gist(
-                record.number(),
-                idOf(record.definition()),
-                new WriteCounts((long) record.written().size() - amended - deleted, amended, deleted));
+        return new Annalist.Gist(record.number(), idOf(record.definition()), new WriteCounts(whole, amended, deleted));
     }
 
     public static Annalist.MappingId idOf(Definition.Id definition) {

@@ -48,6 +48,7 @@ public final class Primaries implements AutoCloseable {
     private final WriteCapacity capacity;
     private final HelperPool helpers;
     private final Predecessors predecessors;
+    private final LastSwitches lastSwitches = new LastSwitches();
     private final Map<ShardId, ShardQueue> active = new ConcurrentHashMap<>();
     private final Queue<Parked> parked = new ConcurrentLinkedQueue<>();
     private volatile boolean closed;
@@ -106,6 +107,8 @@ public final class Primaries implements AutoCloseable {
         Mappings mappings = new Mappings(catalog, schemas, shard.indexUuid());
         PrimaryShard.Host host = new PrimaryShard.Host(
                 mappings,
+                shard.number(),
+                known -> lastSwitches.from(shard.indexUuid(), known),
                 memory,
                 budget,
                 helpers,

@@ -35,7 +35,7 @@ record PrimaryRequests(
         if (!primary.isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         List<Outcome> outcomes;
         try (ShardView published = storage.acquire()) {
-            outcomes = Reads.get(operations, documents, published, memory);
+            outcomes = Reads.get(operations, documents, primary.markers(), published, memory);
         } catch (IOException | RuntimeException e) {
             writer.failIfDamaged(e);
             throw e;

@@ -19,6 +19,7 @@ import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.FirstSeqNo;
 import io.sluice.write.JobTally;
+import io.sluice.write.LastCopies;
 import io.sluice.write.Lineage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -83,9 +85,15 @@ final class PrimaryShard implements Primary {
         STOPPED
     }
 
-    /** What a primary has from its node. The listener hears of its start and its stop. */
+    /**
+     * What a primary has from its node. The listener hears of its start and its stop.
+     *
+     * @param lastSwitch as {@link LastSwitches} gives it for this index
+     */
     record Host(
             Mappings mappings,
+            int shard,
+            Function<Catalog, LastCopies> lastSwitch,
             PrimaryMemory memory,
             MemoryBudget budget,
             HelperPool helpers,
@@ -222,7 +230,9 @@ final class PrimaryShard implements Primary {
             return knowsAsMuch ? Turn.answered(new ShardReply.NotHere()) : new Turn.NeedsMapping(Map.of());
         CompletableFuture<Void> switched = hold.endUnder(catalog);
         if (switched != null) return new Turn.NeedsRoom(switched);
-        SluiceException forbidden = request.addressing().refusalBy(catalog, index.uuid());
+        LastCopies lastSwitch = host.lastSwitch().apply(catalog);
+        SluiceException forbidden = request.addressing().refusalSince(lastSwitch.catalogVersion(), catalog);
+        if (forbidden == null) forbidden = request.addressing().refusalBy(catalog, index.uuid());
         if (forbidden != null && !knowsAsMuch) return new Turn.NeedsMapping(Map.of());
         if (forbidden != null && request.step() != null && !request.operations().isEmpty())
             return new Turn.Answered(after(link.confirm(), List.of(new Outcome.Failed(forbidden))));
@@ -244,7 +254,13 @@ final class PrimaryShard implements Primary {
                 lineage,
                 CopyRules.of(request.addressing().copy(), catalog, lineage));
         try {
-            return writeWhatFits(request, inDoubt, leftOut(request, failed, forbidden), decider, mapping.id());
+            return writeWhatFits(
+                    request,
+                    inDoubt,
+                    leftOut(request, failed, forbidden),
+                    decider,
+                    mapping.id(),
+                    lastSwitch.inSourceShard(host.shard()));
         } catch (IOException | RuntimeException e) {
             writer.failIfDamaged(e);
             throw e;
@@ -257,7 +273,8 @@ final class PrimaryShard implements Primary {
             boolean inDoubt,
             Map<Integer, SluiceException> leftOut,
             Decider decider,
-            Definition.Id definition)
+            Definition.Id definition,
+            long lastOriginal)
             throws IOException {
         for (List<Operation> operations = request.operations(); ; ) {
             try (MemoryClaim claim = host.budget().open()) {
@@ -271,6 +288,7 @@ final class PrimaryShard implements Primary {
                         decider,
                         documents,
                         ledger,
+                        new OriginalsMet(lastOriginal, request.step()),
                         memory,
                         host.memory().threadsFor(documents));
                 Map<Integer, Mappings.Need> additions =
@@ -388,6 +406,9 @@ final class PrimaryShard implements Primary {
             busyness.tick();
             Catalog catalog = host.mappings().forWrites();
             ledger.markers().hold(catalog == null || catalog.rebuildFrom(index.uuid()) != null);
+            boolean isReplaced =
+                    catalog != null && host.lastSwitch().apply(catalog).inSourceShard(host.shard()) >= 0;
+            ledger.markers().holdFor(isReplaced ? OriginalsMet.KEEP_MILLIS : 0);
             if (catalog != null && catalog.rebuildInto(index.uuid()) == null) ledger.forgetCopies();
             if (ledger.expire(now(), index.keepDeletes().toMillis())) dirty = true;
             // A quiet shard too must say when it is done with older mappings, or cleanup would have to keep them all.

@@ -7,6 +7,8 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
+import io.sluice.write.ReplacedOriginal;
+import io.sluice.write.Revision;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +27,11 @@ final class Reads {
 
     /** Null if a get needs the published checkpoint, and there is none. */
     static @Nullable List<Outcome> get(
-            List<Operation> operations, ShardDocuments documents, @Nullable ShardView published, MemoryClaim memory)
+            List<Operation> operations,
+            ShardDocuments documents,
+            DeleteMarkers markers,
+            @Nullable ShardView published,
+            MemoryClaim memory)
             throws IOException {
         List<Outcome> outcomes = new ArrayList<>(operations.size());
         long bytes = 0;
@@ -36,7 +42,8 @@ final class Reads {
                 continue;
             }
             Document found;
-            if (operation.action() instanceof Operation.Get get && get.realtime())
+            if (ReplacedOriginal.isAskedBy(operation)) found = findReplaced(operation, markers);
+            else if (operation.action() instanceof Operation.Get get && get.realtime())
                 found = documents.find(operation.id(), true);
             else if (published != null) found = findPublished(published, operation.id());
             else return null;
@@ -47,6 +54,13 @@ final class Reads {
             if (bytes > Batch.MAX_DOCUMENT_BYTES) refusal = Batch.tooManyBytes();
         }
         return outcomes;
+    }
+
+    private static @Nullable Document findReplaced(Operation get, DeleteMarkers markers) throws IOException {
+        Revision marker = markers.findHeld(ReplacedOriginal.nameOf(get.id()));
+        return marker != null && marker.seqNo() > get.condition().value()
+                ? new Document(get.id(), marker, null, new byte[0])
+                : null;
     }
 
     static @Nullable Document findPublished(ShardView view, String id) throws IOException {

@@ -61,7 +61,7 @@ public record Switch(
     /** The refusals are complete only if the feeds had caught up. The last copies are known only if the target shows them. */
     public record Attempt(Result result, List<FeedState.Refusal> refused, LastCopies copies) {
         Attempt(Result result, List<FeedState.Refusal> refused) {
-            this(result, refused, new LastCopies(List.of()));
+            this(result, refused, LastCopies.NONE);
         }
     }
 
@@ -98,23 +98,27 @@ public record Switch(
             return level(parties, ShardRequest.Feed.Aim.RETRY_COLLISIONS);
         if (!refused.isEmpty() && !acceptsLoss) return new Attempt(Result.REFUSED_DOCUMENTS, refused);
         Attempt tooSlow = new Attempt(Result.TOO_SLOW, refused);
-        CompletableFuture<Attempt> shown = show(parties.target())
+        List<Long> fedUpTo = answers.stream().map(fed -> fed.state().cursor()).toList();
+        CompletableFuture<Attempt> shown = show(parties.target(), fedUpTo)
                 .handle((copies, failure) -> failure == null ? new Attempt(Result.SWITCHED, refused, copies) : tooSlow);
         return means.scheduler()
                 .completeOnTimeout(shown, tooSlow, Math.max(REFRESH_MILLIS, maxWait.toMillis()))
                 .join();
     }
 
-    private CompletableFuture<LastCopies> show(IndexMetadata target) {
+    private CompletableFuture<LastCopies> show(IndexMetadata target, List<Long> fedUpTo) {
         Map<ShardId, List<ShardRequest.Refresh>> requests = new LinkedHashMap<>();
         target.shardIds().forEach(shard -> requests.put(shard, List.of(new ShardRequest.Refresh())));
         List<CompletableFuture<ShardReply>> replies = new TreeMap<>(
                         means.router().send(target, requests, WriteRouter.MAX_WAIT))
                 .values().stream().map(List::getFirst).toList();
         return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> new LastCopies(replies.stream()
-                        .map(reply -> ((ShardReply.Done) reply.join()).maxSeqNo())
-                        .toList()));
+                .thenApply(_ -> new LastCopies(
+                        replies.stream()
+                                .map(reply -> ((ShardReply.Done) reply.join()).maxSeqNo())
+                                .toList(),
+                        fedUpTo,
+                        -1));
     }
 
     /** Null if the hold is over already. */
@@ -146,8 +150,9 @@ public record Switch(
                             applied.set(held.equals(catalog.rebuild(job)));
                             if (!applied.get()) return catalog;
                             Catalog noted = Formats.atLevelTwo()
-                                    ? catalog.with(copies.notedIn(
-                                            Parties.require(catalog, job).target()))
+                                    ? catalog.with(copies.after(catalog)
+                                            .notedIn(Parties.require(catalog, job)
+                                                    .target()))
                                     : catalog;
                             return change.apply(noted.with(switched), Parties.require(noted, job));
                         },

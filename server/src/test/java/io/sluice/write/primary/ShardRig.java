@@ -16,6 +16,7 @@ import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.FakeCatalog;
+import io.sluice.write.LastCopies;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.message.BatchStamp;
@@ -43,6 +44,9 @@ final class ShardRig implements AutoCloseable {
     long nowMillis;
     /** So much passes whenever the clock is read. */
     long tickMillis;
+
+    /** Its last sequence number at a switch away from it. */
+    long lastOriginal = -1;
 
     long term;
     ShardQueue queue;
@@ -83,6 +87,8 @@ final class ShardRig implements AutoCloseable {
                 link,
                 new PrimaryShard.Host(
                         mappings,
+                        0,
+                        _ -> new LastCopies(List.of(), List.of(lastOriginal), -1),
                         memory,
                         budget,
                         helpers,
