@@ -8,7 +8,7 @@
 
 **Fix.** Before it answers, a refresh has its node tell the others of the catalog, if indices or aliases have changed in the last 30 s (`NewNames`). It waits out an absent node's lease, as a change does. `_refresh` reads the catalog first unless it names only indices. Telling the others in the background would only have made the race shorter.
 
-One case is left: a node that the controller vouches for, but which cannot be reached by the writing node or cannot read the catalog, is given up after 3 s. Only a token covers that.
+One case was left: a node that the controller vouches for, but which cannot be reached by the writing node or cannot read the catalog, was given up after 3 s. [A later fix](refresh-gives-up-on-a-live-node.md) waits for it.
 
 **Cost.** One call to every node, once for each such change and each node that takes a refresh. That first refresh takes 1.5 to 2 s longer while a node is absent, and 3 s longer if one has just fallen silent. `_refresh` of a pattern or alias costs a read of the store, and gets a 503 on a node that has lost it.
 

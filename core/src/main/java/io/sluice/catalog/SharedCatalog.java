@@ -35,6 +35,7 @@ public final class SharedCatalog implements CatalogService {
     /** An absent node is usually down and refuses at once. One that is silent must not hold up every change for long. */
     private static final long ABSENT_PATIENCE_MILLIS = 500;
 
+    private static final long FIRST_RETRY_MILLIS = 50;
     private static final long RETRY_MILLIS = 1_000;
 
     /** The members to tell of a change. An absent one may be starting or stopping, and answering requests meanwhile. */
@@ -99,7 +100,7 @@ public final class SharedCatalog implements CatalogService {
         this.transport = transport;
         this.audience = audience;
         this.retirement = retirement;
-        this.newNames = new NewNames(fibers, stored.current(), () -> offFiber(this::tellAndOutlastAbsent));
+        this.newNames = new NewNames(fibers, stored.current(), needed -> offFiber(() -> tellOrOutlast(needed)));
         stored.onChange(newNames::onChange);
         // Its node may have died, and until the others hear of it they acknowledge writes that are lost.
         stored.onUntoldDeletion(() -> fibers.start(this::tellOfCurrent));
@@ -231,9 +232,14 @@ public final class SharedCatalog implements CatalogService {
         return newNames.spread();
     }
 
-    private Change tellAndOutlastAbsent() {
+    /** A live node that cannot be told keeps its lease, so it goes by its old catalog until that is too old. */
+    private Change tellOrOutlast(BooleanSupplier needed) {
         Change told = tellOfCurrent();
-        if (told.missesAbsent()) fibers.sleep(LEASE_MILLIS);
+        for (long pause = FIRST_RETRY_MILLIS; !told.acknowledged() && needed.getAsBoolean(); pause = Math.min(2 * pause, RETRY_MILLIS)) {
+            fibers.sleep(pause);
+            told = tellOfCurrent();
+        }
+        if (told.missesAbsent() && needed.getAsBoolean()) fibers.sleep(LEASE_MILLIS);
         return told;
     }
 
@@ -274,7 +280,9 @@ public final class SharedCatalog implements CatalogService {
     private Change apply(UnaryOperator<Catalog> change, ChangeTerms terms) {
         CatalogDelta delta = stored.store(change, terms);
         if (lastTold == null || !lastTold.isOf(delta)) lastTold = new Telling(delta, fibers.supply(() -> tell(delta)));
-        return fibers.await(lastTold.outcome());
+        Change told = fibers.await(lastTold.outcome());
+if (told.acknowledged() && !told.missesAbsent()) newNames.onKnownToAll(delta.changed().version());
+return told;
     }
 
     private Change tell(CatalogDelta delta) {

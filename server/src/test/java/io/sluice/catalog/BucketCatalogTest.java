@@ -218,22 +218,35 @@ final class BucketCatalogTest {
         assertThat(writer.spreadNames()).isCompleted();
     }
 
-    /** A known issue: waiting for that node would hold up refreshes for as long as it may use its catalog. */
-    @Test
-    void aRefreshStillEndsWithoutALiveNodeThatItCouldNotTell() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefreshWaitsUntilALiveNodeIsToldOrItsCatalogIsTooOld(boolean linkHeals) {
         World world = new World(1);
         SharedCatalog.Audience all = new SharedCatalog.Audience(List.of("reader", "writer"), List.of());
         SharedCatalog reader = share(world, "reader", all);
         SharedCatalog writer = share(world, "writer", all);
-        handlers.put("reader catalog.changed", (_, _) -> CompletableFuture.failedFuture(new TimeoutException()));
+        Transport.Handler sound = handlers.put("reader catalog.changed", (_, _) -> CompletableFuture.failedFuture(new TimeoutException()));
         var _ = writer.update(create("new"));
         world.runFor(1_000);
 
         CompletableFuture<Void> spread = writer.spreadNames();
-        world.runFor(1_000);
+        world.runFor(10_000);
+        assertThat(spread).isNotDone();
+        if (linkHeals) handlers.put("reader catalog.changed", sound);
+        assertThat(world.runUntil(spread::isDone, linkHeals ? 2_000 : 22_000)).isTrue();
         assertThat(spread).isCompleted();
-        assertThat(writer.current().indices()).containsOnlyKeys("new");
-        assertThat(reader.current().indices()).isEmpty();
+        if (linkHeals) assertThat(reader.current().indices()).containsOnlyKeys("new");
+        else assertThat(new RecentCatalog(reader).needsNoRead()).isFalse();
+    }
+
+    @Test
+    void aRefreshTellsNobodyOfAChangeThatAllHaveConfirmedToItsNode() {
+        World world = new World(1);
+        SharedCatalog.Audience all = new SharedCatalog.Audience(List.of("reader", "writer"), List.of());
+        share(world, "reader", all);
+        SharedCatalog writer = share(world, "writer", all);
+        assertThat(world.runUntil(writer.update(create("new"))::isDone, 5_000)).isTrue();
+        assertThat(writer.spreadNames()).isCompleted();
     }
 
     @Test
