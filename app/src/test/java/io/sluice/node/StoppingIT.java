@@ -39,6 +39,19 @@ final class StoppingIT {
         assertThat(update.join().status()).as(update.join().body()).isEqualTo(500);
     }
 
+    @Test
+    void aWriteThatOnlyLacksItsRefreshSaysThatItWasSaved() {
+        cluster.call("PUT", "/items/_doc/1?refresh=true", "{\"stock\": 0}").ok();
+        cluster.storeFaults("{\"methods\": [\"PUT\"], \"keyPattern\": \"/head\", \"errorRate\": 1}");
+        CompletableFuture<TestCluster.Response> update =
+                send("POST", "/items/_update/1?refresh=true", "{\"script\": \"ctx._source.stock += 1\"}");
+        eventually(() -> assertThat(cluster.get("/items/_doc/1").ok().path("_version").asInt()).isEqualTo(2));
+
+        cluster.terminate("node-1");
+        assertThat(update.join().status()).isEqualTo(500);
+        assertThat(update.join().body()).contains("saved_write_exception");
+    }
+
     private CompletableFuture<TestCluster.Response> send(String method, String path, String body) {
         return CompletableFuture.supplyAsync(() -> cluster.call(method, path, body), Thread::startVirtualThread);
     }

@@ -9,6 +9,7 @@ import io.sluice.runtime.Moment;
 import io.sluice.write.route.Age;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class Arrival {
     private static final long UNAWAITED_MILLIS = 1_000;
 
     private final Trail trail;
+    private final CompletableFuture<Void> lastCall = new CompletableFuture<>();
 
     /** Since its last byte reached this machine, at most. */
     private volatile LongSupplier spentMillis = this::sinceReadMillis;
@@ -90,6 +92,11 @@ public final class Arrival {
     /** If its node stops under it, it must get no status that clients retry by themselves. */
     public void forbidRepeating() {
         repeatable = false;
+    }
+
+    /** Completes shortly before its node stops under it, so that its handler can still say what became of it. */
+    public CompletableFuture<Void> lastCall() {
+        return lastCall;
     }
 
     boolean isRepeatable() {

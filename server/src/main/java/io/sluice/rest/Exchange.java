@@ -268,12 +268,17 @@ final class Exchange {
         return 2L * response.body().length + 1_024;
     }
 
+    /** Any thread may call it. */
+    void callLast() {
+        arrival.lastCall().complete(null);
+    }
+
     /** Its connection is about to be closed, and a client can do more with an answer than with a reset. Any thread may call it. */
     void giveUp() {
         context.runOnContext(_ -> refuse(new SluiceException(
                 arrival.isRepeatable() ? 503 : 500,
                 "node_closed_exception",
-                "this node is stopping and could not finish the request, which may or may not have taken effect")));
+                "this node is stopping and could not finish the request, whose changes may have been saved")));
     }
 
     private void onClientLeft() {

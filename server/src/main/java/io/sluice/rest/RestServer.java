@@ -40,6 +40,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -284,14 +285,19 @@ public final class RestServer implements AutoCloseable {
         return listeners.getFirst().server().actualPort();
     }
 
+    private void beforeClosing(long millis, Consumer<Exchange> step) {
+        CompletableFuture.delayedExecutor(SHUTDOWN_GRACE.toMillis() - millis, TimeUnit.MILLISECONDS)
+                .execute(() -> services.running().forEach(step));
+    }
+
     /** Takes no new connections, and gives the requests under way, or about to arrive, a few seconds to finish. */
     @Override
     public void close() {
         closing = true;
         watches.forEach(FileWatch::close);
         socket.close();
-        CompletableFuture.delayedExecutor(SHUTDOWN_GRACE.minusSeconds(1).toMillis(), TimeUnit.MILLISECONDS)
-                .execute(() -> services.running().forEach(Exchange::giveUp));
+        beforeClosing(1_500, Exchange::callLast);
+        beforeClosing(1_000, Exchange::giveUp);
         Future.join(listeners.stream().map(Listener::shutdown).toList())
                 .toCompletionStage()
                 .toCompletableFuture()

@@ -36,6 +36,7 @@ final class Delivery {
     /** Another try helps if a message was held up on the wire, and not if a new primary cannot date what it inherited. */
     private static final int MAX_DOUBTFUL_CHOICES = 5;
 
+    static final String STOPPING = "this node is stopping";
     static final String OUT_OF_TIME = "the request's " + WriteRouter.MAX_WAIT.toSeconds()
             + " s were over before this part of it could begin. Its earlier steps took that long, or this node has stood still";
 
@@ -256,6 +257,13 @@ final class Delivery {
                     : SluiceException.indexNotFound(index);
         }
         reply.completeExceptionally(failure);
+    }
+
+    void onNodeStopping() {
+        synchronized (this) {
+            lastProblem = STOPPING;
+        }
+        giveUp();
     }
 
     void giveUp() {

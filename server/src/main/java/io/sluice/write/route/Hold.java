@@ -2,16 +2,22 @@ package io.sluice.write.route;
 
 import io.sluice.runtime.Deadline;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * How long a request may be held on its way to its primaries.
  *
  * @param time how long each batch may wait for a shard that has none, up to {@link WriteRouter#MAX_WAIT}
  * @param deadline of the whole request. No batch is sent after it, and no primary begins one.
+ * @param lastCall completes when this node is stopping, and the request must be answered with what is known by now
  */
-public record Hold(Duration time, Deadline deadline) {
+public record Hold(Duration time, Deadline deadline, CompletableFuture<Void> lastCall) {
     /** A read does no harm, however late it is. */
     public static final Hold FOR_READS = new Hold(WriteRouter.MAX_WAIT, Deadline.NONE);
+
+    public Hold(Duration time, Deadline deadline) {
+        this(time, deadline, new CompletableFuture<>());
+    }
 
     /** Throws a 503 once the deadline has passed. It is for a write of which nothing has been sent. */
     public void requireTimeLeft() {

@@ -92,6 +92,7 @@ final class Share {
             }
             return null;
         });
+        var _ = hold.lastCall().thenRun(delivery::onNodeStopping);
         sender.accept(delivery);
         return settled.thenCompose(_ -> answered == positions.size()
                 ? CompletableFuture.completedFuture(null)
@@ -168,19 +169,24 @@ final class Share {
                 first.shard(),
                 new ShardRequest.AwaitVisible(maxSeqNo, publishNow),
                 Delivery.Patience.from(router.clock(), WriteRouter.MAX_WAIT, WriteRouter.MAX_WAIT));
+        var _ = hold.lastCall().thenRun(delivery::onNodeStopping);
         router.courier().deliver(List.of(delivery));
         return delivery.reply().handle((_, failure) -> {
             // A deleted index has no copy left to wait for, and a switch has refreshed the one that took its place.
             if (failure != null
                     && !(failure instanceof SluiceException gone
                             && gone.type().equals(SluiceException.INDEX_NOT_FOUND))) {
-                Outcome unseen = new Outcome.Failed(SluiceException.afterSaving(
-                        "the write was saved, but searches may not show it yet: " + failure.getMessage()));
-                for (int i : positions) {
-                    if (outcomes[i] instanceof Outcome.Written) outcomes[i] = unseen;
-                }
+                failAsUnseen(failure.getMessage());
             }
             return null;
         });
+    }
+
+    void failAsUnseen(@Nullable String why) {
+        Outcome unseen = new Outcome.Failed(
+                SluiceException.afterSaving("the write was saved, but searches may not show it yet: " + why));
+        for (int i : positions) {
+            if (outcomes[i] instanceof Outcome.Written) outcomes[i] = unseen;
+        }
     }
 }

@@ -140,8 +140,7 @@ public final class WriteRouter implements AutoCloseable {
         CompletableFuture<Void> all = CompletableFuture.allOf(done);
         memory.holdUntil(all);
         courier.deliver(first);
-        // A copy that shows a write is of no use to a node whose names do not lead there.
-        CompletableFuture<Void> visible = refresh == Refresh.NO ? all : all.thenCompose(_ -> spreadNames());
+        CompletableFuture<Void> visible = refresh == Refresh.NO ? all : all.thenCompose(_ -> awaitNames(shares.values(), hold));
         return visible.thenApply(_ -> {
             SortedMap<ShardId, Long> seqNos = new TreeMap<>();
             shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo()));
@@ -152,6 +151,14 @@ public final class WriteRouter implements AutoCloseable {
             return new Results(
                     Arrays.asList(outcomes),
                     new Token(seqNos, services.catalog().current().version()));
+        });
+    }
+
+    /** A copy that shows a write is of no use to a node whose names do not lead there. */
+    private CompletableFuture<Void> awaitNames(Iterable<Share> shares, Hold hold) {
+        CompletableFuture<Void> spread = spreadNames();
+        return spread.runAfterEither(hold.lastCall(), () -> {
+            if (!spread.isDone()) shares.forEach(share -> share.failAsUnseen(Delivery.STOPPING));
         });
     }
 

@@ -288,6 +288,24 @@ class WriteRouterTest {
     }
 
     @Test
+    void aStoppingNodeSaysWhichWritesWereSaved() throws Exception {
+        catalog.namesSpread = new CompletableFuture<>();
+        Hold hold = new Hold(WriteRouter.MAX_WAIT, Deadline.NONE);
+        var items = List.of(WriteRouter.Item.of(catalog.index(), index("x", "{}")));
+        var saved = router.execute(items, List.of(), Refresh.NOW, hold);
+        await(() -> catalog.namesSpread.getNumberOfDependents() > 0);
+        hold.lastCall().complete(null);
+        assertThat(((Outcome.Failed) saved.join().outcomes().getFirst()).cause().type())
+                .isEqualTo(SluiceException.AFTER_SAVING);
+
+        int callsBefore = calls.get();
+        var unsent = router.execute(items, List.of(), Refresh.NO, hold);
+        assertThat(((Outcome.Failed) unsent.join().outcomes().getFirst()).cause())
+                .hasMessageContaining("was not saved");
+        assertThat(calls).hasValue(callsBefore);
+    }
+
+    @Test
     void aRefreshOfAPatternGoesByTheLatestCatalog() {
         LaggingCatalog lagging = new LaggingCatalog(catalog);
         IndexResolver resolver = new IndexResolver(lagging);
