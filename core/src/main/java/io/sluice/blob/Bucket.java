@@ -3,6 +3,7 @@ package io.sluice.blob;
 import io.sluice.runtime.Fibers;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** One node's way into the bucket. Urgent requests have a client of their own, so they share no connections with transfers. */
@@ -17,6 +18,8 @@ public final class Bucket {
     private final StoreHealth health;
     private final AtomicLong jobs = new AtomicLong();
     private volatile Runnable conditionTest = () -> {};
+
+    private Consumer<String> onFlaw = flaw -> health().condemn(flaw);
 
     public Bucket(Fibers fibers, Function<Priority, BlobStore> clients, long partBytes) {
         this.partBytes = partBytes;
@@ -60,6 +63,15 @@ public final class Bucket {
 
     public RequestBudget budget() {
         return budget;
+    }
+
+    public void onFlaw(Consumer<String> listener) {
+        onFlaw = listener;
+    }
+
+    /** The caller has proof that the store has broken a condition. For fibers only. */
+    public void reportFlaw(String flaw) {
+        if (health().unsafe() == null) onFlaw.accept(flaw);
     }
 
     public StoreHealth health() {

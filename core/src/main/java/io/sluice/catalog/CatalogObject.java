@@ -5,6 +5,7 @@ import io.sluice.binary.Formats;
 import io.sluice.format.Envelope;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog as it is stored. It only names each index's {@link Definition}, so those of one that was just decoded hold
@@ -27,6 +28,19 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
                         Stream.of(changeId))
                 .toList();
         return new CatalogObject(Formats.written(), changed.withVersion(catalog.version() + 1), changes);
+    }
+
+    /** Whether the two show different changes under one version, which a store with sound conditions never allows. */
+    boolean contradicts(CatalogObject other) {
+        long version = Math.min(catalog.version(), other.catalog.version());
+        Long own = changeTo(version);
+        Long others = other.changeTo(version);
+        return own != null && others != null && !own.equals(others);
+    }
+
+    private @Nullable Long changeTo(long version) {
+        long back = catalog.version() - version;
+        return back < recentChanges.size() ? recentChanges.reversed().get((int) back) : null;
     }
 
     public byte[] encode() {

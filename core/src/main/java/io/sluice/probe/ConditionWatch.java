@@ -69,6 +69,7 @@ public final class ConditionWatch {
     /** Tests once in each period, which is held between 10 s and a minute. */
     public void run(long periodMillis) {
         bucket.testConditionsBy(this::testQuickly);
+        bucket.onFlaw(this::onFlaw);
         fibers.start(secondSite::run);
         StoreHealth health = bucket.health();
         long writesSeen = health.conditionalWrites();

@@ -88,6 +88,28 @@ final class BucketCatalogTest {
         assertThat(read(world, objects).deleted()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 1", "1, 3"})
+    void aCatalogThatReplacesAConfirmedChangeStopsWrites(int confirmed, int rivals) {
+        World world = new World(1);
+        SimFibers fibers = new SimFibers(world);
+        SimStore store = new SimStore(world, objects, fibers, faults);
+        Bucket bucket = new Bucket(fibers, _ -> store, Bucket.PART_BYTES);
+        CompletableFuture<?> story = fibers.run(() -> {
+            BucketCatalog catalog = new BucketCatalog(fibers, bucket);
+            fibers.start(catalog::keepFresh);
+            var before = objects.get(Keys.CATALOG);
+            for (int i = 0; i < confirmed; i++) catalog.update(append(new ShardId("a", i)));
+            objects.objects().put(Keys.CATALOG, before);
+            for (int i = 0; i < rivals; i++) open(world, fibers, objects).update(append(new ShardId("b", i)));
+            assertThat(bucket.health().unsafe()).isNull();
+            catalog.refresh();
+        });
+        world.runFor(8_000);
+        assertThat(story).isCompleted();
+        assertThat(bucket.health().unsafe()).contains("lacks a change");
+    }
+
     /** Or an outage that follows another would find the catalog already old. */
     @Test
     void aReadIsDatedFromTheTryThatWasAnswered() {
