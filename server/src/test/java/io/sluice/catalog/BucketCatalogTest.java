@@ -98,7 +98,7 @@ final class BucketCatalogTest {
         CompletableFuture<?> story = fibers.run(() -> {
             BucketCatalog catalog = new BucketCatalog(fibers, bucket);
             fibers.start(catalog::keepFresh);
-            var before = objects.get(Keys.CATALOG);
+            var before = objects.objects().get(Keys.CATALOG);
             for (int i = 0; i < confirmed; i++) catalog.update(append(new ShardId("a", i)));
             objects.objects().put(Keys.CATALOG, before);
             for (int i = 0; i < rivals; i++) open(world, fibers, objects).update(append(new ShardId("b", i)));
