@@ -45,7 +45,9 @@ final class StoppingIT {
         cluster.storeFaults("{\"methods\": [\"PUT\"], \"keyPattern\": \"/head\", \"errorRate\": 1}");
         CompletableFuture<TestCluster.Response> update =
                 send("POST", "/items/_update/1?refresh=true", "{\"script\": \"ctx._source.stock += 1\"}");
-        eventually(() -> assertThat(cluster.get("/items/_doc/1").ok().path("_version").asInt()).isEqualTo(2));
+        eventually(() -> assertThat(
+                        cluster.get("/items/_doc/1").ok().path("_version").asInt())
+                .isEqualTo(2));
 
         cluster.terminate("node-1");
         assertThat(update.join().status()).isEqualTo(500);

@@ -224,7 +224,8 @@ public final class BucketCatalog {
         Catalog catalog = stored.value().catalog();
         requireSameCluster(catalog);
         if (stored.value().contradicts(lastSeen.value()))
-            bucket.reportFlaw("the blob store has replaced the catalog with one that lacks a change which it had confirmed");
+            bucket.reportFlaw(
+                    "the blob store has replaced the catalog with one that lacks a change which it had confirmed");
         if (catalog.version() >= lastSeen.value().catalog().version()) lastSeen = stored;
         accept(catalog);
         return stored;

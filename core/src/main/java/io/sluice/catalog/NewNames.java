@@ -55,8 +55,9 @@ final class NewNames {
     /** It tells the nodes once for each change, and not at all once every catalog from before that is too old to be used. */
     synchronized CompletableFuture<Void> spread() {
         Moment since = learnt;
-BooleanSupplier mayBeUnknown = () -> since.ageMillis() <= OLD_CATALOGS_LAST_MILLIS;
-if (versionKnownToAll >= namesVersion || !mayBeUnknown.getAsBoolean()) return CompletableFuture.completedFuture(null);
+        BooleanSupplier mayBeUnknown = () -> since.ageMillis() <= OLD_CATALOGS_LAST_MILLIS;
+        if (versionKnownToAll >= namesVersion || !mayBeUnknown.getAsBoolean())
+            return CompletableFuture.completedFuture(null);
         if (telling == null || telling.isCompletedExceptionally()) telling = tellAll.apply(mayBeUnknown);
         return telling.thenAccept(_ -> {});
     }

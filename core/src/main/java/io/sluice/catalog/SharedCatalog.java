@@ -235,7 +235,9 @@ public final class SharedCatalog implements CatalogService {
     /** A live node that cannot be told keeps its lease, so it goes by its old catalog until that is too old. */
     private Change tellOrOutlast(BooleanSupplier needed) {
         Change told = tellOfCurrent();
-        for (long pause = FIRST_RETRY_MILLIS; !told.acknowledged() && needed.getAsBoolean(); pause = Math.min(2 * pause, RETRY_MILLIS)) {
+        for (long pause = FIRST_RETRY_MILLIS;
+                !told.acknowledged() && needed.getAsBoolean();
+                pause = Math.min(2 * pause, RETRY_MILLIS)) {
             fibers.sleep(pause);
             told = tellOfCurrent();
         }
@@ -281,8 +283,9 @@ public final class SharedCatalog implements CatalogService {
         CatalogDelta delta = stored.store(change, terms);
         if (lastTold == null || !lastTold.isOf(delta)) lastTold = new Telling(delta, fibers.supply(() -> tell(delta)));
         Change told = fibers.await(lastTold.outcome());
-if (told.acknowledged() && !told.missesAbsent()) newNames.onKnownToAll(delta.changed().version());
-return told;
+        if (told.acknowledged() && !told.missesAbsent())
+            newNames.onKnownToAll(delta.changed().version());
+        return told;
     }
 
     private Change tell(CatalogDelta delta) {

@@ -247,7 +247,8 @@ final class BucketCatalogTest {
         SharedCatalog.Audience all = new SharedCatalog.Audience(List.of("reader", "writer"), List.of());
         SharedCatalog reader = share(world, "reader", all);
         SharedCatalog writer = share(world, "writer", all);
-        Transport.Handler sound = handlers.put("reader catalog.changed", (_, _) -> CompletableFuture.failedFuture(new TimeoutException()));
+        Transport.Handler sound = handlers.put(
+                "reader catalog.changed", (_, _) -> CompletableFuture.failedFuture(new TimeoutException()));
         var _ = writer.update(create("new"));
         world.runFor(1_000);
 

@@ -134,7 +134,8 @@ final class WriteEndpoints {
         Token presented = request.token();
         Hold hold = new Hold(
                 request.duration("timeout", WriteRouter.MAX_WAIT),
-                request.arrival().deadline(), request.arrival().lastCall());
+                request.arrival().deadline(),
+                request.arrival().lastCall());
         // It may be saved long before it is answered.
         if (refresh(request) != Refresh.NO && !writes.stream().allMatch(WriteRequest::isRepeatable))
             request.arrival().forbidRepeating();

@@ -140,7 +140,8 @@ public final class WriteRouter implements AutoCloseable {
         CompletableFuture<Void> all = CompletableFuture.allOf(done);
         memory.holdUntil(all);
         courier.deliver(first);
-        CompletableFuture<Void> visible = refresh == Refresh.NO ? all : all.thenCompose(_ -> awaitNames(shares.values(), hold));
+        CompletableFuture<Void> visible =
+                refresh == Refresh.NO ? all : all.thenCompose(_ -> awaitNames(shares.values(), hold));
         return visible.thenApply(_ -> {
             SortedMap<ShardId, Long> seqNos = new TreeMap<>();
             shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo()));
