@@ -1,5 +1,6 @@
 package io.sluice.job;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -143,9 +144,25 @@ final class JobAtSwitchesTest {
         }
     }
 
-    @Test
-    void aJobOnAPatternGoesOnIfASplitHasANewAlias() throws Exception {
-        try (var job = deletionAtAThird("items*")) {
+    @ParameterizedTest
+@EnumSource(names = {"UPDATE", "DELETION"})
+void aJobOnAPatternMayBeginDuringARebuild(Kind kind) throws Exception {
+try (var job = new JobAtSwitches(folder, 2, kind)) {
+job.shop.beginRebuild(3);
+job.start("items*", true);
+job.stepUntil(() -> job.response().isPresent() || job.hasDoneAThird());
+job.rebuild(3, true);
+assertThat(job.finishAndJudge().path("total").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS);
+}
+}
+
+@ParameterizedTest
+@ValueSource(ints = {0, 1_000})
+void aJobOnAPatternGoesOnIfASplitHasANewAlias(int otherAliases) throws Exception {
+try (var job = new JobAtSwitches(folder, 2, Kind.DELETION)) {
+job.shop.addAliases(otherAliases);
+job.start("items*", true);
+job.stepUntil(job::hasDoneAThird);
             job.shop.branchOff("items-trial");
             job.loseRunner(true);
             assertThat(job.finishAndJudge().path("deleted").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS);

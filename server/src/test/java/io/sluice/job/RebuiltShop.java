@@ -173,7 +173,13 @@ final class RebuiltShop implements Transport, Closeable {
         edit(old -> old.with(present().withAliases(Json.object())).with(aliased(old.byUuid(index))));
     }
 
-    boolean isRebuilding() {
+    void addAliases(int count) {
+ObjectNode aliases = present().aliases().deepCopy();
+for (int i = 0; i < count; i++) aliases.putObject(ALIAS + "-of-seller-" + i);
+edit(old -> old.with(present().withAliases(aliases)));
+}
+
+boolean isRebuilding() {
         return !catalog.current().rebuilds().isEmpty();
     }
 

@@ -1,5 +1,7 @@
 package io.sluice.rest.byquery;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.catalog.Catalog;
@@ -159,8 +161,7 @@ public final class ByQueryEndpoints {
     private static List<MatchSource> sourcesOf(List<IndexTarget> targets, QueryOrder order, MemoryClaim memory) {
         return targets.stream()
                 .flatMap(target -> {
-                    List<String> aliases =
-                            Whereabouts.namedAliasesOf(target.index(), order).toList();
+                    SortedSet<String> aliases = new TreeSet<>(Whereabouts.namedAliasesOf(target.index(), order).toList());
                     return MatchSource.allOf(target, order.routing(), memory).map(source -> source.knownAs(aliases));
                 })
                 .toList();
@@ -184,10 +185,7 @@ public final class ByQueryEndpoints {
     /** It starts again from the names if an index is deleted meanwhile. */
     private Choice choose(QueryOrder order, Catalog atArrival, Supplier<Age> age, MemoryClaim memory) {
         while (true) {
-            List<IndexTarget> targets = JobMeans.await(
-                    order.copy() == null
-                            ? means.resolver().resolve(order.indices())
-                            : means.resolver().resolve(order.indices(), Duration.ZERO));
+            List<IndexTarget> targets = JobMeans.await(means.resolver().resolve(order.indices(), Duration.ZERO));
             List<MatchSource> sources = sourcesOf(targets, order, memory);
             if (order.copy() == null)
                 targets.forEach(

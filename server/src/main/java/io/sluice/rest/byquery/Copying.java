@@ -87,18 +87,23 @@ final class Copying implements Treatment {
             Map<String, IndexTarget> targets = new HashMap<>();
             List<PlacedWrite> writes = new ArrayList<>(matches.size());
             JobCounts unwritten = JobCounts.NONE;
-            for (int i = 0; i < matches.size() && !unwritten.hasFailed(); i++) {
+            JobCounts counts = progress.counts();
+long neededBelow = Math.max(progress.done + 1, order.neededBelow(counts.conflicts() + counts.noops()));
+int covered = matches.size();
+for (int i = 0; i < covered && !unwritten.hasFailed(); i++) {
                 try {
                     Addressed write = copies.get(i);
                     if (write == null) unwritten = unwritten.plus(JobCounts.ofNoops(1));
-                    else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of()));
+                    // Finding a destination may create it.
+else if (firstPosition + i >= neededBelow && !progress.destinations.uuids.containsKey(write.index())) covered = i;
+else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of()));
                 } catch (SluiceException e) {
                     if (JobMeans.passes(e) || (e.status() == 413 && matches.size() > 1)) throw e;
                     unwritten = unwritten.plus(JobCounts.failed(
                             copy.index(), matches.get(i).document().id(), e));
                 }
             }
-            return new WriteRound(
+            return new WriteRound(covered, 
                     writes,
                     unwritten,
                     found.stream().mapToLong(Outcome::contentBytes).sum());

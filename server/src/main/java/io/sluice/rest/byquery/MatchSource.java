@@ -1,5 +1,11 @@
 package io.sluice.rest.byquery;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -32,9 +38,7 @@ record MatchSource(
         List<String> routing,
         @Nullable SeqNos chosen,
         @Nullable FirstChoice first,
-        @Nullable List<String> aliases) {
-    /** They are stored for each shard, and a pattern may match thousands. */
-    private static final int MOST_ALIASES_NOTED = 32;
+        @Nullable SortedSet<String> aliases) {
 
     MatchSource(String index, ShardId shard, @Nullable String filter, List<String> routing, @Nullable SeqNos chosen) {
         this(index, shard, filter, routing, chosen, null, null);
@@ -72,8 +76,7 @@ record MatchSource(
         return new MatchSource(index, shard, filter, routing, chosen, choice, aliases);
     }
 
-    MatchSource knownAs(@Nullable List<String> names) {
-        if (names == null || names.size() > MOST_ALIASES_NOTED) return this;
+    MatchSource knownAs(@Nullable SortedSet<String> names) {
         return new MatchSource(index, shard, filter, routing, chosen, first, names);
     }
 
@@ -89,17 +92,26 @@ record MatchSource(
 
     static List<MatchSource> readAll(Decoder in) {
         List<MatchSource> sources = new ArrayList<>(in.list(MatchSource::readFrom));
-        if (in.remaining() > 0)
-            sources.replaceAll(source ->
-                    source.boundedBy(in.optional(FirstChoice::readFrom)).knownAs(in.optional(Decoder::strings)));
-        return sources;
+        if (in.remaining() == 0) return sources;
+Map<String, SortedSet<String>> aliasesByIndex = new HashMap<>();
+sources.replaceAll(source -> {
+FirstChoice first = in.optional(FirstChoice::readFrom);
+List<String> names = in.optional(Decoder::strings);
+if (names != null) aliasesByIndex.put(source.index, new TreeSet<>(names));
+return source.boundedBy(first).knownAs(aliasesByIndex.get(source.index));
+});
+return sources;
     }
 
     /** Nothing may follow them. Release 0.4.0 stops reading after the list. */
     static Encoder writeAll(List<MatchSource> sources, Encoder out) {
         out.list(sources, MatchSource::writeTo);
-        for (MatchSource source : sources)
-            out.optional(source.first, FirstChoice::writeTo).optional(source.aliases, (names, _) -> out.strings(names));
+        Set<String> indices = new HashSet<>();
+for (MatchSource source : sources) {
+out.optional(source.first, FirstChoice::writeTo);
+// A pattern may match thousands, so only an index's first shard has them.
+out.optional(indices.add(source.index) ? source.aliases : null, (names, _) -> out.strings(List.copyOf(names)));
+}
         return out;
     }
 

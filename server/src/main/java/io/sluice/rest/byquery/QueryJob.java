@@ -227,8 +227,7 @@ final class QueryJob {
     private long limit() {
         JobCounts counts = progress.counts();
         if (hasWrittenEnough()) return progress.done;
-        long beyond = (order.mayLookAhead() ? LOOK_AHEAD : 1) * (counts.conflicts() + counts.noops());
-        return Math.min(progress.total, Math.min(progress.total, order.maxDocs()) + beyond);
+        return Math.min(progress.total, order.neededBelow(LOOK_AHEAD * (counts.conflicts() + counts.noops())));
     }
 
     private boolean hasWrittenEnough() {
@@ -243,16 +242,19 @@ final class QueryJob {
                 ? roundSize
                 : Math.min(roundSize, Math.max(1, (long) rate / order.batchSize()) * order.batchSize());
         List<ListedMatch> matches = matches(from, (int) Math.min(size, wanted));
-        try (MemoryClaim memory = means.memory().open()) {
+        int covered;
+try (MemoryClaim memory = means.memory().open()) {
             WriteRound round = prepare(matches, from, memory);
             land();
             if (round == null || progress.done != from || hasWrittenEnough() || !goesOn()) return;
-            WriteRound enlisted = enlist(round);
+            covered = round.matches();
+if (covered == 0) return;
+WriteRound enlisted = enlist(round);
             WriteQuota quota = WriteQuota.of(order, progress);
             long catalogVersion =
                     order.copy() == null ? means.resolver().cached().version() : progress.destinations.catalogVersion;
             flight = new Flight(
-                    from + matches.size(),
+                    from + covered,
                     enlisted.unwritten(),
                     JobService.aside(() -> writes.send(enlisted.writes(), quota, catalogVersion)));
             memory.holdUntil(flight.sent());
@@ -262,7 +264,7 @@ final class QueryJob {
                     1,
                     Math.min(4 * roundSize, MatchListing.PART_MATCHES));
         }
-        throttle(began, from, matches.size());
+        throttle(began, from, covered);
     }
 
     /** Null if it has to be tried again, which is then done with fewer. */
@@ -316,7 +318,7 @@ final class QueryJob {
         if (redirected || outdatedMore || progress.shards.size() > known || progress.placements.end() > placed)
             run.save(snapshot());
         JobCounts leftOut = JobCounts.ofNoops((long) round.writes().size() - enlisted.size());
-        return new WriteRound(enlisted, round.unwritten().plus(leftOut), round.readBytes());
+        return new WriteRound(round.matches(), enlisted, round.unwritten().plus(leftOut), round.readBytes());
     }
 
     /** Each match of a reindex's round, up to a failure, is a write or a no-op. */

@@ -69,10 +69,10 @@ record QueryOrder(
         return proceeds || script != null ? Long.MAX_VALUE : maxDocs;
     }
 
-    /** Whether preparing a match that is never written leaves no trace. A copy's script may name an index, which is then created. */
-    boolean mayLookAhead() {
-        return copy == null || script == null || !(script.source() + script.params()).contains("_index");
-    }
+    /** The position below which every match is needed, once so many have been left unwritten. */
+long neededBelow(long unwritten) {
+return maxDocs + Math.min(unwritten, Long.MAX_VALUE - maxDocs);
+}
 
     long seedAt(long position) {
         return new SplittableRandom(seed + position).nextLong();

@@ -139,7 +139,7 @@ final class ShortJob {
         progress.unwritten = all.unwritten().hasFailed()
                 ? all.unwritten()
                 : progress.unwritten.plus(JobCounts.ofNoops((long) astray.cardinality() - left.size()));
-        return new WriteRound(left, JobCounts.NONE, all.readBytes());
+        return new WriteRound(all.matches(), left, JobCounts.NONE, all.readBytes());
     }
 
     private void write(List<Addressing.View> views, List<PlacedWrite> writes, BitSet astray) {

@@ -17,10 +17,11 @@ interface Treatment {
     /**
      * The writes for some matches, by position.
      *
+     * @param matches how many of the first it covers. It may end before one that {@code max_docs} may not need
      * @param unwritten counts the matches that need no write or can have none
      * @param readBytes of the sources that were read for it
      */
-    record WriteRound(List<PlacedWrite> writes, JobCounts unwritten, long readBytes) {
+    record WriteRound(int matches, List<PlacedWrite> writes, JobCounts unwritten, long readBytes) {
         long costBytes() {
             return readBytes
                     + writes.stream()
