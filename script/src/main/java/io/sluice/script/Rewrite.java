@@ -38,8 +38,12 @@ public record Rewrite(
      * @param source known to be valid JSON
      */
     public static Rewrite of(Script script, Map<String, @Nullable Object> ctx, byte[] source, Run run, long seed) {
-        Runner runner = new Runner(script.compile(Purpose.WRITE), run);
-        run.params = JsonValues.params(script, false);
+        return of(script, JsonValues.params(script, false), ctx, source, run, seed);
+}
+
+static Rewrite of(Script script, Map<String, Object> params, Map<String, @Nullable Object> ctx, byte[] source, Run run, long seed) {
+Runner runner = new Runner(script.compile(Purpose.WRITE), run);
+        run.params = params;
         run.ctx = ctx;
         run.spellings = new IdentityHashMap<>(2);
         SourceMap given = runner.within(() -> new SourceMap(RawJson.ofValid(source), run));

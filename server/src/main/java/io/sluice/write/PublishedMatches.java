@@ -1,5 +1,6 @@
 package io.sluice.write;
 
+import java.util.List;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -38,13 +39,29 @@ public sealed interface PublishedMatches {
     /** Asks for a later page. It fails with {@link MatchPage#LOST} if the primary no longer holds the choice. */
     record Further(Paging paging, int from) implements PublishedMatches {}
 
-    static PublishedMatches readFrom(Decoder in) {
-        Paging paging = new Paging(in.fixedLong(), in.count());
+    /** Chooses again after that failure, and leaves out what has been listed. Only version 5 has it. */
+record Rest(Paging paging, PublishedMatches whole, List<SeqNos> listed) implements PublishedMatches {}
+
+/** The choice that this is a part of. */
+default PublishedMatches whole() {
+return this;
+}
+
+static PublishedMatches readFrom(Decoder in) {
+return readFrom(in, true);
+}
+
+private static PublishedMatches readFrom(Decoder in, boolean mayBeRest) {
+Paging paging = new Paging(in.fixedLong(), in.count());
         return switch (in.count()) {
             case 0 -> new OfQuery(paging, in.string(), in.optionalString(), in.number(), in.flag());
             case 1 -> new Numbered(paging, SeqNos.readFrom(in));
             case 2 -> new Further(paging, in.count());
-            default -> throw new CorruptDataException("unknown kind of matches");
+            case 3 -> {
+if (!mayBeRest) throw new CorruptDataException("a rest of matches within another");
+yield new Rest(paging, readFrom(in, false), in.list(SeqNos::readFrom));
+}
+default -> throw new CorruptDataException("unknown kind of matches");
         };
     }
 
@@ -59,6 +76,10 @@ public sealed interface PublishedMatches {
                         .flag(of.forDeletion());
             case Numbered numbered -> numbered.seqNos().writeTo(out.number(1));
             case Further further -> out.number(2).number(further.from());
+case Rest rest -> {
+rest.whole().writeTo(out.number(3));
+out.list(rest.listed(), SeqNos::writeTo);
+}
         }
     }
 
@@ -72,6 +93,7 @@ public sealed interface PublishedMatches {
                                         + (of.filter() == null ? 0 : of.filter().length()));
                     case Numbered numbered -> numbered.seqNos().memoryBytes();
                     case Further _ -> 0;
+case Rest rest -> rest.whole().costBytes() + rest.listed().stream().mapToLong(SeqNos::memoryBytes).sum();
                 };
     }
 }

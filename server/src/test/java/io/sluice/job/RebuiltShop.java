@@ -157,7 +157,14 @@ final class RebuiltShop implements Transport, Closeable {
         }
     }
 
-    void refresh() {
+    /** Its primaries lose the matches that they hold for jobs, as in a failover. */
+void failOver() throws IOException {
+for (Closeable part : parts) {
+if (part instanceof Shard shard) shard.failOver();
+}
+}
+
+void refresh() {
         refresh(present().name());
     }
 
@@ -247,12 +254,25 @@ boolean isRebuilding() {
     /** It publishes when it is asked to. */
     private final class Shard implements PrimaryLink, Closeable {
         private final LuceneStorage storage;
-        private final Primary primary;
+        private final ShardId id;
+private volatile Primary primary;
+private long term;
         private final List<Primary.Capture> published = new ArrayList<>();
 
         Shard(ShardId id) throws IOException {
             storage = LuceneStorage.open(folder.resolve(id.toString()), resources, _ -> {});
-            primary = primaries.promote(id, storage, 1, null, this);
+            this.id = id;
+promote();
+}
+
+void failOver() throws IOException {
+awaitVisible(0, true).join();
+primary.close();
+promote();
+}
+
+private void promote() throws IOException {
+primary = primaries.promote(id, storage, ++term, published.isEmpty() ? null : published.getLast().snapshot(), this);
             primary.replay(List.of());
             awaitVisible(0, true).join();
             primary.start();
@@ -265,7 +285,7 @@ boolean isRebuilding() {
                 published.add(primary.capture());
                 primary.onPublishing();
                 storage.serve(
-                        new CheckpointId(1, published.size()),
+                        new CheckpointId(term, published.size()),
                         published.getLast().snapshot());
                 return confirm();
             } catch (IOException e) {

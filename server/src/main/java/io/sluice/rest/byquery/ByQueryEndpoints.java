@@ -38,7 +38,10 @@ public final class ByQueryEndpoints {
     /** Each has a thread, for as long as its client waits. */
     private static final int MAX_REQUESTS = 500;
 
-    private final JobMeans means;
+    /** A bulk counts its script for each item. */
+private static final long MAX_SCRIPT_BYTES_IN_A_BULK = 32 << 20;
+
+private final JobMeans means;
     private final JobService jobs;
     private final Semaphore room = new Semaphore(MAX_REQUESTS);
 
@@ -121,7 +124,7 @@ public final class ByQueryEndpoints {
         for (MatchSource source : choice.sources())
             request.memory().add(source.chosen() == null ? 0 : source.chosen().memoryBytes());
         long needed = Math.min(choice.listing().total(), order.mostMatches());
-        boolean isShort = waits
+        boolean isShort = waits && (order.copy() != null || order.script() == null || needed * order.script().length() <= MAX_SCRIPT_BYTES_IN_A_BULK)
                 && needed <= Math.min(QueryJob.FEW_MATCHES, order.maxDocs())
                 && (rate == JobRecord.Wishes.UNLIMITED || needed <= order.batchSize());
         ObjectNode result = isShort ? new ShortJob(means, order, hold).run(choice.sources(), choice.listing()) : null;

@@ -1,5 +1,6 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.script.Rewriter;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -113,13 +114,14 @@ else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of
     /** All the work on sources and scripts, with no wait for another node in between. */
     private Copies copiesOf(List<ListedMatch> matches, List<Outcome> found, long firstPosition, MemoryClaim memory) {
         List<@Nullable Addressed> made = new ArrayList<>(matches.size());
+Rewriter script = order.script() == null ? null : Rewriter.forMany(order.script(), memory::tryAdd);
         try {
             for (int i = 0; i < matches.size(); i++) {
                 progress.losses.enter(firstPosition + i);
                 String from = sources.get(matches.get(i).source()).index();
                 made.add(
                         found.get(i) instanceof Outcome.Found(Document document)
-                                ? copyOf(from, document, firstPosition + i, memory)
+                                ? copyOf(script, from, document, firstPosition + i, memory)
                                 : null);
             }
             return new Copies(made, null);
@@ -154,7 +156,7 @@ else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of
     }
 
     /** Null if the script leaves it out. */
-    private @Nullable Addressed copyOf(String from, Document document, long position, MemoryClaim memory) {
+    private @Nullable Addressed copyOf(@Nullable Rewriter script, String from, Document document, long position, MemoryClaim memory) {
         byte[] source = copy.fields().apply(Objects.requireNonNull(document.source()));
         String routing = switch (copy.routing()) {
             case "keep" -> document.routing();
@@ -162,7 +164,6 @@ else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of
             default -> copy.routing().substring(1);
         };
         long version = document.revision().version();
-        Script script = order.script();
         if (script == null)
             return new Addressed(
                     copy.index(),
@@ -190,7 +191,7 @@ else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of
                         deletes ? new Operation.Delete() : new Operation.Index(left)));
     }
 
-    private Rewrite rewrite(Script script, String from, Document document, byte[] source, long position) {
+    private Rewrite rewrite(Rewriter script, String from, Document document, byte[] source, long position) {
         Map<String, @Nullable Object> ctx = new HashMap<>();
         ctx.put("op", "index");
         ctx.put("_index", from);
@@ -199,7 +200,7 @@ else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of
         ctx.put("_routing", document.routing());
         try (MemoryClaim memory = means.memory().open()) {
             Rewrite rewrite =
-                    Rewrite.of(script, ctx, source, new Run(order.startMillis(), memory::add), order.seedAt(position));
+                    script.rewrite(ctx, source, new Run(order.startMillis(), memory::add), order.seedAt(position), memory::force);
             rewrite.requireKnownContext();
             return rewrite;
         }

@@ -24,7 +24,12 @@ record JobRoom(MemoryBudget requests) {
         return requests.beside("jobs", requests.limitBytes() / 2).open();
     }
 
-    /** Throws a 429 unless a new job's order fits. Close it once the job has started. */
+    /** For what a listing notes in case it loses a primary. */
+MemoryClaim forNotes() {
+return forOrder();
+}
+
+/** Throws a 429 unless a new job's order fits. Close it once the job has started. */
     MemoryClaim admit(byte[] order) {
         MemoryClaim claim = forOrder();
         claim.add((long) COPIES_OF_ORDER * order.length);

@@ -1,5 +1,15 @@
 package io.sluice.rest.byquery;
 
+import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.Iterator;
+import java.util.Objects;
+import io.sluice.job.JobRun;
+import io.sluice.error.SluiceException;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.write.Document;
+import io.sluice.write.MatchPage;
 import io.sluice.binary.Formats;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
@@ -24,14 +34,27 @@ final class MatchListing {
     private final List<MatchSource> sources;
     private final long id = ThreadLocalRandom.current().nextLong();
 
-    /** The latest page of each source that has more to give, by its place. */
-    private SortedMap<Integer, ShardReply.Chosen> pages;
+    /** Each source's first answer, by its place, until they are listed. */
+private final SortedMap<Integer, ShardReply.Chosen> pages = new TreeMap<>();
+
+/** The sources that have more to give, by their places. */
+private final SortedMap<Integer, ShardListing> shards = new TreeMap<>();
+
+private final RewrittenMatches rewritten = new RewrittenMatches();
+
+/**
+ * What a listing needs in order to outlast a primary.
+ *
+ * @param notes counts what it keeps of the matches that it has given
+ * @param given gives those matches again
+ */
+record Patience(MemoryClaim notes, Supplier<Stream<ListedMatch>> given, BooleanSupplier isWanted) {}
 
     /** How many of each source's {@link FirstChoice} have not been listed, by its place. */
     private final Map<Integer, Integer> unlisted = new TreeMap<>();
 
     private final long total;
-    private boolean begun;
+    
 
     /** Has every shard choose before anything is written, so that a query that one refuses changes nothing. */
     MatchListing(JobMeans means, QueryOrder order, List<MatchSource> sources, Age age) {
@@ -49,7 +72,8 @@ final class MatchListing {
                             ? new PublishedMatches.Numbered(paging, source.chosen())
                             : new PublishedMatches.OfQuery(
                                     paging, order.query(), source.filter(), order.startMillis(), deletes));
-        pages = ask(questions, age);
+        ask(questions, age).forEach((source, pending) -> pages.put(source, JobMeans.reply(pending, ShardReply.Chosen.class)));
+pages.forEach((source, first) -> shards.put(source, new ShardListing(Objects.requireNonNull(questions.get(source)), first)));
         for (int source : pages.keySet()) {
             FirstChoice first = sources.get(source).first();
             if (first != null) unlisted.put(source, first.total());
@@ -78,14 +102,18 @@ final class MatchListing {
                 .toList();
     }
 
-    /** The next part, or none at the end. */
-    List<ListedMatch> next() {
-        while (!pages.isEmpty()) {
-            List<ListedMatch> part = nextPages();
-            part.removeIf(this::isTooNew);
-            part.forEach(match -> unlisted.computeIfPresent(match.source(), (_, left) -> left - 1));
-            if (!part.isEmpty()) return part;
-        }
+    /** The next part, or none at the end. It throws if a primary has lost its choice. */
+List<ListedMatch> next() {
+return next(new Patience(MemoryClaim.uncounted(), Stream::empty, () -> false));
+}
+
+/** The same, but such a shard is asked for the rest if that can be done. */
+List<ListedMatch> next(Patience patience) {
+while (!shards.isEmpty() || rewritten.size() > 0) {
+List<ListedMatch> part = shards.isEmpty() || rewritten.size() >= PART_MATCHES ? rewritten.takeExcept(patience.given().get()) : nextPages(patience);
+part.forEach(match -> unlisted.computeIfPresent(match.source(), (_, left) -> left - 1));
+if (!part.isEmpty()) return part;
+}
         // Release 0.4.0 would try to write a match that has no id.
         return Formats.atLevelTwo() ? nextLost() : List.of();
     }
@@ -108,37 +136,60 @@ final class MatchListing {
     }
 
     /** The shards alternate, so that each round keeps them all busy. */
-    private List<ListedMatch> nextPages() {
-        if (begun) {
-            pages.values().removeIf(chosen -> chosen.page().next() == 0);
-            var paging = new PublishedMatches.Paging(id, Math.ceilDiv(PART_MATCHES, Math.max(1, pages.size())));
-            SortedMap<Integer, PublishedMatches> questions = new TreeMap<>();
-            pages.forEach((source, chosen) -> questions.put(
-                    source, new PublishedMatches.Further(paging, chosen.page().next())));
-            pages = ask(questions, Age.NONE);
-        }
-        begun = true;
-        List<ListedMatch> part = new ArrayList<>();
-        List<Map.Entry<Integer, ShardReply.Chosen>> left = new ArrayList<>(pages.entrySet());
-        for (int i = 0; !left.isEmpty(); i++) {
-            int place = i;
-            left.removeIf(page -> page.getValue().page().documents().size() == place);
-            left.forEach(page -> part.add(new ListedMatch(
-                    page.getKey(), page.getValue().page().documents().get(place))));
-        }
-        return part;
-    }
+    private List<ListedMatch> nextPages(Patience patience) {
+fetchPages(patience);
+List<Iterator<ListedMatch>> left = new ArrayList<>();
+shards.forEach((source, shard) -> {
+List<ListedMatch> sure = new ArrayList<>();
+for (Document document : shard.take(patience.notes())) {
+ListedMatch match = new ListedMatch(source, document);
+if (isTooNew(match)) continue;
+if (shard.mayRepeat(document)) rewritten.add(match);
+else sure.add(match);
+}
+left.add(sure.iterator());
+});
+shards.values().removeIf(ShardListing::isOver);
+List<ListedMatch> part = new ArrayList<>();
+while (!left.isEmpty()) {
+left.removeIf(page -> !page.hasNext());
+left.forEach(page -> part.add(page.next()));
+}
+return part;
+}
+
+private void fetchPages(Patience patience) {
+pages.clear();
+SortedMap<Integer, PublishedMatches> questions = new TreeMap<>();
+shards.forEach((source, shard) -> {
+PublishedMatches question = shard.question(Math.ceilDiv(PART_MATCHES, shards.size()));
+if (question != null) questions.put(source, question);
+});
+SortedMap<Integer, CompletableFuture<ShardReply>> replies = ask(questions, Age.NONE);
+shards.keySet().removeIf(source -> questions.containsKey(source) && !replies.containsKey(source));
+replies.forEach((source, pending) -> awaitPage(Objects.requireNonNull(shards.get(source)), pending, patience));
+if (shards.values().stream().anyMatch(ShardListing::isLost)) JobRun.sleep(JobMeans.RETRY_MILLIS);
+}
+
+private static void awaitPage(ShardListing shard, CompletableFuture<ShardReply> pending, Patience patience) {
+try {
+shard.onPage(JobMeans.reply(pending, ShardReply.Chosen.class).page());
+} catch (SluiceException e) {
+// A listing from the start needs no room for what to leave out.
+if (shard.isLost() && e.status() == 413) throw new SluiceException(503, MatchPage.LOST, e.reason());
+boolean passes = JobMeans.passes(e) || e.type().equals(MatchPage.LOST);
+if (!passes || !patience.isWanted().getAsBoolean() || !shard.onLost()) throw e;
+}
+}
 
     /** An index that has been deleted has no matches. */
-    private SortedMap<Integer, ShardReply.Chosen> ask(SortedMap<Integer, PublishedMatches> questions, Age age) {
+    private SortedMap<Integer, CompletableFuture<ShardReply>> ask(SortedMap<Integer, PublishedMatches> questions, Age age) {
         SortedMap<Integer, CompletableFuture<ShardReply>> replies = new TreeMap<>();
         questions.forEach((source, question) -> {
             ShardId shard = sources.get(source).shard();
             IndexMetadata index = means.indexOf(shard);
             if (index != null) replies.put(source, means.router().find(index, shard, question, age));
         });
-        SortedMap<Integer, ShardReply.Chosen> answers = new TreeMap<>();
-        replies.forEach((source, pending) -> answers.put(source, JobMeans.reply(pending, ShardReply.Chosen.class)));
-        return answers;
+        return replies;
     }
 }

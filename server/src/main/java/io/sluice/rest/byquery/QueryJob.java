@@ -1,5 +1,6 @@
 package io.sluice.rest.byquery;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -144,7 +145,7 @@ final class QueryJob {
         }
     }
 
-    /** Nothing has been written yet, so a listing that a primary has lost can start again. */
+    /** Nothing has been written yet, so a listing that cannot go on can start again. */
     private void list(@Nullable MatchListing begun) {
         for (MatchListing listing = begun; progress.phase == Phase.LISTING && goesOn(); listing = null) {
             try {
@@ -159,12 +160,12 @@ final class QueryJob {
     private void store(MatchListing listing) {
         // One part is fetched while another is being stored.
         long atOnce = Math.min(listing.total(), 2L * MatchListing.PART_MATCHES);
-        try (var _ = room.awaitFor(atOnce, run::requireLease)) {
-            storeParts(listing);
+        try (var _ = room.awaitFor(atOnce, run::requireLease); MemoryClaim notes = room.forNotes()) {
+storeParts(listing, notes);
         }
     }
 
-    private void storeParts(MatchListing listing) {
+    private void storeParts(MatchListing listing, MemoryClaim notes) {
         progress.listing = ThreadLocalRandom.current().nextLong();
         progress.total = listing.total();
         run.report(snapshot());
@@ -173,7 +174,12 @@ final class QueryJob {
         long listed = 0;
         while (listed < order.mostMatches()) {
             if (!goesOn()) return;
-            List<ListedMatch> next = sizes.isEmpty() ? firstPart(listing) : listing.next();
+            CompletableFuture<?> lastStored = stored;
+var patience = new MatchListing.Patience(notes, () -> {
+JobMeans.await(lastStored);
+return IntStream.range(0, sizes.size()).mapToObj(this::readPart).flatMap(List::stream);
+}, this::goesOn);
+List<ListedMatch> next = sizes.isEmpty() ? firstPart(listing, patience) : listing.next(patience);
             if (next.isEmpty()) break;
             String name = progress.partName(sizes.size());
             JobMeans.await(stored);
@@ -194,12 +200,16 @@ final class QueryJob {
     }
 
     /** The first pages are too short for an object and a round of their own. */
-    private List<ListedMatch> firstPart(MatchListing listing) {
-        List<ListedMatch> first = listing.next();
-        return first.size() >= order.mostMatches()
-                ? first
-                : Stream.concat(first.stream(), listing.next().stream()).toList();
-    }
+    private List<ListedMatch> firstPart(MatchListing listing, MatchListing.Patience patience) {
+List<ListedMatch> first = listing.next(patience);
+if (first.size() >= order.mostMatches()) return first;
+List<ListedMatch> second = listing.next(new MatchListing.Patience(patience.notes(), first::stream, patience.isWanted()));
+return Stream.concat(first.stream(), second.stream()).toList();
+}
+
+private List<ListedMatch> readPart(int number) {
+return ListedMatch.decode(run.part(progress.partName(number)));
+}
 
     private boolean goesOn() {
         run.requireLease();
@@ -260,7 +270,7 @@ WriteRound enlisted = enlist(round);
             memory.holdUntil(flight.sent());
 
             roundSize = Math.clamp(
-                    roundBytes() * matches.size() / Math.max(1, round.costBytes()),
+                    roundBytes() * matches.size() / Math.max(1, round.costBytes(TalliedWrites::costInAStep)),
                     1,
                     Math.min(4 * roundSize, MatchListing.PART_MATCHES));
         }
@@ -271,7 +281,8 @@ WriteRound enlisted = enlist(round);
     private @Nullable WriteRound prepare(List<ListedMatch> matches, long from, MemoryClaim memory) {
         try {
             WriteRound round = treatment.prepare(matches, from);
-            memory.add(round.costBytes());
+            memory.add(round.costBytes(TalliedWrites::costInAStep));
+if (order.copy() == null && order.script() != null) memory.add(round.shards() * order.script().length());
             return round;
         } catch (SluiceException e) {
             if (!switches.isDue()) roundSize = JobMeans.fewerAfter(e, matches.size());
@@ -292,7 +303,7 @@ WriteRound enlisted = enlist(round);
         long start = 0;
         while (start + progress.partSizes.get(number) <= position) start += progress.partSizes.get(number++);
         try (var _ = room.awaitFor(progress.partSizes.get(number), run::requireLease)) {
-            List<ListedMatch> whole = ListedMatch.decode(run.part(progress.partName(number)));
+            List<ListedMatch> whole = readPart(number);
             keep(whole.subList((int) (position - start), whole.size()), position);
         }
     }

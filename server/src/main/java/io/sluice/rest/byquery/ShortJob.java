@@ -1,5 +1,6 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.write.Operation;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
@@ -60,9 +61,10 @@ final class ShortJob {
                 if (matches.size() < progress.total)
                     places.requireListedWhole(means.resolver().cached());
                 round = prepare(places, matches);
-                memory.add(round.costBytes());
+                long bytes = round.costBytes(Operation::costBytes);
+memory.add(bytes);
                 // The router counts them from here on.
-                memory.release(round.costBytes());
+                memory.release(bytes);
             } catch (SluiceException e) {
                 if (e.status() == 429 || e.status() == 413 || e.type().equals(MatchPage.LOST)) return null;
                 throw e;

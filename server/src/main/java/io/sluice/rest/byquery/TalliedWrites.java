@@ -64,7 +64,13 @@ final class TalliedWrites {
         this.proceeds = proceeds;
     }
 
-    /** Every earlier position must be done with. The version is that of the catalog by which the writes were addressed. */
+    /** A write's part of a full step, which has its script only once. */
+static long costInAStep(Operation operation) {
+long own = operation.costBytesAfter(operation);
+return own + (operation.costBytes() - own) * own / STEP_BYTES;
+}
+
+/** Every earlier position must be done with. The version is that of the catalog by which the writes were addressed. */
     Sent send(List<PlacedWrite> writes, WriteQuota quota, long catalogVersion) {
         Map<ShardId, List<PlacedWrite>> left = writes.stream()
                 .collect(Collectors.groupingBy(
@@ -157,7 +163,7 @@ final class TalliedWrites {
             List<Operation> operations = new ArrayList<>();
             for (long bytes = 0;
                     bytes < STEP_BYTES && rest.hasNext();
-                    bytes += operations.getLast().costBytes()) {
+                    bytes += operations.getLast().costBytesAfter(operations.getFirst())) {
                 PlacedWrite write = rest.next();
                 positions.add(write.position());
                 operations.add(write.item().operation());

@@ -1,5 +1,7 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.write.Operation;
+import java.util.function.ToLongFunction;
 import io.sluice.write.JobCounts;
 import io.sluice.write.message.Addressing;
 import io.sluice.write.route.WriteRouter.Item;
@@ -22,12 +24,13 @@ interface Treatment {
      * @param readBytes of the sources that were read for it
      */
     record WriteRound(int matches, List<PlacedWrite> writes, JobCounts unwritten, long readBytes) {
-        long costBytes() {
-            return readBytes
-                    + writes.stream()
-                            .mapToLong(write -> write.item().operation().costBytes())
-                            .sum();
-        }
+        long shards() {
+return writes.stream().map(write -> write.item().shard()).distinct().count();
+}
+
+long costBytes(ToLongFunction<Operation> each) {
+return readBytes + writes.stream().map(write -> write.item().operation()).mapToLong(each).sum();
+}
     }
 
     static Treatment of(JobMeans means, Whereabouts places, JobProgress progress) {

@@ -103,8 +103,7 @@ public sealed interface ShardRequest {
                 BatchStamp.readFrom(in),
                 in.number(),
                 Addressing.readFrom(in),
-                in.list(Operation::readFrom),
-                in.optional(step));
+                Operation.readAll(in), in.optional(step));
     }
 
     default void writeTo(Encoder out) {
@@ -114,7 +113,7 @@ public sealed interface ShardRequest {
                 long writesBelow = step == null ? JobStep.ANYWHERE : step.writesBelow();
                 writes.stamp().writeTo(out.number(writesBelow == JobStep.ANYWHERE ? 0 : 9));
                 writes.addressing().writeTo(out.number(writes.mappingVersion()));
-                out.list(writes.operations(), Operation::writeTo).optional(step, JobStep::writeTo);
+                Operation.writeAll(writes.operations(), out).optional(step, JobStep::writeTo);
                 if (writesBelow != JobStep.ANYWHERE) out.number(writesBelow);
             }
             case Reads reads -> {

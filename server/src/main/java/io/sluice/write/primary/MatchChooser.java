@@ -56,6 +56,7 @@ final class MatchChooser {
     private final long startNanos = System.nanoTime();
     private long[] found = {};
     private int count;
+private long[] listed = {};
     private long workingBytes;
 
     private long newestSeqNo = -1;
@@ -77,7 +78,8 @@ final class MatchChooser {
     Picked choose(PublishedMatches matches, Schema schema) throws IOException {
         SeqNos chosen;
         try {
-            Weight weight = RequestWork.reportingTo(this::hold, () -> weigh(matches, schema));
+            if (matches instanceof PublishedMatches.Rest rest) leaveOut(rest.listed());
+Weight weight = RequestWork.reportingTo(this::hold, () -> weigh(matches.whole(), schema));
             boolean numbered = matches instanceof PublishedMatches.OfQuery query && query.forDeletion();
             for (LeafReaderContext segment : searcher.getLeafContexts()) collect(weight, segment, numbered);
             Arrays.sort(found, 0, count);
@@ -94,7 +96,14 @@ final class MatchChooser {
         return new Picked(picked, newestSeqNo, oldestSparedSeqNo, chosen);
     }
 
-    /** It asks for scores, as a search does. Lucene drops the boosts of a query that does not, though a {@code min_score} needs them. */
+    private void leaveOut(List<SeqNos> pages) {
+// A number takes at least a byte there, and here two arrays have it.
+hold(2L * Long.BYTES * pages.stream().mapToLong(SeqNos::memoryBytes).sum());
+listed = pages.stream().map(SeqNos::toArray).flatMapToLong(Arrays::stream).toArray();
+Arrays.sort(listed);
+}
+
+/** It asks for scores, as a search does. Lucene drops the boosts of a query that does not, though a {@code min_score} needs them. */
     private Weight weigh(PublishedMatches wanted, Schema schema) throws IOException {
         searcher.setSimilarity(schema.similarity());
         BooleanQuery.Builder shown = new BooleanQuery.Builder();
@@ -114,7 +123,7 @@ final class MatchChooser {
                                 MetadataFields.SEQ_NO, numbered.seqNos().toArray()),
                         Occur.FILTER);
             }
-            case PublishedMatches.Further _ -> throw new IllegalStateException("a later page chooses nothing");
+            case PublishedMatches.Further _, PublishedMatches.Rest _ -> throw new IllegalStateException("a part of a choice has no query");
         }
         return searcher.createWeight(searcher.rewrite(shown.build()), ScoreMode.COMPLETE, 1);
     }
@@ -139,7 +148,8 @@ final class MatchChooser {
             if (++visited % DOCS_BETWEEN_CHECKS == 0) requireTime();
             if ((live != null && !live.get(doc)) || !seqNos.advanceExact(doc)) continue;
             long seqNo = seqNos.longValue();
-            if (seqNo > lastSeqNo) {
+            if (Arrays.binarySearch(listed, seqNo) >= 0) continue;
+if (seqNo > lastSeqNo) {
                 oldestSparedSeqNo = Math.min(oldestSparedSeqNo, seqNo);
                 continue;
             }

@@ -68,7 +68,7 @@ record PrimaryRequests(
             throws IOException {
         ShardView published = storage.acquire();
         if (published == null) return CompletableFuture.completedFuture(new ShardReply.NotHere());
-        boolean evenIfNewer = matches instanceof PublishedMatches.OfQuery query && !query.forDeletion();
+        boolean evenIfNewer = matches.whole() instanceof PublishedMatches.OfQuery query && !query.forDeletion();
         MatchChooser.Picked picked = null;
         try {
             long lastSeqNo = primary.writeTimes().lastPublishedAt(begunMillis);
@@ -86,7 +86,7 @@ record PrimaryRequests(
         MatchPage page = choices.firstPage(matches.paging(), published, picked.docs(), memory);
         SeqNos seqNos = picked.seqNos();
         // Numbers were dated when a query chose them.
-        long newest = evenIfNewer || matches instanceof PublishedMatches.Numbered ? -1 : picked.newestSeqNo();
+        long newest = evenIfNewer || matches.whole() instanceof PublishedMatches.Numbered ? -1 : picked.newestSeqNo();
         return link.confirm().thenApply(_ -> new ShardReply.Chosen(seqNos, page, leastAgeMillis(newest)));
     }
 

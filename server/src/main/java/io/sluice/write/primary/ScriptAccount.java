@@ -1,5 +1,7 @@
 package io.sluice.write.primary;
 
+import java.util.concurrent.atomic.AtomicReference;
+import io.sluice.script.Rewriter;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import io.sluice.memory.MemoryClaim;
@@ -27,12 +29,15 @@ final class ScriptAccount {
     /** For work that steps misjudge or leave out, such as compiling a script and parsing its parameters. */
     private static final long MAX_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** How often a script's parameters are held while they are parsed, as a tree and as maps. */
-    private static final int COPIES_OF_PARAMS = 2;
+    
 
     private final MemoryClaim memory;
     private final AtomicLong steps;
     private final BusyTime time;
+
+/** All of a job's batch has one script. */
+private final AtomicReference<@Nullable Rewriter> ofJob;
+
     private final LongFunction<SluiceException> refusal;
 
     ScriptAccount(MemoryClaim memory) {
@@ -40,22 +45,35 @@ final class ScriptAccount {
     }
 
     ScriptAccount(MemoryClaim memory, LongSupplier clock) {
-        this(memory, new AtomicLong(), new BusyTime(clock), memory::refusalOf);
+        this(memory, new AtomicLong(), new BusyTime(clock), new AtomicReference<>(), memory::refusalOf);
     }
 
-    private ScriptAccount(MemoryClaim memory, AtomicLong steps, BusyTime time, LongFunction<SluiceException> refusal) {
+    private ScriptAccount(MemoryClaim memory, AtomicLong steps, BusyTime time, AtomicReference<@Nullable Rewriter> ofJob, LongFunction<SluiceException> refusal) {
         this.memory = memory;
         this.steps = steps;
         this.time = time;
+this.ofJob = ofJob;
         this.refusal = refusal;
     }
 
     /** The same account, for a write that holds other memory too, and so has its own error for a script that needs so many bytes. */
     ScriptAccount refusingWith(LongFunction<SluiceException> ofTheWrite) {
-        return new ScriptAccount(memory, steps, time, ofTheWrite);
+        return new ScriptAccount(memory, steps, time, ofJob, ofTheWrite);
     }
 
-    /**
+    private Rewriter rewriterOf(Operation.Scripted scripted) {
+if (!scripted.byQuery()) return new Rewriter(scripted.script());
+synchronized (ofJob) {
+Rewriter known = ofJob.get();
+if (known == null || !known.script().equals(scripted.script())) {
+known = Rewriter.forMany(scripted.script(), memory::tryAdd);
+ofJob.set(known);
+}
+return known;
+}
+}
+
+/**
      * Throws a 400 if the script fails, and a 429 if there is no room for it now.
      *
      * @param current null if the source is the upsert
@@ -83,10 +101,7 @@ final class ScriptAccount {
         Run run = new Run(scripted.nowMillis(), claim);
         time.onStart();
         try {
-            claim.accept(COPIES_OF_PARAMS
-                    * JsonSize.of(scripted.script().params().getBytes(StandardCharsets.UTF_8))
-                            .treeBytes());
-            Rewrite rewrite = Rewrite.of(scripted.script(), new HashMap<>(ctx), source, run, scripted.seed());
+            Rewrite rewrite = rewriterOf(scripted).rewrite(ctx, source, run, scripted.seed(), claim);
             if (scripted.byQuery()) {
                 rewrite.requireKnownContext();
                 ctx.forEach((name, value) -> {
