@@ -1,6 +1,6 @@
-"""A job that loses a primary while it lists its matches lists them all again, so a huge one may never begin to write.
+"""A job that loses its runner while it lists its matches lists them all again, so a huge one may never begin to write.
 
-CONTROL=1 loses no primary.
+CONTROL=1 loses no node.
 """
 
 import re
@@ -13,8 +13,8 @@ with Cluster("--nodes", "2", *QUICK) as c:
         c.ok("POST", "/items/_bulk", [{"index": {}}, {}] * 5000)
     c.ok("POST", "/items/_refresh")
     c.green()
-    (writer,), (runner,) = c.holders("items"), c.holders("items", kind="r")
-    # Slow parts keep the listing going until the primary is gone.
+    (runner,) = c.holders("items", kind="r")
+    # Slow parts keep the listing going until the runner is gone.
     c.faults({"methods": ["PUT"], "keyPattern": r"^jobs/.*-\d+$", "latencyMs": 2000})
     parts = set()
 
@@ -26,7 +26,7 @@ with Cluster("--nodes", "2", *QUICK) as c:
     c.ok("POST", "/items/_update_by_query?wait_for_completion=false", node=runner)
     until(lambda: has_stored(0), what="the list's first part")
     if not CONTROL:
-        c.kill(writer)
+        c.kill(runner)
     until(lambda: has_stored(3), what="the list's last part")
     listings = len({listing for listing, _ in parts})
     verdict(listings == 1, f"expected one listing of the matches; got {listings}")

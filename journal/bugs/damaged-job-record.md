@@ -10,6 +10,8 @@
 
 Starting such a job again was rejected. The shards' tallies count positions in a list that only the record names, so a new list could write a match twice.
 
+At first such an end closed no tallies, so a runner that was only paused could still write after it. Now every shard of the cluster is asked once to close the job's tally, since only the record says which had one.
+
 **Cost.** A node that is asked about an unfinished job of another lists the orders, at most once in 2 s.
 
-**Test.** `JobServiceTest`.
+**Test.** `JobServiceTest`, `JobAtSwitchesTest.aPausedRunnerWritesNothingOnceItsJobHasEndedByDamage`.

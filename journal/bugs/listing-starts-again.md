@@ -6,7 +6,7 @@
 
 **Cause.** Pages follow the order of one checkpoint's documents, which only that primary holds.
 
-**Fix.** The runner notes the sequence numbers of each page (`ShardListing`), and asks only that shard for the rest. For a reindex, a match that was written meanwhile comes back under a new number. Those wait in `RewrittenMatches`, and are compared by id with the stored list.
+**Fix.** The runner notes the sequence numbers of each page (`ShardListing`), and asks only that shard for the rest. For a reindex, a match that was written meanwhile comes back under a new number. Those wait in `RewrittenMatches`, and are compared by id with the stored list. The first version let an update take such matches, since a request's own listing had never needed its `FirstChoice`.
 
 **What remains.** A listing starts again if its runner is lost, at feature level 1, or if a node has no room for the numbers.
 

@@ -39,10 +39,16 @@ public record Rewrite(
      */
     public static Rewrite of(Script script, Map<String, @Nullable Object> ctx, byte[] source, Run run, long seed) {
         return of(script, JsonValues.params(script, false), ctx, source, run, seed);
-}
+    }
 
-static Rewrite of(Script script, Map<String, Object> params, Map<String, @Nullable Object> ctx, byte[] source, Run run, long seed) {
-Runner runner = new Runner(script.compile(Purpose.WRITE), run);
+    static Rewrite of(
+            Script script,
+            Map<String, Object> params,
+            Map<String, @Nullable Object> ctx,
+            byte[] source,
+            Run run,
+            long seed) {
+        Runner runner = new Runner(script.compile(Purpose.WRITE), run);
         run.params = params;
         run.ctx = ctx;
         run.spellings = new IdentityHashMap<>(2);

@@ -1,14 +1,14 @@
 package io.sluice.script;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongPredicate;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import io.sluice.script.runtime.Run;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,20 +26,22 @@ public final class Rewriter {
     private volatile @Nullable Map<String, Object> shared;
 
     /** Whether the room that was claimed for the shared parameters can take a copy. */
-private final AtomicBoolean isRoomFree = new AtomicBoolean();
+    private final AtomicBoolean isRoomFree = new AtomicBoolean();
 
-/** For one document. */
+    /** For one document. */
     public Rewriter(Script script) {
         this.script = script;
-        paramsBytes = COPIES_OF_PARAMS * JsonSize.of(script.params().getBytes(StandardCharsets.UTF_8)).treeBytes();
+        paramsBytes = COPIES_OF_PARAMS
+                * JsonSize.of(script.params().getBytes(StandardCharsets.UTF_8)).treeBytes();
     }
 
-    /** @param hasRoom claims so many bytes for as long as the result is used, if it can */
+    /** It shares the parameters only if {@code hasRoom} claims their bytes, which it must hold for as long as the result is used. */
     public static Rewriter forMany(Script script, LongPredicate hasRoom) {
         Rewriter rewriter = new Rewriter(script);
         // A script that caught the refusal of a change would go on differently.
-        if (script.params().length() >= LEAST_SHARED_LENGTH && !script.source().contains("catch") && hasRoom.test(rewriter.paramsBytes))
-            rewriter.shared = JsonValues.params(script, true);
+        if (script.params().length() >= LEAST_SHARED_LENGTH
+                && !script.source().contains("catch")
+                && hasRoom.test(rewriter.paramsBytes)) rewriter.shared = JsonValues.params(script, true);
         return rewriter;
     }
 

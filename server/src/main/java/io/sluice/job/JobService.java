@@ -33,6 +33,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -80,6 +81,7 @@ public final class JobService implements AutoCloseable {
     private final Setbacks failedRuns = new Setbacks();
     private final Setbacks damagedReads = new Setbacks();
     private volatile boolean closed;
+    private volatile LongConsumer onDamaged = _ -> {};
 
     /** Asking for the ending waits for it, whichever node then has the job. */
     public record Started(JobRecord.Label label, Supplier<JobRecord.Ending> ending) {}
@@ -112,6 +114,11 @@ public final class JobService implements AutoCloseable {
     /** Every node must know every kind. */
     public void register(String action, JobKind kind) {
         kinds.put(action, kind);
+    }
+
+    /** The listener hears of a job just before it ends for a damaged object, when not even its kind may be known. */
+    public void onDamaged(LongConsumer listener) {
+        onDamaged = listener;
     }
 
     public Set<String> actions() {
@@ -382,6 +389,7 @@ public final class JobService implements AutoCloseable {
             } catch (CorruptDataException e) {
                 if (!damagedReads.isLast(id, new byte[0])) throw e;
                 LOG.error("job {} is given up: {}", id, e.getMessage());
+                onDamaged.accept(id);
                 patient.end(id, JobRecord.Ending.givenUp(String.valueOf(e.getMessage())));
             }
         };

@@ -1,13 +1,13 @@
 package io.sluice.write;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import io.sluice.binary.Formats;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.script.Script;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -64,25 +64,33 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
     }
 
     public static Operation readFrom(Decoder in) {
-return readFrom(in, null);
-}
+        return readFrom(in, null);
+    }
 
-public static List<Operation> readAll(Decoder in) {
-List<Operation> all = new ArrayList<>();
-for (int left = in.count(); left > 0; left--) all.add(readFrom(in, all.isEmpty() ? null : all.getLast()));
-return Collections.unmodifiableList(all);
-}
+    public static List<Operation> readAll(Decoder in) {
+        List<Operation> all = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) all.add(readFrom(in, all.isEmpty() ? null : all.getLast()));
+        return Collections.unmodifiableList(all);
+    }
 
-private static Script scriptOf(@Nullable Operation operation) {
-if (operation != null && operation.action instanceof Scripted scripted) return scripted.script();
-throw new CorruptDataException("an operation repeats a script that is not there");
-}
+    private static Script scriptOf(@Nullable Operation operation) {
+        if (operation != null && operation.action instanceof Scripted scripted) return scripted.script();
+        throw new CorruptDataException("an operation repeats a script that is not there");
+    }
 
-private static Scripted readScripted(Script script, Decoder in) {
-return new Scripted(script, in.optional(Decoder::bytes), in.flag(), in.flag(), in.string(), in.number(), in.fixedLong(), in.flag());
-}
+    private static Scripted readScripted(Script script, Decoder in) {
+        return new Scripted(
+                script,
+                in.optional(Decoder::bytes),
+                in.flag(),
+                in.flag(),
+                in.string(),
+                in.number(),
+                in.fixedLong(),
+                in.flag());
+    }
 
-private static Operation readFrom(Decoder in, @Nullable Operation previous) {
+    private static Operation readFrom(Decoder in, @Nullable Operation previous) {
         return new Operation(
                 in.string(),
                 in.optionalString(),
@@ -93,31 +101,36 @@ private static Operation readFrom(Decoder in, @Nullable Operation previous) {
                     case 2 -> new Delete();
                     case 3 -> new Get(in.flag());
                     case 4 -> readScripted(Script.readFrom(in), in);
-case 5 -> readScripted(scriptOf(previous), in);
+                    case 5 -> readScripted(scriptOf(previous), in);
                     default -> throw new CorruptDataException("unknown operation");
                 });
     }
 
     public void writeTo(Encoder out) {
-writeTo(out, null);
-}
+        writeTo(out, null);
+    }
 
-public static Encoder writeAll(List<Operation> operations, Encoder out) {
-out.number(operations.size());
-Operation previous = null;
-for (Operation operation : operations) {
-operation.writeTo(out, previous);
-previous = operation;
-}
-return out;
-}
+    public static Encoder writeAll(List<Operation> operations, Encoder out) {
+        out.number(operations.size());
+        Operation previous = null;
+        for (Operation operation : operations) {
+            operation.writeTo(out, previous);
+            previous = operation;
+        }
+        return out;
+    }
 
-/** From version 5, a job's script is sent once for each batch. */
-private boolean repeatsScriptOf(@Nullable Operation previous) {
-return action instanceof Scripted own && own.byQuery() && previous != null && previous.action instanceof Scripted other && own.script().equals(other.script()) && Formats.atLevelTwo();
-}
+    /** From version 5, a job's script is sent once for each batch. */
+    private boolean repeatsScriptOf(@Nullable Operation previous) {
+        return action instanceof Scripted own
+                && own.byQuery()
+                && previous != null
+                && previous.action instanceof Scripted other
+                && own.script().equals(other.script())
+                && Formats.atLevelTwo();
+    }
 
-private void writeTo(Encoder out, @Nullable Operation previous) {
+    private void writeTo(Encoder out, @Nullable Operation previous) {
         condition.writeTo(out.string(id).optionalString(routing));
         switch (action) {
             case Index index -> out.number(0).bytes(index.source());
@@ -129,7 +142,7 @@ private void writeTo(Encoder out, @Nullable Operation previous) {
                         .flag(update.returnSource());
             case Scripted scripted -> {
                 if (repeatsScriptOf(previous)) out.number(5);
-else scripted.script().writeTo(out.number(4));
+                else scripted.script().writeTo(out.number(4));
                 out.optional(scripted.upsert(), (bytes, _) -> out.bytes(bytes))
                         .flag(scripted.runsOnUpsert())
                         .flag(scripted.returnSource());
@@ -162,17 +175,17 @@ else scripted.script().writeTo(out.number(4));
     }
 
     /** What it adds to a batch that ends with that one. */
-public long costBytesAfter(@Nullable Operation previous) {
-return costBytes() - (repeatsScriptOf(previous) ? scriptOf(this).length() : 0);
-}
+    public long costBytesAfter(@Nullable Operation previous) {
+        return costBytes() - (repeatsScriptOf(previous) ? scriptOf(this).length() : 0);
+    }
 
-public static long costBytes(List<Operation> operations) {
+    public static long costBytes(List<Operation> operations) {
         long total = 0;
         Operation previous = null;
-for (Operation operation : operations) {
-total += operation.costBytesAfter(previous);
-previous = operation;
-}
+        for (Operation operation : operations) {
+            total += operation.costBytesAfter(previous);
+            previous = operation;
+        }
         return total;
     }
 }

@@ -1,9 +1,9 @@
 package io.sluice.write;
 
-import java.util.List;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,28 +40,28 @@ public sealed interface PublishedMatches {
     record Further(Paging paging, int from) implements PublishedMatches {}
 
     /** Chooses again after that failure, and leaves out what has been listed. Only version 5 has it. */
-record Rest(Paging paging, PublishedMatches whole, List<SeqNos> listed) implements PublishedMatches {}
+    record Rest(Paging paging, PublishedMatches whole, List<SeqNos> listed) implements PublishedMatches {}
 
-/** The choice that this is a part of. */
-default PublishedMatches whole() {
-return this;
-}
+    /** The choice that this is a part of. */
+    default PublishedMatches whole() {
+        return this;
+    }
 
-static PublishedMatches readFrom(Decoder in) {
-return readFrom(in, true);
-}
+    static PublishedMatches readFrom(Decoder in) {
+        return readFrom(in, true);
+    }
 
-private static PublishedMatches readFrom(Decoder in, boolean mayBeRest) {
-Paging paging = new Paging(in.fixedLong(), in.count());
+    private static PublishedMatches readFrom(Decoder in, boolean mayBeRest) {
+        Paging paging = new Paging(in.fixedLong(), in.count());
         return switch (in.count()) {
             case 0 -> new OfQuery(paging, in.string(), in.optionalString(), in.number(), in.flag());
             case 1 -> new Numbered(paging, SeqNos.readFrom(in));
             case 2 -> new Further(paging, in.count());
             case 3 -> {
-if (!mayBeRest) throw new CorruptDataException("a rest of matches within another");
-yield new Rest(paging, readFrom(in, false), in.list(SeqNos::readFrom));
-}
-default -> throw new CorruptDataException("unknown kind of matches");
+                if (!mayBeRest) throw new CorruptDataException("a rest of matches within another");
+                yield new Rest(paging, readFrom(in, false), in.list(SeqNos::readFrom));
+            }
+            default -> throw new CorruptDataException("unknown kind of matches");
         };
     }
 
@@ -76,10 +76,10 @@ default -> throw new CorruptDataException("unknown kind of matches");
                         .flag(of.forDeletion());
             case Numbered numbered -> numbered.seqNos().writeTo(out.number(1));
             case Further further -> out.number(2).number(further.from());
-case Rest rest -> {
-rest.whole().writeTo(out.number(3));
-out.list(rest.listed(), SeqNos::writeTo);
-}
+            case Rest rest -> {
+                rest.whole().writeTo(out.number(3));
+                out.list(rest.listed(), SeqNos::writeTo);
+            }
         }
     }
 
@@ -93,7 +93,11 @@ out.list(rest.listed(), SeqNos::writeTo);
                                         + (of.filter() == null ? 0 : of.filter().length()));
                     case Numbered numbered -> numbered.seqNos().memoryBytes();
                     case Further _ -> 0;
-case Rest rest -> rest.whole().costBytes() + rest.listed().stream().mapToLong(SeqNos::memoryBytes).sum();
+                    case Rest rest ->
+                        rest.whole().costBytes()
+                                + rest.listed().stream()
+                                        .mapToLong(SeqNos::memoryBytes)
+                                        .sum();
                 };
     }
 }

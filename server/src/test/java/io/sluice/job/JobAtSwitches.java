@@ -3,6 +3,7 @@ package io.sluice.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.blob.BlobStore;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
 import io.sluice.runtime.Clock;
@@ -174,7 +175,18 @@ final class JobAtSwitches implements AutoCloseable {
         if (forGood) runners.getLast().close();
         else paused.put(runners.getLast(), new ArrayList<>());
         runners.add(new SteppedRunner(shop, store, steps));
-        runners.getLast().takeOver();
+        var _ = runners.getLast().takeOver();
+    }
+
+    /** The runner is paused, and another node gives the job up. */
+    void endByDamage() throws InterruptedException {
+        answer.join();
+        String key = "jobs/orders/" + task().orElseThrow();
+        store.put(key, BlobStore.Body.of(new byte[20]), BlobStore.Condition.NONE)
+                .join();
+        paused.put(runners.getLast(), new ArrayList<>());
+        runners.add(new SteppedRunner(shop, store, steps));
+        while (response().isEmpty()) stepUntil(runners.getLast().takeOver()::isDone);
     }
 
     void wakeRunners() {

@@ -1,6 +1,5 @@
 package io.sluice.job;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -145,24 +145,24 @@ final class JobAtSwitchesTest {
     }
 
     @ParameterizedTest
-@EnumSource(names = {"UPDATE", "DELETION"})
-void aJobOnAPatternMayBeginDuringARebuild(Kind kind) throws Exception {
-try (var job = new JobAtSwitches(folder, 2, kind)) {
-job.shop.beginRebuild(3);
-job.start("items*", true);
-job.stepUntil(() -> job.response().isPresent() || job.hasDoneAThird());
-job.rebuild(3, true);
-assertThat(job.finishAndJudge().path("total").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS);
-}
-}
+    @EnumSource(names = {"UPDATE", "DELETION"})
+    void aJobOnAPatternMayBeginDuringARebuild(Kind kind) throws Exception {
+        try (var job = new JobAtSwitches(folder, 2, kind)) {
+            job.shop.beginRebuild(3);
+            job.start("items*", true);
+            job.stepUntil(() -> job.response().isPresent() || job.hasDoneAThird());
+            job.rebuild(3, true);
+            assertThat(job.finishAndJudge().path("total").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS);
+        }
+    }
 
-@ParameterizedTest
-@ValueSource(ints = {0, 1_000})
-void aJobOnAPatternGoesOnIfASplitHasANewAlias(int otherAliases) throws Exception {
-try (var job = new JobAtSwitches(folder, 2, Kind.DELETION)) {
-job.shop.addAliases(otherAliases);
-job.start("items*", true);
-job.stepUntil(job::hasDoneAThird);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000})
+    void aJobOnAPatternGoesOnIfASplitHasANewAlias(int otherAliases) throws Exception {
+        try (var job = new JobAtSwitches(folder, 2, Kind.DELETION)) {
+            job.shop.addAliases(otherAliases);
+            job.start("items*", true);
+            job.stepUntil(job::hasDoneAThird);
             job.shop.branchOff("items-trial");
             job.loseRunner(true);
             assertThat(job.finishAndJudge().path("deleted").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS);
@@ -279,6 +279,18 @@ job.stepUntil(job::hasDoneAThird);
             job.stepUntil(job::hasDoneAThird);
             job.moveAlias(1);
             assertStops(job);
+        }
+    }
+
+    @Test
+    void aPausedRunnerWritesNothingOnceItsJobHasEndedByDamage() throws Exception {
+        try (var job = new JobAtSwitches(folder, 2, Kind.DELETION)) {
+            job.start("items", true);
+            job.stepUntilItWouldWrite();
+            job.endByDamage();
+            job.wakeRunners();
+            while (job.step()) Thread.onSpinWait();
+            assertThat(IntStream.range(0, JobAtSwitches.DOCUMENTS)).allMatch(job::isUntreated);
         }
     }
 

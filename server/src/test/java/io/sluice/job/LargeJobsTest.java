@@ -1,44 +1,27 @@
 package io.sluice.job;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import io.sluice.binary.Encoder;
-import io.sluice.write.message.ShardRequest;
-import io.sluice.write.PublishedMatches;
-import java.util.stream.IntStream;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.LinkedBlockingDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.BlockingDeque;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.io.IOException;
-import io.sluice.write.WriteCondition;
-import io.sluice.write.Outcome;
-import io.sluice.write.Operations;
-import io.sluice.write.Operation;
-import io.sluice.sim.InstantStore;
-import io.sluice.runtime.Moment;
-import io.sluice.runtime.Deadline;
-import io.sluice.runtime.Clock;
-import io.sluice.json.Json;
-import io.sluice.catalog.IndexMetadata;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.binary.Encoder;
+import io.sluice.sim.InstantStore;
+import io.sluice.write.Operations;
+import io.sluice.write.PublishedMatches;
+import io.sluice.write.message.ShardRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Jobs with more matches than a first page has, or with a large script. */
 @Timeout(120)
@@ -72,21 +55,28 @@ final class LargeJobsTest {
 
     private long choicesFromTheStart() {
         return sent.stream()
-                .flatMap(request -> request instanceof ShardRequest.Find find ? Stream.of(find.matches()) : Stream.empty())
-                .filter(matches -> matches instanceof PublishedMatches.OfQuery || matches instanceof PublishedMatches.Numbered)
+                .flatMap(request ->
+                        request instanceof ShardRequest.Find find ? Stream.of(find.matches()) : Stream.empty())
+                .filter(matches ->
+                        matches instanceof PublishedMatches.OfQuery || matches instanceof PublishedMatches.Numbered)
                 .map(matches -> matches.paging().id())
                 .distinct()
                 .count();
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', value = {
-        "update_by_query | {'conflicts':'proceed','script':'ctx._source.n++'} | updated | 2160",
-        "delete_by_query | {'conflicts':'proceed','query':{'match_all':{}}} | deleted | 2160",
-        "reindex | {'source':{'index':'items'},'dest':{'index':'outside','op_type':'create'}} | created | 2400"})
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "update_by_query | {'conflicts':'proceed','script':'ctx._source.n++'} | updated | 2160",
+                "delete_by_query | {'conflicts':'proceed','query':{'match_all':{}}} | deleted | 2160",
+                "reindex | {'source':{'index':'items'},'dest':{'index':'outside','op_type':'create'}} | created | 2400"
+            })
     void aListingGoesOnAfterAFailover(String route, String body, String count, int expected) throws Exception {
         var store = new InstantStore();
-        try (var shop = filledShop(); var runner = new SteppedRunner(shop, store, steps)) {
+        try (var shop = filledShop();
+                var runner = new SteppedRunner(shop, store, steps)) {
             var answer = runner.post(route, Map.of("index", "items"), body);
             stepUntil(() -> !store.keys().isEmpty());
             for (int id = 0; id < DOCUMENTS; id += 10) shop.send("items-1", Operations.index("" + id, "{'n':50}"));
@@ -104,13 +94,17 @@ final class LargeJobsTest {
     @Test
     void largeParametersAreNotSentForEachDocument() throws Exception {
         String padding = "x".repeat(100_000);
-        try (var shop = filledShop(); var runner = new SteppedRunner(shop, new InstantStore(), steps)) {
-            var answer = runner.post("update_by_query", Map.of("index", "items"),
+        try (var shop = filledShop();
+                var runner = new SteppedRunner(shop, new InstantStore(), steps)) {
+            var answer = runner.post(
+                    "update_by_query",
+                    Map.of("index", "items"),
                     "{'script':{'source':'ctx._source.n = params.text.length()','params':{'text':'" + padding + "'}}}");
             stepUntil(answer::isDone);
 
             assertThat(answer.join().path("updated").asInt()).isEqualTo(DOCUMENTS);
-            assertThat(Operations.describe(shop.send("items-1", Operations.get("2000")))).contains("100000");
+            assertThat(Operations.describe(shop.send("items-1", Operations.get("2000"))))
+                    .contains("100000");
             Encoder wire = new Encoder();
             sent.forEach(request -> request.writeTo(wire));
             assertThat(wire.toBytes().length).isLessThan(20 * padding.length());

@@ -158,13 +158,13 @@ final class RebuiltShop implements Transport, Closeable {
     }
 
     /** Its primaries lose the matches that they hold for jobs, as in a failover. */
-void failOver() throws IOException {
-for (Closeable part : parts) {
-if (part instanceof Shard shard) shard.failOver();
-}
-}
+    void failOver() throws IOException {
+        for (Closeable part : parts) {
+            if (part instanceof Shard shard) shard.failOver();
+        }
+    }
 
-void refresh() {
+    void refresh() {
         refresh(present().name());
     }
 
@@ -181,12 +181,12 @@ void refresh() {
     }
 
     void addAliases(int count) {
-ObjectNode aliases = present().aliases().deepCopy();
-for (int i = 0; i < count; i++) aliases.putObject(ALIAS + "-of-seller-" + i);
-edit(old -> old.with(present().withAliases(aliases)));
-}
+        ObjectNode aliases = present().aliases().deepCopy();
+        for (int i = 0; i < count; i++) aliases.putObject(ALIAS + "-of-seller-" + i);
+        edit(old -> old.with(present().withAliases(aliases)));
+    }
 
-boolean isRebuilding() {
+    boolean isRebuilding() {
         return !catalog.current().rebuilds().isEmpty();
     }
 
@@ -255,24 +255,29 @@ boolean isRebuilding() {
     private final class Shard implements PrimaryLink, Closeable {
         private final LuceneStorage storage;
         private final ShardId id;
-private volatile Primary primary;
-private long term;
+        private volatile Primary primary;
+        private long term;
         private final List<Primary.Capture> published = new ArrayList<>();
 
         Shard(ShardId id) throws IOException {
             storage = LuceneStorage.open(folder.resolve(id.toString()), resources, _ -> {});
             this.id = id;
-promote();
-}
+            promote();
+        }
 
-void failOver() throws IOException {
-awaitVisible(0, true).join();
-primary.close();
-promote();
-}
+        void failOver() throws IOException {
+            awaitVisible(0, true).join();
+            primary.close();
+            promote();
+        }
 
-private void promote() throws IOException {
-primary = primaries.promote(id, storage, ++term, published.isEmpty() ? null : published.getLast().snapshot(), this);
+        private void promote() throws IOException {
+            primary = primaries.promote(
+                    id,
+                    storage,
+                    ++term,
+                    published.isEmpty() ? null : published.getLast().snapshot(),
+                    this);
             primary.replay(List.of());
             awaitVisible(0, true).join();
             primary.start();

@@ -111,8 +111,8 @@ final class SteppedRunner implements AutoCloseable {
                 .thenApply(response -> Json.parse(response.body()));
     }
 
-    void takeOver() {
-        var _ = JobService.aside(jobs::resumeOrphans);
+    CompletableFuture<?> takeOver() {
+        return JobService.aside(jobs::resumeOrphans);
     }
 
     /** Kills it. What it has sent to primaries may still arrive. */

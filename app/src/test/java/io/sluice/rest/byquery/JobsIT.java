@@ -144,10 +144,14 @@ class JobsIT {
         assertThat(List.of(count("sparse", "stock:1"), count("picked", "n:*"), count("nearly", "n:*")))
                 .containsExactly(5, 5, 5_995);
 
-String apart = "'script':{'source':'if (ctx._source.n >= 5990) ctx._index = params.to + ctx._id','params':{'to':'apart-'}}";
-Response started = post("/_reindex" + aside, copy + "'nearly'}," + apart + "}");
-assertThat(counts(ended(started.ok().path("task").asText()).path("response"))).matches("total 5, created 5, version_conflicts \\d{4}");
-assertThat(CLUSTER.get("/apart-*").ok()).as("the indices that it created").hasSize(5);
+        String apart =
+                "'script':{'source':'if (ctx._source.n >= 5990) ctx._index = params.to + ctx._id','params':{'to':'apart-'}}";
+        Response started = post("/_reindex" + aside, copy + "'nearly'}," + apart + "}");
+        assertThat(counts(ended(started.ok().path("task").asText()).path("response")))
+                .matches("total 5, created 5, version_conflicts \\d{4}");
+        assertThat(CLUSTER.get("/apart-*").ok())
+                .as("the indices that it created")
+                .hasSize(5);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.sluice.rest.byquery;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.catalog.Catalog;
@@ -26,6 +24,8 @@ import io.sluice.write.route.Hold;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
@@ -39,9 +39,9 @@ public final class ByQueryEndpoints {
     private static final int MAX_REQUESTS = 500;
 
     /** A bulk counts its script for each item. */
-private static final long MAX_SCRIPT_BYTES_IN_A_BULK = 32 << 20;
+    private static final long MAX_SCRIPT_BYTES_IN_A_BULK = 32 << 20;
 
-private final JobMeans means;
+    private final JobMeans means;
     private final JobService jobs;
     private final Semaphore room = new Semaphore(MAX_REQUESTS);
 
@@ -51,6 +51,7 @@ private final JobMeans means;
         this.means = means;
         this.jobs = jobs;
         for (Verb verb : Verb.values()) jobs.register(verb.action, new StoredJobs(means));
+        jobs.onDamaged(job -> TalliedWrites.closeEverywhere(means, job));
     }
 
     private record StoredJobs(JobMeans means) implements JobKind {
@@ -124,7 +125,10 @@ private final JobMeans means;
         for (MatchSource source : choice.sources())
             request.memory().add(source.chosen() == null ? 0 : source.chosen().memoryBytes());
         long needed = Math.min(choice.listing().total(), order.mostMatches());
-        boolean isShort = waits && (order.copy() != null || order.script() == null || needed * order.script().length() <= MAX_SCRIPT_BYTES_IN_A_BULK)
+        boolean isShort = waits
+                && (order.copy() != null
+                        || order.script() == null
+                        || needed * order.script().length() <= MAX_SCRIPT_BYTES_IN_A_BULK)
                 && needed <= Math.min(QueryJob.FEW_MATCHES, order.maxDocs())
                 && (rate == JobRecord.Wishes.UNLIMITED || needed <= order.batchSize());
         ObjectNode result = isShort ? new ShortJob(means, order, hold).run(choice.sources(), choice.listing()) : null;
@@ -164,7 +168,8 @@ private final JobMeans means;
     private static List<MatchSource> sourcesOf(List<IndexTarget> targets, QueryOrder order, MemoryClaim memory) {
         return targets.stream()
                 .flatMap(target -> {
-                    SortedSet<String> aliases = new TreeSet<>(Whereabouts.namedAliasesOf(target.index(), order).toList());
+                    SortedSet<String> aliases = new TreeSet<>(
+                            Whereabouts.namedAliasesOf(target.index(), order).toList());
                     return MatchSource.allOf(target, order.routing(), memory).map(source -> source.knownAs(aliases));
                 })
                 .toList();

@@ -1,6 +1,5 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.script.Rewriter;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -9,7 +8,7 @@ import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.document.Checks;
 import io.sluice.script.Rewrite;
-import io.sluice.script.Script;
+import io.sluice.script.Rewriter;
 import io.sluice.script.runtime.Run;
 import io.sluice.write.Document;
 import io.sluice.write.JobCounts;
@@ -89,22 +88,24 @@ final class Copying implements Treatment {
             List<PlacedWrite> writes = new ArrayList<>(matches.size());
             JobCounts unwritten = JobCounts.NONE;
             JobCounts counts = progress.counts();
-long neededBelow = Math.max(progress.done + 1, order.neededBelow(counts.conflicts() + counts.noops()));
-int covered = matches.size();
-for (int i = 0; i < covered && !unwritten.hasFailed(); i++) {
+            long neededBelow = Math.max(progress.done + 1, order.neededBelow(counts.conflicts() + counts.noops()));
+            int covered = matches.size();
+            for (int i = 0; i < covered && !unwritten.hasFailed(); i++) {
                 try {
                     Addressed write = copies.get(i);
                     if (write == null) unwritten = unwritten.plus(JobCounts.ofNoops(1));
                     // Finding a destination may create it.
-else if (firstPosition + i >= neededBelow && !progress.destinations.uuids.containsKey(write.index())) covered = i;
-else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of()));
+                    else if (firstPosition + i >= neededBelow
+                            && !progress.destinations.uuids.containsKey(write.index())) covered = i;
+                    else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of()));
                 } catch (SluiceException e) {
                     if (JobMeans.passes(e) || (e.status() == 413 && matches.size() > 1)) throw e;
                     unwritten = unwritten.plus(JobCounts.failed(
                             copy.index(), matches.get(i).document().id(), e));
                 }
             }
-            return new WriteRound(covered, 
+            return new WriteRound(
+                    covered,
                     writes,
                     unwritten,
                     found.stream().mapToLong(Outcome::contentBytes).sum());
@@ -114,7 +115,7 @@ else writes.add(new PlacedWrite(firstPosition + i, item(write, targets), List.of
     /** All the work on sources and scripts, with no wait for another node in between. */
     private Copies copiesOf(List<ListedMatch> matches, List<Outcome> found, long firstPosition, MemoryClaim memory) {
         List<@Nullable Addressed> made = new ArrayList<>(matches.size());
-Rewriter script = order.script() == null ? null : Rewriter.forMany(order.script(), memory::tryAdd);
+        Rewriter script = order.script() == null ? null : Rewriter.forMany(order.script(), memory::tryAdd);
         try {
             for (int i = 0; i < matches.size(); i++) {
                 progress.losses.enter(firstPosition + i);
@@ -156,7 +157,8 @@ Rewriter script = order.script() == null ? null : Rewriter.forMany(order.script(
     }
 
     /** Null if the script leaves it out. */
-    private @Nullable Addressed copyOf(@Nullable Rewriter script, String from, Document document, long position, MemoryClaim memory) {
+    private @Nullable Addressed copyOf(
+            @Nullable Rewriter script, String from, Document document, long position, MemoryClaim memory) {
         byte[] source = copy.fields().apply(Objects.requireNonNull(document.source()));
         String routing = switch (copy.routing()) {
             case "keep" -> document.routing();
@@ -199,8 +201,8 @@ Rewriter script = order.script() == null ? null : Rewriter.forMany(order.script(
         ctx.put("_version", document.revision().version());
         ctx.put("_routing", document.routing());
         try (MemoryClaim memory = means.memory().open()) {
-            Rewrite rewrite =
-                    script.rewrite(ctx, source, new Run(order.startMillis(), memory::add), order.seedAt(position), memory::force);
+            Rewrite rewrite = script.rewrite(
+                    ctx, source, new Run(order.startMillis(), memory::add), order.seedAt(position), memory::force);
             rewrite.requireKnownContext();
             return rewrite;
         }

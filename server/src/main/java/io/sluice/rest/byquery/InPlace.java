@@ -49,8 +49,11 @@ record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements 
             Item item = places.item(matches.get(i), way.index(), unchanged, action(way.index(), firstPosition + i));
             writes.add(new PlacedWrite(firstPosition + i, item, way.views()));
         }
-        return new WriteRound(matches.size(), 
-                writes, conflictsOf(matches.stream().filter(ListedMatch::isLost).toList()), 0);
+        return new WriteRound(
+                matches.size(),
+                writes,
+                conflictsOf(matches.stream().filter(ListedMatch::isLost).toList()),
+                0);
     }
 
     private JobCounts conflictsOf(List<ListedMatch> lost) {

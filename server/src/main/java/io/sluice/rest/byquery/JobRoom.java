@@ -25,11 +25,11 @@ record JobRoom(MemoryBudget requests) {
     }
 
     /** For what a listing notes in case it loses a primary. */
-MemoryClaim forNotes() {
-return forOrder();
-}
+    MemoryClaim forNotes() {
+        return forOrder();
+    }
 
-/** Throws a 429 unless a new job's order fits. Close it once the job has started. */
+    /** Throws a 429 unless a new job's order fits. Close it once the job has started. */
     MemoryClaim admit(byte[] order) {
         MemoryClaim claim = forOrder();
         claim.add((long) COPIES_OF_ORDER * order.length);

@@ -1,11 +1,5 @@
 package io.sluice.rest.byquery;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -18,8 +12,14 @@ import io.sluice.write.Routing;
 import io.sluice.write.SeqNos;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,25 +93,26 @@ record MatchSource(
     static List<MatchSource> readAll(Decoder in) {
         List<MatchSource> sources = new ArrayList<>(in.list(MatchSource::readFrom));
         if (in.remaining() == 0) return sources;
-Map<String, SortedSet<String>> aliasesByIndex = new HashMap<>();
-sources.replaceAll(source -> {
-FirstChoice first = in.optional(FirstChoice::readFrom);
-List<String> names = in.optional(Decoder::strings);
-if (names != null) aliasesByIndex.put(source.index, new TreeSet<>(names));
-return source.boundedBy(first).knownAs(aliasesByIndex.get(source.index));
-});
-return sources;
+        Map<String, SortedSet<String>> aliasesByIndex = new HashMap<>();
+        sources.replaceAll(source -> {
+            FirstChoice first = in.optional(FirstChoice::readFrom);
+            List<String> names = in.optional(Decoder::strings);
+            if (names != null) aliasesByIndex.put(source.index, new TreeSet<>(names));
+            return source.boundedBy(first).knownAs(aliasesByIndex.get(source.index));
+        });
+        return sources;
     }
 
     /** Nothing may follow them. Release 0.4.0 stops reading after the list. */
     static Encoder writeAll(List<MatchSource> sources, Encoder out) {
         out.list(sources, MatchSource::writeTo);
         Set<String> indices = new HashSet<>();
-for (MatchSource source : sources) {
-out.optional(source.first, FirstChoice::writeTo);
-// A pattern may match thousands, so only an index's first shard has them.
-out.optional(indices.add(source.index) ? source.aliases : null, (names, _) -> out.strings(List.copyOf(names)));
-}
+        for (MatchSource source : sources) {
+            out.optional(source.first, FirstChoice::writeTo);
+            // A pattern may match thousands, so only an index's first shard has them.
+            out.optional(
+                    indices.add(source.index) ? source.aliases : null, (names, _) -> out.strings(List.copyOf(names)));
+        }
         return out;
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.rest.byquery;
 
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -33,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,8 +160,9 @@ final class QueryJob {
     private void store(MatchListing listing) {
         // One part is fetched while another is being stored.
         long atOnce = Math.min(listing.total(), 2L * MatchListing.PART_MATCHES);
-        try (var _ = room.awaitFor(atOnce, run::requireLease); MemoryClaim notes = room.forNotes()) {
-storeParts(listing, notes);
+        try (var _ = room.awaitFor(atOnce, run::requireLease);
+                MemoryClaim notes = room.forNotes()) {
+            storeParts(listing, notes);
         }
     }
 
@@ -175,11 +176,16 @@ storeParts(listing, notes);
         while (listed < order.mostMatches()) {
             if (!goesOn()) return;
             CompletableFuture<?> lastStored = stored;
-var patience = new MatchListing.Patience(notes, () -> {
-JobMeans.await(lastStored);
-return IntStream.range(0, sizes.size()).mapToObj(this::readPart).flatMap(List::stream);
-}, this::goesOn);
-List<ListedMatch> next = sizes.isEmpty() ? firstPart(listing, patience) : listing.next(patience);
+            var patience = new MatchListing.Patience(
+                    notes,
+                    () -> {
+                        JobMeans.await(lastStored);
+                        return IntStream.range(0, sizes.size())
+                                .mapToObj(this::readPart)
+                                .flatMap(List::stream);
+                    },
+                    this::goesOn);
+            List<ListedMatch> next = sizes.isEmpty() ? firstPart(listing, patience) : listing.next(patience);
             if (next.isEmpty()) break;
             String name = progress.partName(sizes.size());
             JobMeans.await(stored);
@@ -201,15 +207,16 @@ List<ListedMatch> next = sizes.isEmpty() ? firstPart(listing, patience) : listin
 
     /** The first pages are too short for an object and a round of their own. */
     private List<ListedMatch> firstPart(MatchListing listing, MatchListing.Patience patience) {
-List<ListedMatch> first = listing.next(patience);
-if (first.size() >= order.mostMatches()) return first;
-List<ListedMatch> second = listing.next(new MatchListing.Patience(patience.notes(), first::stream, patience.isWanted()));
-return Stream.concat(first.stream(), second.stream()).toList();
-}
+        List<ListedMatch> first = listing.next(patience);
+        if (first.size() >= order.mostMatches()) return first;
+        List<ListedMatch> second =
+                listing.next(new MatchListing.Patience(patience.notes(), first::stream, patience.isWanted()));
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
 
-private List<ListedMatch> readPart(int number) {
-return ListedMatch.decode(run.part(progress.partName(number)));
-}
+    private List<ListedMatch> readPart(int number) {
+        return ListedMatch.decode(run.part(progress.partName(number)));
+    }
 
     private boolean goesOn() {
         run.requireLease();
@@ -253,13 +260,13 @@ return ListedMatch.decode(run.part(progress.partName(number)));
                 : Math.min(roundSize, Math.max(1, (long) rate / order.batchSize()) * order.batchSize());
         List<ListedMatch> matches = matches(from, (int) Math.min(size, wanted));
         int covered;
-try (MemoryClaim memory = means.memory().open()) {
+        try (MemoryClaim memory = means.memory().open()) {
             WriteRound round = prepare(matches, from, memory);
             land();
             if (round == null || progress.done != from || hasWrittenEnough() || !goesOn()) return;
             covered = round.matches();
-if (covered == 0) return;
-WriteRound enlisted = enlist(round);
+            if (covered == 0) return;
+            WriteRound enlisted = enlist(round);
             WriteQuota quota = WriteQuota.of(order, progress);
             long catalogVersion =
                     order.copy() == null ? means.resolver().cached().version() : progress.destinations.catalogVersion;
@@ -282,7 +289,8 @@ WriteRound enlisted = enlist(round);
         try {
             WriteRound round = treatment.prepare(matches, from);
             memory.add(round.costBytes(TalliedWrites::costInAStep));
-if (order.copy() == null && order.script() != null) memory.add(round.shards() * order.script().length());
+            if (order.copy() == null && order.script() != null)
+                memory.add(round.shards() * order.script().length());
             return round;
         } catch (SluiceException e) {
             if (!switches.isDue()) roundSize = JobMeans.fewerAfter(e, matches.size());

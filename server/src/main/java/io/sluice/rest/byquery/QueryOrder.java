@@ -70,9 +70,9 @@ record QueryOrder(
     }
 
     /** The position below which every match is needed, once so many have been left unwritten. */
-long neededBelow(long unwritten) {
-return maxDocs + Math.min(unwritten, Long.MAX_VALUE - maxDocs);
-}
+    long neededBelow(long unwritten) {
+        return maxDocs + Math.min(unwritten, Long.MAX_VALUE - maxDocs);
+    }
 
     long seedAt(long position) {
         return new SplittableRandom(seed + position).nextLong();

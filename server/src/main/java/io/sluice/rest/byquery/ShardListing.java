@@ -1,25 +1,18 @@
 package io.sluice.rest.byquery;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.sluice.binary.Formats;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Document;
 import io.sluice.write.MatchPage;
-import io.sluice.write.SeqNos;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Map;
-import java.util.List;
-import java.util.Collections;
-import java.util.ArrayList;
-import io.sluice.write.route.Age;
-import io.sluice.write.message.ShardReply;
 import io.sluice.write.PublishedMatches;
-import io.sluice.id.ShardId;
-import io.sluice.catalog.IndexMetadata;
-import io.sluice.binary.Formats;
+import io.sluice.write.SeqNos;
+import io.sluice.write.message.ShardReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
 /** How far one shard's matches have been listed, so that a new primary can be asked for just the rest. Not thread-safe. */
 final class ShardListing {
     private final PublishedMatches choice;
@@ -32,7 +25,7 @@ final class ShardListing {
 
     private @Nullable MatchPage unread;
     private long id;
-private int next;
+    private int next;
     private boolean isLost;
 
     ShardListing(PublishedMatches question, ShardReply.Chosen first) {
@@ -42,7 +35,7 @@ private int next;
         newestSeqNo = bound == null ? Long.MAX_VALUE : bound.newestSeqNo();
         listed = Formats.atLevelTwo() ? new ArrayList<>() : null;
         id = question.paging().id();
-onPage(first.page());
+        onPage(first.page());
     }
 
     void onPage(MatchPage page) {
@@ -76,7 +69,8 @@ onPage(first.page());
         if (!isLost) return new PublishedMatches.Further(new PublishedMatches.Paging(id, size), next);
         // An earlier question may still be on its way, and must not replace this choice.
         id = ThreadLocalRandom.current().nextLong();
-        return new PublishedMatches.Rest(new PublishedMatches.Paging(id, size), choice, List.copyOf(Objects.requireNonNull(listed)));
+        return new PublishedMatches.Rest(
+                new PublishedMatches.Paging(id, size), choice, List.copyOf(Objects.requireNonNull(listed)));
     }
 
     /** @param notes counts what is kept of them */
@@ -84,7 +78,10 @@ onPage(first.page());
         List<Document> documents = unread == null ? List.of() : unread.documents();
         unread = null;
         if (listed == null || next == 0 || documents.isEmpty()) return documents;
-        long[] numbers = documents.stream().mapToLong(one -> one.revision().seqNo()).sorted().toArray();
+        long[] numbers = documents.stream()
+                .mapToLong(one -> one.revision().seqNo())
+                .sorted()
+                .toArray();
         SeqNos page = SeqNos.of(numbers, numbers.length);
         if (notes.tryAdd(page.memoryBytes())) listed.add(page);
         else listed = null;

@@ -1,6 +1,5 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.write.Operation;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
@@ -11,6 +10,7 @@ import io.sluice.rest.byquery.Treatment.PlacedWrite;
 import io.sluice.rest.byquery.Treatment.WriteRound;
 import io.sluice.write.JobCounts;
 import io.sluice.write.MatchPage;
+import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.ReplacedOriginal;
 import io.sluice.write.message.Addressing;
@@ -62,7 +62,7 @@ final class ShortJob {
                     places.requireListedWhole(means.resolver().cached());
                 round = prepare(places, matches);
                 long bytes = round.costBytes(Operation::costBytes);
-memory.add(bytes);
+                memory.add(bytes);
                 // The router counts them from here on.
                 memory.release(bytes);
             } catch (SluiceException e) {

@@ -18,6 +18,7 @@ import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.route.Hold;
 import io.sluice.write.route.WriteRouter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -37,6 +38,8 @@ final class TalliedWrites {
 
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long MAX_PAUSE_MILLIS = 1_000;
+
+    private static final Duration CLOSING_BLINDLY = Duration.ofSeconds(10);
 
     private final JobMeans means;
     private final JobRun run;
@@ -65,12 +68,12 @@ final class TalliedWrites {
     }
 
     /** A write's part of a full step, which has its script only once. */
-static long costInAStep(Operation operation) {
-long own = operation.costBytesAfter(operation);
-return own + (operation.costBytes() - own) * own / STEP_BYTES;
-}
+    static long costInAStep(Operation operation) {
+        long own = operation.costBytesAfter(operation);
+        return own + (operation.costBytes() - own) * own / STEP_BYTES;
+    }
 
-/** Every earlier position must be done with. The version is that of the catalog by which the writes were addressed. */
+    /** Every earlier position must be done with. The version is that of the catalog by which the writes were addressed. */
     Sent send(List<PlacedWrite> writes, WriteQuota quota, long catalogVersion) {
         Map<ShardId, List<PlacedWrite>> left = writes.stream()
                 .collect(Collectors.groupingBy(
@@ -119,7 +122,7 @@ return own + (operation.costBytes() - own) * own / STEP_BYTES;
             for (ShardId shard : shards) {
                 IndexMetadata index = means.indexOf(shard);
                 if (index == null || reached.getOrDefault(shard, 0L) == JobTally.CLOSED) continue;
-                steps.put(shard, emptyStep(index, JobTally.CLOSED));
+                steps.put(shard, emptyStep(run.id(), index, JobTally.CLOSED));
             }
             if (steps.isEmpty()) return counts;
             JobRun.sleep(pause);
@@ -134,14 +137,26 @@ return own + (operation.costBytes() - own) * own / STEP_BYTES;
             JobRun.sleep(pause);
             IndexMetadata index = means.indexOf(shard);
             if (index == null) throw SluiceException.indexNotFound(shard.indexUuid());
-            SluiceException refusal = exchange(Map.of(shard, emptyStep(index, 0)), answered);
+            SluiceException refusal = exchange(Map.of(shard, emptyStep(run.id(), index, 0)), answered);
             if (refusal != null) throw refusal;
         }
         return reached.getOrDefault(shard, 0L);
     }
 
-    private List<ShardRequest.Writes> emptyStep(IndexMetadata index, long end) {
-        JobStep step = new JobStep(run.id(), index.name(), 0, List.of(), end, proceeds);
+    /** For a job whose shards are not known. It tries each once, so that one which is down does not keep the job from ending. */
+    static void closeEverywhere(JobMeans means, long job) {
+        Map<ShardId, List<ShardRequest.Writes>> steps = new LinkedHashMap<>();
+        for (IndexMetadata index : means.resolver().cached().indices().values())
+            index.shardIds().forEach(shard -> steps.put(shard, emptyStep(job, index, JobTally.CLOSED)));
+        Hold hold = new Hold(CLOSING_BLINDLY, Deadline.after(Moment.now(Clock.SYSTEM), CLOSING_BLINDLY));
+        means.router()
+                .advance(steps, hold)
+                .forEach((_, replies) ->
+                        replies.getFirst().exceptionally(ShardReply::of).join());
+    }
+
+    private static List<ShardRequest.Writes> emptyStep(long job, IndexMetadata index, long end) {
+        JobStep step = new JobStep(job, index.name(), 0, List.of(), end, true);
         return List.of(new ShardRequest.Writes(step, index.mappingVersion(), Addressing.BY_NAME, List.of()));
     }
 

@@ -1,11 +1,11 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.write.Operation;
-import java.util.function.ToLongFunction;
 import io.sluice.write.JobCounts;
+import io.sluice.write.Operation;
 import io.sluice.write.message.Addressing;
 import io.sluice.write.route.WriteRouter.Item;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** What a job does to its matches. One thread at a time calls it, and may wait in it. */
 interface Treatment {
@@ -25,12 +25,16 @@ interface Treatment {
      */
     record WriteRound(int matches, List<PlacedWrite> writes, JobCounts unwritten, long readBytes) {
         long shards() {
-return writes.stream().map(write -> write.item().shard()).distinct().count();
-}
+            return writes.stream().map(write -> write.item().shard()).distinct().count();
+        }
 
-long costBytes(ToLongFunction<Operation> each) {
-return readBytes + writes.stream().map(write -> write.item().operation()).mapToLong(each).sum();
-}
+        long costBytes(ToLongFunction<Operation> each) {
+            return readBytes
+                    + writes.stream()
+                            .map(write -> write.item().operation())
+                            .mapToLong(each)
+                            .sum();
+        }
     }
 
     static Treatment of(JobMeans means, Whereabouts places, JobProgress progress) {

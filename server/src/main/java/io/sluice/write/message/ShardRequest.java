@@ -103,7 +103,8 @@ public sealed interface ShardRequest {
                 BatchStamp.readFrom(in),
                 in.number(),
                 Addressing.readFrom(in),
-                Operation.readAll(in), in.optional(step));
+                Operation.readAll(in),
+                in.optional(step));
     }
 
     default void writeTo(Encoder out) {

@@ -56,7 +56,7 @@ final class MatchChooser {
     private final long startNanos = System.nanoTime();
     private long[] found = {};
     private int count;
-private long[] listed = {};
+    private long[] listed = {};
     private long workingBytes;
 
     private long newestSeqNo = -1;
@@ -79,7 +79,7 @@ private long[] listed = {};
         SeqNos chosen;
         try {
             if (matches instanceof PublishedMatches.Rest rest) leaveOut(rest.listed());
-Weight weight = RequestWork.reportingTo(this::hold, () -> weigh(matches.whole(), schema));
+            Weight weight = RequestWork.reportingTo(this::hold, () -> weigh(matches.whole(), schema));
             boolean numbered = matches instanceof PublishedMatches.OfQuery query && query.forDeletion();
             for (LeafReaderContext segment : searcher.getLeafContexts()) collect(weight, segment, numbered);
             Arrays.sort(found, 0, count);
@@ -97,13 +97,16 @@ Weight weight = RequestWork.reportingTo(this::hold, () -> weigh(matches.whole(),
     }
 
     private void leaveOut(List<SeqNos> pages) {
-// A number takes at least a byte there, and here two arrays have it.
-hold(2L * Long.BYTES * pages.stream().mapToLong(SeqNos::memoryBytes).sum());
-listed = pages.stream().map(SeqNos::toArray).flatMapToLong(Arrays::stream).toArray();
-Arrays.sort(listed);
-}
+        // A number takes at least a byte there, and here two arrays have it.
+        hold(2L * Long.BYTES * pages.stream().mapToLong(SeqNos::memoryBytes).sum());
+        listed = pages.stream()
+                .map(SeqNos::toArray)
+                .flatMapToLong(Arrays::stream)
+                .toArray();
+        Arrays.sort(listed);
+    }
 
-/** It asks for scores, as a search does. Lucene drops the boosts of a query that does not, though a {@code min_score} needs them. */
+    /** It asks for scores, as a search does. Lucene drops the boosts of a query that does not, though a {@code min_score} needs them. */
     private Weight weigh(PublishedMatches wanted, Schema schema) throws IOException {
         searcher.setSimilarity(schema.similarity());
         BooleanQuery.Builder shown = new BooleanQuery.Builder();
@@ -123,7 +126,8 @@ Arrays.sort(listed);
                                 MetadataFields.SEQ_NO, numbered.seqNos().toArray()),
                         Occur.FILTER);
             }
-            case PublishedMatches.Further _, PublishedMatches.Rest _ -> throw new IllegalStateException("a part of a choice has no query");
+            case PublishedMatches.Further _, PublishedMatches.Rest _ ->
+                throw new IllegalStateException("a part of a choice has no query");
         }
         return searcher.createWeight(searcher.rewrite(shown.build()), ScoreMode.COMPLETE, 1);
     }
@@ -149,7 +153,7 @@ Arrays.sort(listed);
             if ((live != null && !live.get(doc)) || !seqNos.advanceExact(doc)) continue;
             long seqNo = seqNos.longValue();
             if (Arrays.binarySearch(listed, seqNo) >= 0) continue;
-if (seqNo > lastSeqNo) {
+            if (seqNo > lastSeqNo) {
                 oldestSparedSeqNo = Math.min(oldestSparedSeqNo, seqNo);
                 continue;
             }

@@ -1,21 +1,19 @@
 package io.sluice.write.primary;
 
-import java.util.concurrent.atomic.AtomicReference;
-import io.sluice.script.Rewriter;
 import io.sluice.error.SluiceException;
-import io.sluice.json.JsonSize;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.script.Rewrite;
+import io.sluice.script.Rewriter;
 import io.sluice.script.ScriptErrors;
 import io.sluice.script.runtime.Run;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -29,14 +27,12 @@ final class ScriptAccount {
     /** For work that steps misjudge or leave out, such as compiling a script and parsing its parameters. */
     private static final long MAX_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    
-
     private final MemoryClaim memory;
     private final AtomicLong steps;
     private final BusyTime time;
 
-/** All of a job's batch has one script. */
-private final AtomicReference<@Nullable Rewriter> ofJob;
+    /** All of a job's batch has one script. */
+    private final AtomicReference<@Nullable Rewriter> ofJob;
 
     private final LongFunction<SluiceException> refusal;
 
@@ -48,11 +44,16 @@ private final AtomicReference<@Nullable Rewriter> ofJob;
         this(memory, new AtomicLong(), new BusyTime(clock), new AtomicReference<>(), memory::refusalOf);
     }
 
-    private ScriptAccount(MemoryClaim memory, AtomicLong steps, BusyTime time, AtomicReference<@Nullable Rewriter> ofJob, LongFunction<SluiceException> refusal) {
+    private ScriptAccount(
+            MemoryClaim memory,
+            AtomicLong steps,
+            BusyTime time,
+            AtomicReference<@Nullable Rewriter> ofJob,
+            LongFunction<SluiceException> refusal) {
         this.memory = memory;
         this.steps = steps;
         this.time = time;
-this.ofJob = ofJob;
+        this.ofJob = ofJob;
         this.refusal = refusal;
     }
 
@@ -62,18 +63,18 @@ this.ofJob = ofJob;
     }
 
     private Rewriter rewriterOf(Operation.Scripted scripted) {
-if (!scripted.byQuery()) return new Rewriter(scripted.script());
-synchronized (ofJob) {
-Rewriter known = ofJob.get();
-if (known == null || !known.script().equals(scripted.script())) {
-known = Rewriter.forMany(scripted.script(), memory::tryAdd);
-ofJob.set(known);
-}
-return known;
-}
-}
+        if (!scripted.byQuery()) return new Rewriter(scripted.script());
+        synchronized (ofJob) {
+            Rewriter known = ofJob.get();
+            if (known == null || !known.script().equals(scripted.script())) {
+                known = Rewriter.forMany(scripted.script(), memory::tryAdd);
+                ofJob.set(known);
+            }
+            return known;
+        }
+    }
 
-/**
+    /**
      * Throws a 400 if the script fails, and a 429 if there is no room for it now.
      *
      * @param current null if the source is the upsert
