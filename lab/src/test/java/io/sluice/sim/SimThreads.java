@@ -29,6 +29,7 @@ final class SimThreads {
     /** The JDK has no public way to give a virtual thread a scheduler. */
     private static final Constructor<?> BUILDER = builder();
 
+    private final SegmentIds segmentIds = new SegmentIds();
     private final Thread carrier = Thread.currentThread();
     private final Set<Task> runnable = Collections.synchronizedSet(new LinkedHashSet<>());
     private final Set<Task> onMonitors = new LinkedHashSet<>();
@@ -114,7 +115,7 @@ final class SimThreads {
         Task(SimFibers process, String name, Runnable body) {
             this.process = process;
             try {
-                thread = ((Thread.Builder) BUILDER.newInstance(this)).name(name).unstarted(body);
+                thread = ((Thread.Builder) BUILDER.newInstance(this)).name(name).unstarted(segmentIds.usedBy(body));
             } catch (ReflectiveOperationException e) {
                 throw new LinkageError("cannot make a thread", e);
             }
