@@ -40,21 +40,18 @@ final class RebuildJob {
     private static final long POLL_MILLIS = 250;
     private static final long DISK_CHECK_MILLIS = 1_000;
 
-    /** What refreshes and logs may need before the next look at the disks. */
-    private static final long SPARE_DISK_BYTES = 2L << 30;
-
     private final Feeds.Means means;
     private final IndexLifecycle lifecycle;
     private final HealthWatch health;
     private final RebuildOrder order;
     private final JobRun run;
     private final FeedWatch watch;
+    private final ResizeHold hold = new ResizeHold();
     private RebuildProgress progress;
     private @Nullable SluiceException givenUp;
-    private @Nullable String shortage;
+    private DiskGuard disks = DiskGuard.ROOMY;
     private @Nullable String reportedObstacle;
     private @Nullable Moment disksChecked;
-    private Duration maxWait = Switch.DEFAULT_MAX_WAIT;
 
     RebuildJob(Feeds.Means means, IndexLifecycle lifecycle, HealthWatch health, RebuildOrder order, JobRun run) {
         this.means = means;
@@ -160,14 +157,13 @@ final class RebuildJob {
         if (CreatedIndices.uuidOf(means.catalog().current(), run.id(), order.target()) == null)
             edit(catalog -> withTargetNoted(catalog, run.id(), order.kind()));
         if (disksChecked == null || disksChecked.ageMillis() > DISK_CHECK_MILLIS) {
-            shortage = shortageIn(Failures.await(
-                    health.now(IndexExpression.lenient(List.of(order.target())).andClosed())));
+            disks = DiskGuard.of(Failures.await(health.now(IndexExpression.lenient(List.of(order.source(), order.target())))), order.source());
             disksChecked = Moment.now(Clock.SYSTEM);
         }
         var answers = parties.drive(
                 means.router(),
                 progress.feeds(),
-                shortage == null ? run.wishes().rate() : 0);
+                disks.rate(run.wishes().rate(), progress.feeds()));
         var next = new RebuildProgress(Parties.statesAfter(progress.feeds(), answers), false);
         String obstacle =
                 obstacle(parties, watch.obstacleIn(answers, next.feeds().size()));
@@ -210,39 +206,29 @@ final class RebuildJob {
                 "the " + order.kind().label() + " into [" + order.target() + "] was given up, since " + why);
     }
 
-    /** No operator is there to raise {@code max_wait}, and a hold that is too short for this cluster would be tried for ever. */
     private void finishResize() {
         var change = new Switch(
                 means,
                 run.id(),
                 (catalog, now) -> RebuildOrder.finish(catalog, requireRoomForSnapshots(catalog, now), false),
                 false,
-                maxWait);
+                hold.maxWait());
         if (change.attempt().result() != Switch.Result.TOO_SLOW) return;
-        maxWait = Collections.min(List.of(maxWait.multipliedBy(2), Switch.LONGEST_WAIT));
+        hold.onTooSlow(progress.feeds().stream().mapToLong(FeedState::done).sum());
+        if (hold.isHopeless())
+            giveUp("its target did not show the last writes within " + hold.maxWait().toSeconds() + " s, in " + ResizeHold.MOST_LONG_TRIES
+                    + " tries. Send it again under less load, or block the source's writes first");
         JobRun.sleep(SwitchRequest.REST_MILLIS);
     }
 
     private @Nullable String obstacle(Parties parties, @Nullable String ofFeeds) {
-        if (shortage != null) return shortage;
+        if (disks.shortage() != null) return disks.shortage();
         if (parties.source().closed()) return "[" + order.source() + "] is closed";
         if (ofFeeds != null) return ofFeeds;
-        return maxWait.equals(Switch.DEFAULT_MAX_WAIT)
+        return hold.maxWait().equals(Switch.DEFAULT_MAX_WAIT)
                 ? null
                 : "the target did not show the last writes in time. The next try may hold writes for "
-                        + maxWait.toSeconds() + " s";
-    }
-
-    /** A node must keep a fifth of its disk, or if that is less, room to merge its largest copy of the target. */
-    static @Nullable String shortageIn(ClusterHealth target) {
-        for (WantedCopy copy : target.copies().toList()) {
-            NodeStatus node = copy.node() == null ? null : target.nodes().get(copy.node());
-            if (node != null
-                    && node.freeDiskBytes() < Math.min(node.totalDiskBytes() / 5, SPARE_DISK_BYTES + copy.sizeBytes()))
-                return "the disk of [" + copy.node()
-                        + "] is nearly full. Free some, add nodes, or give the target fewer replicas";
-        }
-        return null;
+                        + hold.maxWait().toSeconds() + " s";
     }
 
     /** The record says that it switched before the catalog forgets it. */
