@@ -17,7 +17,9 @@ final class SegmentIdsTest {
         World world = new World(1);
         var threads = new SimThreads().schedulerOf(new SimFibers(world)).threads("writer");
         List<String> ids = new ArrayList<>();
-        for (int i = 0; i < 3; i++) threads.newThread(() -> ids.add(StringHelper.idToString(StringHelper.randomId()))).start();
+        for (int i = 0; i < 3; i++)
+            threads.newThread(() -> ids.add(StringHelper.idToString(StringHelper.randomId())))
+                    .start();
         world.runFor(1_000);
         return ids;
     }

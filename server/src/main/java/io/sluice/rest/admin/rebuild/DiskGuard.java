@@ -39,8 +39,12 @@ record DiskGuard(@Nullable String shortage, double sharePerSecond) {
             if (name == null || node == null || copy.index().name().equals(source)) continue;
             long kept = Math.min(node.totalDiskBytes() / 5, SPARE_BYTES + copy.sizeBytes());
             if (node.freeDiskBytes() < kept)
-                return new DiskGuard("the disk of [" + name + "] is nearly full. Free some, add nodes, or give the target fewer replicas", 0);
-            double bytes = bytesOnceFilled.merge(name, sourceBytes / copy.index().shards(), Double::sum);
+                return new DiskGuard(
+                        "the disk of [" + name
+                                + "] is nearly full. Free some, add nodes, or give the target fewer replicas",
+                        0);
+            double bytes =
+                    bytesOnceFilled.merge(name, sourceBytes / copy.index().shards(), Double::sum);
             share = Math.min(share, sharePerSecond(node.freeDiskBytes(), kept, bytes));
         }
         return new DiskGuard(null, share);
@@ -55,7 +59,10 @@ record DiskGuard(@Nullable String shortage, double sharePerSecond) {
     double rate(double wished, List<FeedState> feeds) {
         if (shortage != null) return 0;
         if (sharePerSecond >= 1) return wished;
-        double safe = sharePerSecond * feeds.stream().mapToLong(feed -> feed.done() + feed.left() + 1).sum();
+        double safe = sharePerSecond
+                * feeds.stream()
+                        .mapToLong(feed -> feed.done() + feed.left() + 1)
+                        .sum();
         // A feed counts its documents only with its first copies, and may get just a tenth of an even share.
         if (feeds.contains(FeedState.START)) safe = Math.max(safe, 10.0 * feeds.size());
         return wished == JobRecord.Wishes.UNLIMITED ? safe : Math.min(wished, safe);

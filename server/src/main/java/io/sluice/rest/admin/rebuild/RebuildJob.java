@@ -5,15 +5,12 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
-import io.sluice.cluster.NodeStatus;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobRun;
 import io.sluice.json.Json;
 import io.sluice.rest.IndexExpression;
-import io.sluice.rest.admin.health.ClusterHealth;
 import io.sluice.rest.admin.health.HealthWatch;
-import io.sluice.rest.admin.health.WantedCopy;
 import io.sluice.rest.admin.indices.IndexLifecycle;
 import io.sluice.rest.admin.indices.Overtaking;
 import io.sluice.rest.admin.indices.RebuildOrder;
@@ -24,7 +21,6 @@ import io.sluice.write.message.FeedState;
 import io.sluice.write.rebuild.Feeds;
 import io.sluice.write.rebuild.Parties;
 import io.sluice.write.rebuild.Switch;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -157,13 +153,13 @@ final class RebuildJob {
         if (CreatedIndices.uuidOf(means.catalog().current(), run.id(), order.target()) == null)
             edit(catalog -> withTargetNoted(catalog, run.id(), order.kind()));
         if (disksChecked == null || disksChecked.ageMillis() > DISK_CHECK_MILLIS) {
-            disks = DiskGuard.of(Failures.await(health.now(IndexExpression.lenient(List.of(order.source(), order.target())))), order.source());
+            disks = DiskGuard.of(
+                    Failures.await(health.now(IndexExpression.lenient(List.of(order.source(), order.target())))),
+                    order.source());
             disksChecked = Moment.now(Clock.SYSTEM);
         }
         var answers = parties.drive(
-                means.router(),
-                progress.feeds(),
-                disks.rate(run.wishes().rate(), progress.feeds()));
+                means.router(), progress.feeds(), disks.rate(run.wishes().rate(), progress.feeds()));
         var next = new RebuildProgress(Parties.statesAfter(progress.feeds(), answers), false);
         String obstacle =
                 obstacle(parties, watch.obstacleIn(answers, next.feeds().size()));
@@ -216,7 +212,8 @@ final class RebuildJob {
         if (change.attempt().result() != Switch.Result.TOO_SLOW) return;
         hold.onTooSlow(progress.feeds().stream().mapToLong(FeedState::done).sum());
         if (hold.isHopeless())
-            giveUp("its target did not show the last writes within " + hold.maxWait().toSeconds() + " s, in " + ResizeHold.MOST_LONG_TRIES
+            giveUp("its target did not show the last writes within "
+                    + hold.maxWait().toSeconds() + " s, in " + ResizeHold.MOST_LONG_TRIES
                     + " tries. Send it again under less load, or block the source's writes first");
         JobRun.sleep(SwitchRequest.REST_MILLIS);
     }

@@ -22,7 +22,8 @@ final class DiskGuardTest {
         long free = 200_000_000;
         Deque<Long> unseen = new ArrayDeque<>(Collections.nCopies(3, free));
         for (int second = 0; second < 60 && unseen.getFirst() >= KEPT_BYTES; second++) {
-            double share = DiskGuard.sharePerSecond(unseen.removeFirst(), KEPT_BYTES, (double) DOCUMENTS * DOCUMENT_BYTES);
+            double share =
+                    DiskGuard.sharePerSecond(unseen.removeFirst(), KEPT_BYTES, (double) DOCUMENTS * DOCUMENT_BYTES);
             double rate = new DiskGuard(null, share).rate(Wishes.UNLIMITED, FEEDS);
             free -= DOCUMENT_BYTES * (rate < 0 ? FULL_SPEED : Math.min(FULL_SPEED, (long) rate));
             unseen.add(free);
