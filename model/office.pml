@@ -140,9 +140,21 @@ proctype Node(byte n) {
   govern()
 }
 
+/* A restarted process has forgotten whom it followed. Its answers count for its predecessor's once it has read the roll. */
+proctype Restart(byte n) {
+  atomic {
+    mine[n] == 0 ->
+#ifdef BREAK_RESTART_COUNTS_BEFORE_A_READ
+    follows[n] = 1
+#else
+    follows[n] = epoch
+#endif
+  }
+}
+
 init {
   atomic {
     mine[0] = 1; stored[0] = ALL; tried[0] = ALL; alone = 1 | (1 << NODES);
-    run Node(0); run Node(1); run Node(2)
+    run Restart(2); run Node(0); run Node(1); run Node(2)
   }
 }

@@ -2,6 +2,7 @@ package io.sluice.cluster;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.format.Roll;
 
 /**
  * Who a node is and where to find it.
@@ -18,10 +19,17 @@ public record Registration(
 
     /**
      * Whether it is that run, or shows that run to have ended. The upper half of an incarnation stands for the lock on the node's
-     * folder, which one process holds at a time.
+     * folder, which one process holds at a time. A clone of the machine's memory has that lock too, so the host must also be the same.
      */
-    public boolean isOrSucceeds(long earlier) {
-        return earlier != 0 && earlier >>> Integer.SIZE == incarnation >>> Integer.SIZE;
+    public boolean isOrSucceeds(Roll.Entry earlier) {
+        return earlier.incarnation() != 0
+                && earlier.incarnation() >>> Integer.SIZE == incarnation >>> Integer.SIZE
+                && hostOf(earlier.address()).equals(hostOf(transportAddress));
+    }
+
+    private static String hostOf(String address) {
+        int port = address.lastIndexOf(':');
+        return port < 0 ? address : address.substring(0, port);
     }
 
     public static Registration readFrom(Decoder in) {

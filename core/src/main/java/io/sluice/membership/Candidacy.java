@@ -102,12 +102,12 @@ final class Candidacy implements Poller.Caller {
         else stopCanvassing();
         int processes = roll.processes().size();
         // A process has no say for its namesake, or two sets of them would depose each other for ever.
-        Map<String, Long> incarnations =
-                roll.processes().stream().collect(Collectors.toMap(Roll.Entry::name, Roll.Entry::incarnation));
-        Predicate<Response> misses = response -> !response.led()
-                && response.process()
-                        .isOrSucceeds(
-                                incarnations.getOrDefault(response.process().name(), 0L));
+        Map<String, Roll.Entry> byName =
+                roll.processes().stream().collect(Collectors.toMap(Roll.Entry::name, entry -> entry));
+        Predicate<Response> misses = response -> {
+            Roll.Entry entry = byName.get(response.process().name());
+            return !response.led() && entry != null && response.process().isOrSucceeds(entry);
+        };
         long support = count(roll, misses);
         long silence = processes == 2 && subordinate.wasProbedLate() ? Verdicts.PAIR_PATIENCE : Timing.SILENCE;
         long dueAt = quietSince() + (isDead(roll) ? 0 : silence);
@@ -188,7 +188,7 @@ final class Candidacy implements Poller.Caller {
 
     private boolean isAliveIn(Roll roll) {
         Roll.Entry own = roll.entry(node.name());
-        return own != null && own.alive() && node.self().isOrSucceeds(own.incarnation());
+        return own != null && own.alive() && node.self().isOrSucceeds(own);
     }
 
     /** A winner whose reply is late does not lead yet, and does not know of its epoch. */
@@ -269,7 +269,7 @@ final class Candidacy implements Poller.Caller {
         bidding = true;
         long epoch = subordinate.highestEpoch();
         CompletableFuture<Boolean> write = node.fibers()
-                .supply(() -> node.replaceRoll(seen.found(), next, () -> subordinate.highestEpoch() == epoch));
+                .supply(() -> node.replaceRoll(seen.found(), next, () -> subordinate.highestEpoch() == epoch) != null);
         boolean won = whileCanvassing(write, waitingSince);
         if (!won || next.challenge() != 0) whileCanvassing(node.fibers().run(watch::read), waitingSince);
         bidding = false;

@@ -4,8 +4,10 @@ import io.sluice.cluster.Registration;
 import io.sluice.format.Roll;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ final class Entries {
     private final Map<String, Long> changedIn = new HashMap<>();
 
     private final Map<String, Long> contestEndsAt = new HashMap<>();
+    /** The names whose process goes by the stored entry of its predecessor in the same folder. */
+    private final Set<String> inherited = new HashSet<>();
+
     private long changes;
     private long storedChanges;
 
@@ -66,7 +71,13 @@ final class Entries {
 
     /** Whether the roll in the bucket has it, and will keep it. */
     boolean hasStored(Registration process) {
-        return has(process) && isStored(changedIn.getOrDefault(process.name(), 0L));
+        return has(process) && (inherited.contains(process.name()) || isStored(changedIn.getOrDefault(process.name(), 0L)));
+    }
+
+    /** Not in a contest, since a write that is in doubt may have given the name to a third process. */
+    void letInherit(Registration process) {
+        Roll.Entry entry = byName.get(process.name());
+        if (entry != null && has(process) && !entry.contested()) inherited.add(process.name());
     }
 
     void admit(Registration process, int highestLevel) {
@@ -75,7 +86,7 @@ final class Entries {
             return;
         }
         Roll.Entry before = byName.get(process.name());
-        boolean contested = before != null && (before.contested() || !process.isOrSucceeds(before.incarnation()));
+        boolean contested = before != null && (before.contested() || !process.isOrSucceeds(before));
         hand(new Roll.Entry(
                 process.name(), process.transportAddress(), true, process.incarnation(), contested, highestLevel));
     }
@@ -118,6 +129,7 @@ final class Entries {
     private void hand(Roll.Entry entry) {
         byName.put(entry.name(), entry);
         changedIn.put(entry.name(), ++changes);
+        inherited.remove(entry.name());
         contestEndsAt.remove(entry.name());
     }
 }

@@ -55,7 +55,7 @@ final class Mandate {
     private boolean hasLeftPredecessor(Roll.Entry entry) {
         Contact contact = poller.contact(entry.name());
         Response response = contact == null ? null : contact.obeying(epoch);
-        return response != null && response.process().isOrSucceeds(entry.incarnation());
+        return response != null && response.process().isOrSucceeds(entry);
     }
 
     private boolean hearsMostOf(Roll members) {
@@ -68,7 +68,7 @@ final class Mandate {
         if (contact == null || contact.askedAt == null) return false;
         Response response = contact.obeying(epoch);
         return response != null
-                && response.process().incarnation() == entry.incarnation()
+                && response.speaksFor(entry)
                 && contact.askedAt.ageMillis() < Timing.ANSWER_LEASE;
     }
 }

@@ -69,12 +69,12 @@ record MemberContext(
         }
     }
 
-    /** If it is false, the change may take effect even so. */
-    boolean replaceRoll(StoredRoll.Found found, Roll next, BooleanSupplier wanted) {
+    /** If it is null, the change may take effect even so. */
+    StoredRoll.@Nullable Found replaceRoll(StoredRoll.Found found, Roll next, BooleanSupplier wanted) {
         try {
-            return stored.replace(requests(wanted), found, next);
+            return stored.change(requests(wanted), found, next);
         } catch (CancellationException | BlobException _) {
-            return false;
+            return null;
         }
     }
 

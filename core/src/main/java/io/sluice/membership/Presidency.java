@@ -182,6 +182,7 @@ final class Presidency implements Poller.Caller {
             strays = true;
         }
         roll.entries.admit(process, response.highestLevel());
+        roll.letInheritIfOverdue(response);
         if ((steering != null && feed(steering, contact)) || response.isNewsAfter(previous)) news.raise();
     }
 

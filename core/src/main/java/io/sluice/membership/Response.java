@@ -6,6 +6,7 @@ import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.Stamp;
 import io.sluice.cluster.StatusDelta;
+import io.sluice.format.Roll;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param backs whether the caller is the best candidate that it hears
  * @param outside whether it knows that the roll does not name it, or has never known otherwise
  * @param unreachable the nodes that it cannot reach
+ * @param hasReadRoll whether this process has, and so knows of every epoch that its predecessors obeyed
  */
 record Response(
         long number,
@@ -34,7 +36,8 @@ record Response(
         boolean outside,
         boolean leaving,
         List<String> unreachable,
-        NodeStatus status) {
+        NodeStatus status,
+        boolean hasReadRoll) {
 
     static Response fromBytes(byte[] bytes, @Nullable Response known) {
         Decoder in = new Decoder(bytes);
@@ -51,7 +54,8 @@ record Response(
                 in.flag(),
                 in.flag(),
                 in.strings(),
-                StatusDelta.read(base == null ? StatusDelta.NOTHING : base.status, in));
+                StatusDelta.read(base == null ? StatusDelta.NOTHING : base.status, in),
+                in.remaining() > 0 && in.flag());
     }
 
     byte[] toBytes(@Nullable Response base) {
@@ -66,7 +70,12 @@ record Response(
                 .flag(leaving)
                 .strings(unreachable);
         StatusDelta.write(base == null ? StatusDelta.NOTHING : base.status, status, out);
-        return out.toBytes();
+        return out.flag(hasReadRoll).toBytes();
+    }
+
+    /** Whether it comes from that entry's process, or from a restart of it that has forgotten no controller. */
+    boolean speaksFor(Roll.Entry entry) {
+        return process.incarnation() == entry.incarnation() || (hasReadRoll && process.isOrSucceeds(entry));
     }
 
     /** Whether the controller should act on it now, and not at its next tick. */

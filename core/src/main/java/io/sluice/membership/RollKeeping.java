@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.cluster.Registration;
 import io.sluice.format.Orders;
 import io.sluice.format.Roll;
 import io.sluice.roll.StoredRoll;
@@ -8,6 +9,7 @@ import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ final class RollKeeping {
     private static final long WRITE_GAP_MILLIS = 100;
 
     private static final long RETRY_MILLIS = 250;
+    /** After so long it does without a read or a write, where it can. */
+    private static final long OVERDUE_MILLIS = 3_000;
 
     final Entries entries;
 
@@ -28,6 +32,10 @@ final class RollKeeping {
     /** The last one that is known to be stored, and then those that may have replaced it. */
     private final List<Roll> possible = new ArrayList<>();
 
+    /** What the keys held after its last read or write. */
+    private StoredRoll.@Nullable Found known;
+
+    private CompletableFuture<Void> overdueRead = CompletableFuture.completedFuture(null);
     private Orders orders;
     private Roll.Office office;
     private Moment leasedAt;
@@ -72,6 +80,18 @@ final class RollKeeping {
     long failingMillis() {
         return Math.max(
                 leasedAt.ageMillis() - Timing.ROLL_CHECK_EVERY, node.now() - Math.min(node.now(), writingSince));
+    }
+
+    /**
+     * While the store takes no writes, a restarted process goes by its predecessor's entry. That entry already keeps every other
+     * process from the name, and the level from rising past this one's.
+     */
+    void letInheritIfOverdue(Response response) {
+        if (node.now() - OVERDUE_MILLIS < writingSince || entries.hasStored(response.process())) return;
+        Registration process = response.process();
+        Roll.Entry entry = stored().entry(process.name());
+        if (entry != null && response.speaksFor(entry) && response.highestLevel() >= entry.highestLevel())
+            entries.letInherit(process);
     }
 
     /** The feature level that it wants, which may not be stored yet. */
@@ -119,8 +139,8 @@ final class RollKeeping {
         while (changes.await(() -> !entries.isStored(entries.changes()) || !inOffice.getAsBoolean(), Fibers.FOREVER)
                 && inOffice.getAsBoolean()) {
             writingSince = Math.min(writingSince, node.now());
-            StoredRoll.Found found = read();
-            boolean written = found != null && replace(found);
+            var _ = readInTime();
+            boolean written = !deposed && known != null && replace(known);
             node.fibers().sleep(written ? WRITE_GAP_MILLIS : RETRY_MILLIS);
         }
     }
@@ -130,9 +150,12 @@ final class RollKeeping {
         Roll last = possible.getLast();
         Roll next = new Roll(last.epoch(), change, entries.list(), 0, orders, office);
         if (!next.equals(last)) possible.add(next);
-        if (!node.replaceRoll(found, next, inOffice)) return false;
+        Moment sentAt = Moment.now(node.fibers());
+        StoredRoll.Found written = node.replaceRoll(found, next, inOffice);
+        if (written == null) return false;
+        known = written;
         possible.retainAll(List.of(next));
-        renew(found.at());
+        renew(sentAt);
         writingSince = Long.MAX_VALUE;
         entries.onStored(change);
         changes.announce();
@@ -140,31 +163,47 @@ final class RollKeeping {
         return true;
     }
 
-    /** On a fiber of its own, since a store that takes no writes must not end the lease. */
+    /** On a fiber of its own, since a store that takes no writes must not end the lease. Nor must one that answers no reads: a
+     * conditional write shows as well that nobody else has changed the roll. */
     private void check() {
         while (inOffice.getAsBoolean()) {
             long wait = Timing.ROLL_CHECK_EVERY - leasedAt.ageMillis();
-            if (wait <= 0) read();
+            if (wait <= 0 && !readInTime()) writeAgain();
             node.fibers().sleep(Math.max(wait, RETRY_MILLIS));
         }
     }
 
-    /** Null unless it is still this controller's. */
-    private StoredRoll.@Nullable Found read() {
+    private boolean readInTime() {
+        if (!overdueRead.isDone()) return false;
+        CompletableFuture<Void> read = node.fibers().run(this::read);
+        while (!node.fibers().waitFor(read, OVERDUE_MILLIS)) {
+            // Under throttling a write would be no quicker, and takes more requests.
+            if (node.bucket().budget().wasRefusedLately()) continue;
+            overdueRead = read;
+            return false;
+        }
+        return true;
+    }
+
+    private void read() {
         StoredRoll.Found found = node.readRoll();
-        if (found == null) return null;
+        if (found == null) return;
         Roll roll = found.roll();
         if (roll == null
                 || roll.epoch() != stored().epoch()
                 || !roll.office().controller().equals(node.name())) {
             deposed = true;
-            return null;
+            return;
         }
+        known = found;
         // The maker of a mark waits out only the leases from before it.
         if (roll.challenge() == 0) renew(found.at());
-        else if (entries.isStored(entries.changes())) entries.noteChange();
+        else writeAgain();
+    }
+
+    private void writeAgain() {
+        if (entries.isStored(entries.changes())) entries.noteChange();
         flush();
-        return found;
     }
 
     private void renew(Moment at) {

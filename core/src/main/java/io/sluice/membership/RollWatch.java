@@ -112,7 +112,7 @@ final class RollWatch {
         Roll roll = found.roll();
         leases.onRoll(roll, found.at());
         if (roll == null) return;
-        subordinate.learnOfEpoch(roll.epoch());
+        subordinate.onRollRead(roll.epoch());
         Roll last = before == null ? null : before.roll();
         if (last == null || roll.challenge() != last.challenge()) markSeenAt = node.now();
         // Only a controller changes the version, and an old sighting does not say when it did.

@@ -36,6 +36,7 @@ final class Subordinate {
     private Moment answeredAt;
     private int rank = -1;
     private boolean invited;
+    private boolean hasReadRoll;
     private int rivalRank;
     private String rival = "";
     private long canvassedAt = Contact.NEVER;
@@ -106,6 +107,11 @@ final class Subordinate {
     /** A read of the roll that began before then may be out of date. */
     long epochLearnedAt() {
         return epochLearnedAt;
+    }
+
+    void onRollRead(long epoch) {
+        learnOfEpoch(epoch);
+        hasReadRoll = true;
     }
 
     /** From now on it obeys no earlier controller. */
@@ -196,7 +202,8 @@ final class Subordinate {
                 leases.isOutside(),
                 leaving,
                 callBack.complaints(),
-                status);
+                status,
+                hasReadRoll);
     }
 
     private void restoreAddresses() {

@@ -50,10 +50,14 @@ final class Round implements AutoCloseable {
 
     /** Whether a majority has accepted it. Any node may pass on a version that it has found under a key. */
     boolean offer(Version version) {
-        return !ask(
-                        vote -> vote.promised() <= version.ballot() ? Vote.accepting(version) : vote,
-                        vote -> vote.accepted().equals(version))
-                .isEmpty();
+        return !takersOf(version).isEmpty();
+    }
+
+    /** The same, but returns that majority, or none. */
+    List<RollKey> takersOf(Version version) {
+        return ask(
+                vote -> vote.promised() <= version.ballot() ? Vote.accepting(version) : vote,
+                vote -> vote.accepted().equals(version));
     }
 
     /** Among the keys that have answered the last step. */

@@ -96,13 +96,22 @@ public final class StoredRoll {
 
     /** False if another node has changed it since, or is trying to. This change may take effect even so. */
     public boolean replace(Requests requests, Found found, Roll next) {
+        return change(requests, found, next) != null;
+    }
+
+    /** The same, but returns what the keys then hold, or null. A change that starts from that needs no read, unless another came between. */
+    public @Nullable Found change(Requests requests, Found found, Roll next) {
         try (Round round = new Round(fibers, requests, found.copies, seenKeys, this::noteOutcome)) {
             Version present = prepare(round, requests, found.copies);
-            if (present == null) return false;
-            if (Objects.equals(present.roll(), found.roll())) return round.offer(new Version(present.ballot(), next));
+            if (present == null) return null;
+            if (Objects.equals(present.roll(), found.roll())) {
+                Version changed = new Version(present.ballot(), next);
+                List<RollKey> takers = round.takersOf(changed);
+                return takers.isEmpty() ? null : new Found(changed, takers);
+            }
             // That change may be half made, and would then stand in the way of every later try without ever being read.
             round.offer(present);
-            return false;
+            return null;
         }
     }
 

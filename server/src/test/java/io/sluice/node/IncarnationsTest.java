@@ -3,6 +3,7 @@ package io.sluice.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.Registration;
+import io.sluice.format.Roll;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,6 @@ final class IncarnationsTest {
     }
 
     private static boolean hasEnded(long earlier, long running) {
-        return earlier != running && new Registration("node", "", "", "", running).isOrSucceeds(earlier);
+        return earlier != running && new Registration("node", "", "", "", running).isOrSucceeds(new Roll.Entry("node", "", true, earlier, false, Roll.FIRST_LEVEL));
     }
 }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ final class ElectionFaultsTest {
     private boolean dropped;
 
     private int orders;
+    private Runnable afterEachFault = () -> {};
 
     static IntStream seeds() {
         int first = Integer.getInteger("sim.first", 0);
@@ -55,6 +57,7 @@ final class ElectionFaultsTest {
         cluster.sellers.setWriting(true);
         for (int fault = 0; fault < FAULTS; fault++) {
             inflict();
+            afterEachFault.run();
             for (long end = cluster.world.now() + random.nextLong(8_000); cluster.world.now() < end; ) {
                 if (cluster.nodes().isEmpty()) cluster.startAll();
                 promises.changeCatalogThrough(anyNode());
@@ -71,6 +74,13 @@ final class ElectionFaultsTest {
         assertThat(promises.acknowledgedChanges).isGreaterThan(acknowledged);
         assertThat(cluster.roll().epoch()).as(EPOCH_AT_REST).isEqualTo(epoch);
         assertThat(cluster.allAreVouchedFor()).isTrue();
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noPromiseBreaksWhenNodesRestartWhileTwoKeysFail(int seed) {
+        afterEachFault = this::restartWhileTwoKeysFail;
+        noPromiseBreaksAndTheClusterComesToRest(seed);
     }
 
     /** An expected failure. A node that lost the store during a takeover is passed over for a minute, and then gets its primaries back. */
@@ -138,6 +148,23 @@ final class ElectionFaultsTest {
     private ElectedNode anyNode() {
         List<ElectedNode> nodes = cluster.nodes();
         return nodes.get(random.nextInt(nodes.size()));
+    }
+
+    /** Some nodes are spared, and can take the office. */
+    private void restartWhileTwoKeysFail() {
+        if (!cluster.nodes().isEmpty() && random.nextBoolean()) {
+            ElectedNode stopped = anyNode();
+            cluster.kill(stopped);
+            cluster.start(stopped.name(), stopped.address());
+        }
+        String sound = Keys.ROLL.get(random.nextInt(Keys.ROLL.size()));
+        int kind = random.nextInt(3);
+        for (ElectedNode node : cluster.nodes()) {
+            boolean struck = random.nextInt(4) > 0;
+            Predicate<String> failing = key -> struck && Keys.ROLL.contains(key) && !key.equals(sound);
+            node.sized.storeFaults.refused = failing.and(_ -> kind == 1);
+            node.sized.storeFaults.unwritable = failing.and(_ -> kind == 2);
+        }
     }
 
     private void inflict() {

@@ -158,35 +158,6 @@ final class ElectionTest {
         assertThat(cluster.controller()).isNotSameAs(stuck);
     }
 
-    /** A known issue. */
-    @Test
-    void aRestartedNodeDoesNotServeWhileTwoKeysTakeNoWrites() {
-        start(3, 1);
-        ElectedNode stopped = bystander();
-        cluster.kill(stopped);
-        ElectedNode again = cluster.start(stopped.name(), stopped.address());
-        cluster.nodes().forEach(node -> node.sized.storeFaults.unwritable = Keys.ROLL.subList(0, 2)::contains);
-        run(30);
-        assertThat(cluster.nodes())
-                .filteredOn(node -> node.leases().soleForMillis() < 0)
-                .containsExactly(again);
-        cluster.nodes().forEach(node -> node.sized.storeFaults.unwritable = _ -> false);
-        cluster.await("all are vouched for", 15_000, cluster::allAreVouchedFor);
-    }
-
-    /** A known issue: their copies refuse searches, though they have their proofs. */
-    @Test
-    void nodesLoseTheirNamesWhileTwoKeysCannotBeRead() {
-        start(3, 1);
-        cluster.nodes().forEach(node -> node.sized.storeFaults.refused = Keys.ROLL.subList(0, 2)::contains);
-        run(11);
-        assertThat(cluster.nodes()).allMatch(node -> node.leases().soleForMillis() >= 0);
-        run(6);
-        assertThat(cluster.nodes()).allMatch(node -> node.leases().soleForMillis() < 0);
-        cluster.nodes().forEach(node -> node.sized.storeFaults.refused = _ -> false);
-        cluster.await("all are vouched for", 15_000, cluster::allAreVouchedFor);
-    }
-
     @Test
     void aControllerThatStopsLeavesNoGap() {
         start(4, 1);
