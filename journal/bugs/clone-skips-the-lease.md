@@ -8,7 +8,7 @@
 
 **Fix.** Only the lock on a node's folder shows that its last process has ended. Half of a process's number now stands for that file and the kernel's boot id (`Incarnations`), and the challenge is skipped only if that half is unchanged for all the roll's live nodes. A clone waits while its original has a controller. The rule that let [a restarted majority](one-node-blocks-restart.md) start would have let it in after 15 s, and [is gone](half-the-nodes-block-restart.md).
 
-**What remains.** A clone of a machine's memory has the same boot id, and the same running processes too. Nothing tells it from its original.
+**What remains.** A clone of a machine's memory has the same boot id, and the same running processes too. [Only its address](memory-clone-passes-for-a-restart.md) tells it from its original.
 
 **Cost.** If all nodes are lost at once, the next start waits 8 s after a reboot or with a wiped disk, and always on systems other than Linux.
 

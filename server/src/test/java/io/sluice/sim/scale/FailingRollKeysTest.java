@@ -105,13 +105,12 @@ final class FailingRollKeysTest {
         cluster.world.runFor(11_000);
         assertThat(first).allMatch(FailingRollKeysTest::serves);
         cluster.world.runFor(6_000);
+        if (replaced)
+            cluster.await("a namesake serves", 15_000, () -> cluster.nodes().stream().anyMatch(node -> serves(node) && !first.contains(node)));
         assertThat(first).noneMatch(FailingRollKeysTest::serves);
-        if (replaced) {
-            cluster.await("another process serves", 15_000, () -> cluster.nodes().stream().anyMatch(FailingRollKeysTest::serves));
-        } else {
-            fail(NONE, NONE);
-            cluster.await("all are vouched for", 15_000, cluster::allAreVouchedFor);
-        }
+        if (replaced) return;
+        fail(NONE, NONE);
+        cluster.await("all are vouched for", 15_000, cluster::allAreVouchedFor);
     }
 
     private void start(int nodes, long seed) {

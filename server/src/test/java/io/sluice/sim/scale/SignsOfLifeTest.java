@@ -157,7 +157,7 @@ final class SignsOfLifeTest {
         assertThat(leaving.participant.isController()).isFalse();
     }
 
-    /** A known issue: nobody can tell which end is at fault. */
+    /** A known issue. The two cases are one cut with the office at either end, so passing it on would only turn each into the other. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aPairsControllerKeepsItsOfficeBehindAOneWayCut(boolean mute) {
@@ -166,6 +166,8 @@ final class SignsOfLifeTest {
         cluster.wires.losesCall = (from, to) -> controller.address().equals(mute ? from : to);
         cluster.world.runFor(30_000);
         assertThat(controller.participant.isController()).isTrue();
+        assertThat(controller.leases().isLiveMember()).isTrue();
+        assertThat(cluster.takesWrites(List.of(controller), List.of())).isTrue();
     }
 
     /** A known issue. To wait longer for such nodes would delay the failover of one that has really stopped. */
