@@ -25,6 +25,9 @@ public final class StatusDelta {
     private static final List<NodeStatus.Problem> SLOW = List.of(NodeStatus.Problem.slowness(""));
     private static final List<NodeStatus.Problem> HUNG = List.of(NodeStatus.Problem.hungDisk(""));
 
+    /** An ordinary refresh brings less, and less would not delay a takeover by much. */
+    private static final long FAR_BEHIND_BYTES = 16L << 20;
+
     private StatusDelta() {}
 
     /** Blurs what changes with every refresh and means nothing to the controller, so that a healthy node has no news. */
@@ -107,7 +110,7 @@ public final class StatusDelta {
                 copy.keepsUp() ? 0 : CopyStatus.KEEPS_UP_MILLIS,
                 0,
                 sizeBytes,
-                0,
+                copy.bytesBehind() < FAR_BEHIND_BYTES ? 0 : Long.highestOneBit(copy.bytesBehind()),
                 0,
                 0,
                 copy.failure());

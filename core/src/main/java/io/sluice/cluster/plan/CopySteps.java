@@ -68,7 +68,7 @@ final class CopySteps {
         int inGoal = Group.count(shard.goal(), node -> !node.isPresent() && !node.searchOnly);
         int vacant = shard.wantedReplicas + 1 + shard.searchers() - shard.goal().size();
         if (vacant <= 0) return inGoal;
-        int expected = Group.count(everyNode, node -> !node.isPresent() && !node.draining && !node.searchOnly);
+        int expected = Group.count(everyNode, node -> !node.canLoad() && !node.draining && !node.searchOnly);
         return Math.max(inGoal, Math.min(inGoal + vacant, expected));
     }
 

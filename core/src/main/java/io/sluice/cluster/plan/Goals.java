@@ -186,7 +186,7 @@ final class Goals {
     }
 
     private static boolean canKeep(NodeState node, ShardState shard) {
-        return !node.draining && (node.holds(shard) || (node.isPresent() && node.hasRoomFor(shard)));
+        return !node.draining && (node.holds(shard) || (node.canLoad() && node.hasRoomFor(shard)));
     }
 
     private static int zoneMates(NodeState node, List<NodeState> others) {

@@ -43,6 +43,7 @@ final class Moves {
             refuseIf(node.searchOnly, "node [" + node.name + "] is search-only, and holds just what its group does");
         refuseIf(!to.isPresent(), "node [" + to.name + "] is not alive");
         refuseIf(to.draining, "node [" + to.name + "] is being drained");
+        refuseIf(to.status.diskHangs(), "the disk of node [" + to.name + "] does not answer");
         refuseIf(primary && to.troubled, "node [" + to.name + "] is cut off from its disk, the store or other nodes");
         refuseIf(primary && to.slow, "node [" + to.name + "] is far slower than other nodes");
         refuseIf(!begun && !primary && to.holds(shard), "node [" + to.name + "] already has a copy of that shard");

@@ -73,6 +73,11 @@ final class NodeState {
         return alive && !leaving;
     }
 
+    /** Whether a new copy would get anywhere on it. */
+    boolean canLoad() {
+        return isPresent() && !status.diskHangs();
+    }
+
     /** Whether it can hold a primary, if no better node is left. */
     boolean canLead() {
         return isPresent() && !searchOnly;
@@ -122,6 +127,12 @@ final class NodeState {
     boolean keepsUpWith(ShardState shard) {
         CopyStatus copy = copies.get(shard.id);
         return copy != null && copy.keepsUp() && serves(shard);
+    }
+
+    /** What it must fetch before it could take the shard over. That shows sooner than a lag. */
+    long bytesBehind(ShardState shard) {
+        CopyStatus copy = copies.get(shard.id);
+        return copy == null || !serves(shard) ? 0 : copy.bytesBehind();
     }
 
     boolean isBehind() {

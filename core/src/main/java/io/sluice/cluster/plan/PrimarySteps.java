@@ -137,6 +137,7 @@ final class PrimarySteps {
                         .thenComparing(shard::shuns)
                         .thenComparing(node -> !node.serves(shard))
                         .thenComparing(node -> !node.keepsUpWith(shard))
+                        .thenComparingLong(node -> node.bytesBehind(shard))
                         .thenComparing(node -> !node.isFit())
                         .thenComparing(node -> !node.holds(shard))
                         .thenComparing(node -> !shard.isMeantToLead(node))

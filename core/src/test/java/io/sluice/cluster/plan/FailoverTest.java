@@ -2,6 +2,7 @@ package io.sluice.cluster.plan;
 
 import static io.sluice.cluster.plan.PlannedCluster.name;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Layout.Assignment;
@@ -146,6 +147,37 @@ class FailoverTest {
         assertThat(shards)
                 .allSatisfy(shard ->
                         assertThat(cluster.bucket.owners.get(shard).node().name).isNotEqualTo(writer));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 3", "4, 1", "3, 2"})
+    void aNodeWhoseDiskHangsKeepsItsReplicasAndGetsNoMore(int nodes, int replicas) {
+        var sized = new PlannedCluster(nodes, 3).index("a", 6, replicas);
+        String hung = sized.layout().shards().values().iterator().next().replicas().getLast();
+        List<ShardId> held = List.copyOf(sized.copiesOn(hung));
+        sized.change(hung, node -> node.diskHangs = true);
+        sized.step();
+        sized.index("b", 6, replicas);
+        assertThat(sized.copiesOn(hung)).containsExactlyInAnyOrderElementsOf(held);
+        assertThat(sized.layout().shards().get(new ShardId("b", 0)).replicas()).hasSize(Math.min(replicas, nodes - 2));
+
+        sized.change(hung, node -> node.diskHangs = false);
+        sized.run(Duration.ofSeconds(10));
+        sized.settle().assertHealthy();
+    }
+
+    @Test
+    void aMoveToAHungDiskIsRefusedAndADrainWaitsForIt() {
+        var sized = new PlannedCluster(3, 0).index("a", 1, 1);
+        ShardId shard = new ShardId("a", 0);
+        var before = sized.layout().shards().get(shard);
+        String from = before.replicas().getFirst();
+        String hung = sized.running.keySet().stream().filter(node -> !before.copies().contains(node)).findFirst().orElseThrow();
+        sized.change(hung, node -> node.diskHangs = true);
+        sized.step();
+        assertThatThrownBy(() -> sized.planner.move(shard, from, hung)).hasMessageContaining("disk");
+        sized.planner.drain(from, true);
+        assertThat(sized.settle().layout().shards().get(shard).replicas()).containsExactly(from);
     }
 
     @Test

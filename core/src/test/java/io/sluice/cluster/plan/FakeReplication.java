@@ -63,6 +63,7 @@ public final class FakeReplication {
 
     double speed = 1;
     long lagMillis;
+    long bytesBehind;
     boolean warm = true;
     List<ShardId> coldCopies = List.of();
     Predicate<ShardId> merging = _ -> false;
@@ -172,7 +173,7 @@ public final class FakeReplication {
             stepsLeft.put(shard, download ? STEPS_TO_LOAD : 1);
         }
         Owner owner = bucket.owners.get(shard);
-        if (owner != null && !stalled && stepsLeft.get(shard) > 0) {
+        if (owner != null && !stalled && !diskHangs && stepsLeft.get(shard) > 0) {
             bytesFetched++;
             if (!slow && !damaged.test(shard)) stepsLeft.merge(shard, -1, Integer::sum);
         }
@@ -188,7 +189,7 @@ public final class FakeReplication {
                 lagMillis,
                 0,
                 bucket.traitsOf(shard).bytes(),
-                0,
+                bytesBehind,
                 bytesFetched,
                 bytesFetched,
                 diskFailed ? "no space left" : !loaded && damaged.test(shard) ? "bad checksum" : null);

@@ -141,18 +141,23 @@ class InterruptedMovesTest {
         assertThat(cluster.writers()).containsExactly(before.replicas().get(1 - lagging));
     }
 
-    /** A known issue: that replica may have a large merge still to fetch, so the other should be chosen. */
-    @Test
-    void aFailoverOverlooksALagThatHasJustBegun() {
-        assertThat(List.of(0, 1)).anySatisfy(lagging -> {
-            var cluster = new PlannedCluster(3, 0).index("a", 2, 2);
-            String behind = first(cluster).replicas().get(lagging);
-            cluster.change(behind, node -> node.lagMillis = 1_400);
-            cluster.run(MOMENT);
-            cluster.kill(first(cluster).primary());
-            cluster.run(Duration.ofSeconds(20));
-            assertThat(cluster.writers()).containsExactly(behind);
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 0", "0, 100000000", "1, 100000000"})
+    void aFailoverPassesOverAReplicaThatHasJustBegunToFetchAMerge(int lagging, long othersBytes) {
+        var cluster = new PlannedCluster(3, 0).index("a", 2, 2);
+        Assignment before = first(cluster);
+        String ahead = before.replicas().get(1 - lagging);
+        cluster.change(ahead, node -> node.bytesBehind = othersBytes);
+        cluster.change(before.replicas().get(lagging), node -> {
+            node.lagMillis = 1_400;
+            node.bytesBehind = FakeReplication.SHARD_BYTES;
         });
+        cluster.run(MOMENT);
+        cluster.kill(before.primary());
+        cluster.step();
+        assertThat(cluster.writers()).containsExactly(ahead);
+        cluster.run(Duration.ofSeconds(20));
+        assertThat(cluster.writers()).containsExactly(ahead);
     }
 
     @ParameterizedTest

@@ -46,6 +46,16 @@ class ClusterHealthTest {
         assertThat(health(false, "b").copies().toList().getLast().reason()).isEqualTo("b does not answer");
     }
 
+    /** The creation of an index waits for copies that are initializing. */
+    @Test
+    void aReplicaThatIsStillToLoadOnAHungDiskIsUnassigned() {
+        List<NodeStatus.Problem> hung = List.of(NodeStatus.Problem.hungDisk("hung"));
+        nodes.put("loading", new NodeStatus(0, 0, 0, 0, 0, List.of(), List.of(), List.of(), NodeLoad.IDLE, hung));
+        WantedCopy copy = health(false, "loading").copies().toList().getLast();
+        assertThat(copy.state()).isEqualTo(WantedCopy.State.UNASSIGNED);
+        assertThat(copy.reason()).isEqualTo("the disk of loading does not answer");
+    }
+
     @Test
     void aShardThatTakesNoWritesOrNoSearchesIsRed() {
         nodes.put("a", primary(PrimaryState.TAKING_OVER, true));
