@@ -31,6 +31,14 @@ final class VerdictsTest {
         assertThat(verdictAt(contacts, answering, late)).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 1500", "2, 1500", "3, 4500"})
+    void aNodeThatWasNeverHeardGetsTheSameAllowance(int late, long goneAt) {
+        List<Contact> contacts = heardAtZero(5);
+        contacts.getLast().heardAt = Contact.NEVER;
+        assertThat(verdictAt(contacts, 4, late)).isEqualTo(goneAt);
+    }
+
     @Test
     void oneClosedConnectionConvictsNobody() {
         List<Contact> contacts = heardAtZero(5);

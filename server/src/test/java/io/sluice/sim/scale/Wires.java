@@ -39,6 +39,8 @@ final class Wires {
 
     /** How long a call is held up on its way. It arrives even if its sender has given up. */
     ToLongFunction<Transport.Action> delay = _ -> 0;
+    /** The same, by the address that it goes to. */
+    ToLongFunction<String> delayTo = _ -> 0;
 
     private final World world;
     private final Map<String, Plug> listening = new HashMap<>();
@@ -106,7 +108,7 @@ final class Wires {
             var _ = connect(target).whenComplete((_, failure) -> {
                 if (failure == null)
                     world.after(
-                            delay.applyAsLong(action),
+                            delay.applyAsLong(action) + delayTo.applyAsLong(to),
                             () -> send(target, () -> target.handle(this, action, request, reply)));
             });
             return reply;
