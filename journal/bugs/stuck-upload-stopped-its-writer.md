@@ -8,6 +8,6 @@
 
 **Fix.** The shard forfeits (`StuckUpload`), which keeps its own slots and frees the start. It does so only after 5 s of failures, if it holds back half the log, shares its writer, and a head has been stored meanwhile. Without that last test, an outage of the whole store during a load would fail shards over for nothing. A primary now reports that it refuses writes, and health is then red for its index.
 
-**Cost.** A shard that has forfeited answers no gets until some node can publish it. Its searches go on. A full log can still refuse other shards' writes for those few seconds. An upload that gets no answer at all forfeits too, but each of its tries must time out: in one run other shards then got 429s for about 20 s.
+**Cost.** A shard that has forfeited answers no gets until some node can publish it. Its searches go on. A full log can still refuse other shards' writes for those few seconds. An upload that gets no answer at all [took longer](unanswered-upload-holds-up-others.md).
 
 **Test.** `StuckUploadTest`, `ClusterHealthTest.aPrimaryThatRefusesWritesIsRed`.

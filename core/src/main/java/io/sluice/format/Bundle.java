@@ -4,11 +4,13 @@ import io.sluice.blob.Concatenation;
 import io.sluice.blob.Requests;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * An object being put together from index files and manifests, end to end after an empty envelope. Packs and segment
@@ -16,6 +18,7 @@ import java.util.List;
  */
 public final class Bundle {
     private final String key;
+    private final LongAdder reads = new LongAdder();
     private Concatenation content = new Concatenation();
 
     public Bundle(String key) {
@@ -30,9 +33,24 @@ public final class Bundle {
                     file,
                     key,
                     content.add(
-                            (offset, length) -> storage.read(file, offset, length), file.length(), file.checksum())));
+                            (offset, length) -> counted(storage.read(file, offset, length)), file.length(), file.checksum())));
         }
         return placed;
+    }
+
+    /** It grows while an upload takes in its files' bytes. */
+    public long progress() {
+        return reads.sum();
+    }
+
+    private InputStream counted(InputStream file) {
+        return new FilterInputStream(file) {
+            @Override
+            public int read(byte[] bytes, int offset, int length) throws IOException {
+                reads.increment();
+                return in.read(bytes, offset, length);
+            }
+        };
     }
 
     /** Ends a slice that began at {@code sliceStart}. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** One process's connection to the simulated store, with the standard latencies and every kind of failure. */
 public final class SimStore implements BlobStore {
     private static final long TIMEOUT_MILLIS = 5_000;
+    private static final long TRICKLE_MILLIS = 14_000;
 
     /** What goes wrong for one client. */
     public static final class Faults {
@@ -37,6 +38,10 @@ public final class SimStore implements BlobStore {
 
         /** The keys whose PUTs always fail. */
         public Predicate<String> unwritable = _ -> false;
+        /** The keys whose PUTs are taken in and never answered. */
+        Predicate<String> unanswered = _ -> false;
+        /** The keys whose PUTs are taken in a byte at a time. */
+        Predicate<String> trickled = _ -> false;
     }
 
     private final World world;
@@ -84,6 +89,21 @@ public final class SimStore implements BlobStore {
 
     @Override
     public CompletableFuture<String> put(String key, Body body, Condition condition) {
+        if (faults.unanswered.test(key)) return upload(body, _ -> "").thenCompose(_ -> new CompletableFuture<>());
+        return faults.trickled.test(key) ? trickle(body).thenCompose(_ -> putAtOnce(key, body, condition)) : putAtOnce(key, body, condition);
+    }
+
+    private CompletableFuture<Void> trickle(Body body) {
+        return process.run(() -> {
+            try (InputStream content = body.open()) {
+                while (content.read(new byte[1]) > 0) process.sleep(TRICKLE_MILLIS / body.length());
+            } catch (IOException e) {
+                throw new BlobException(Kind.LOCAL, e.getMessage(), e);
+            }
+        });
+    }
+
+    private CompletableFuture<String> putAtOnce(String key, Body body, Condition condition) {
         return upload(body, bytes -> {
             if (faults.unwritable.test(key)) throw SimBucket.failure(Kind.UNKNOWN, key);
             return bucket.put(key, bytes, condition);

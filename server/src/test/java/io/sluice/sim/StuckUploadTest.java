@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +42,7 @@ final class StuckUploadTest {
         bucket.observe(promises);
         order(0);
         world.runFor(3_000);
-        node.storeFaults().unwritable = key -> key.startsWith(Keys.SHARDS + "stuck") && !key.equals(Keys.owner(STUCK));
+        node.storeFaults().unwritable = StuckUploadTest::isFlush;
     }
 
     @Test
@@ -67,6 +68,55 @@ final class StuckUploadTest {
         world.runFor(5_000);
         write(STUCK, 1);
         assertThat(promises.history(STUCK).ownerTerm).isEqualTo(1);
+    }
+
+    @Test
+    void anUploadThatGetsNoAnswerHoldsThemUpNoLongerThanOneThatFails() {
+        node.storeFaults().unanswered = StuckUploadTest::isFlush;
+        fillTheLog();
+        world.runFor(6_000);
+        write(SOUND, 10);
+
+        node.storeFaults().unanswered = _ -> false;
+        order(1);
+        world.runFor(10_000);
+        assertThat(promises.history(STUCK).latest().operations.cardinality()).isEqualTo(150);
+    }
+
+    @Test
+    void anUploadThatIsOnlySlowIsLeftToFinish() {
+        node.storeFaults().trickled = StuckUploadTest::isFlush;
+        fillTheLog();
+        assertKeepsItsTerm();
+    }
+
+    @Test
+    void aTryThatWasLostInAnOutageIsNotHeldAgainstIt() {
+        node.storeFaults().unanswered = StuckUploadTest::isFlush;
+        fillTheLog();
+        node.storeFaults().unwritable = _ -> true;
+        world.runFor(15_000);
+        node.storeFaults().unwritable = _ -> false;
+        node.storeFaults().unanswered = _ -> false;
+        assertKeepsItsTerm();
+    }
+
+    private void fillTheLog() {
+        node.storeFaults().unwritable = _ -> false;
+        write(STUCK, 150);
+        write(SOUND, 125);
+        assertThat(IntStream.range(0, 150).mapToObj(_ -> clients.write(SOUND, node.run().primaries.get(SOUND))))
+                .anyMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    private void assertKeepsItsTerm() {
+        world.runFor(70_000);
+        write(STUCK, 1);
+        assertThat(promises.history(STUCK).ownerTerm).isEqualTo(1);
+    }
+
+    private static boolean isFlush(String key) {
+        return key.startsWith(Keys.SHARDS + "stuck") && !key.equals(Keys.owner(STUCK));
     }
 
     private void write(ShardId shard, int count) {

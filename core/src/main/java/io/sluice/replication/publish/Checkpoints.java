@@ -1,7 +1,6 @@
 package io.sluice.replication.publish;
 
 import io.sluice.blob.BlobException;
-import io.sluice.blob.GiveUp;
 import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.format.Bundle;
@@ -116,10 +115,10 @@ final class Checkpoints {
     }
 
     /** Stores the snapshot's new files at once if they are too large for a pack, where they would delay others. */
-    void storeLargeFiles(Snapshot snapshot, GiveUp giveUp) {
+    void storeLargeFiles(Snapshot snapshot, StuckUpload stuck) {
         List<IndexFile> fresh = places.unplaced(snapshot.files());
         if (IndexFile.totalLength(fresh) <= node.fullPackBytes()) return;
-        places.add(objects.store(Priority.URGENT, giveUp, bundle -> bundle.addFiles(storage, fresh)), node.now());
+        places.add(objects.store(Priority.URGENT, stuck::watch, bundle -> bundle.addFiles(storage, fresh)), node.now());
     }
 
     /** Adds the snapshot's new files and its manifest to a bundle. No head may name it before that is stored. */
@@ -142,8 +141,8 @@ final class Checkpoints {
     }
 
     /** Stores a manifest under the shard, for a shard that has gone quiet and must not pin a pack. */
-    void stageAlone(Snapshot snapshot, GiveUp giveUp) {
-        stage(objects.store(Priority.URGENT, giveUp, bundle -> writeInto(bundle, snapshot)));
+    void stageAlone(Snapshot snapshot, StuckUpload stuck) {
+        stage(objects.store(Priority.URGENT, stuck::watch, bundle -> writeInto(bundle, snapshot)));
     }
 
     /** Heads name a merge as pending until they can name the checkpoint that uses it, or replicas would drop it. */

@@ -1,6 +1,5 @@
 package io.sluice.replication.publish;
 
-import io.sluice.blob.GiveUp;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Bundle;
@@ -11,6 +10,7 @@ import io.sluice.replication.message.NodeContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -33,15 +33,15 @@ final class ShardObjects {
     }
 
     <T> T store(Priority priority, Function<Bundle, T> fill) {
-        return store(priority, GiveUp.NEVER, fill);
+        return store(priority, (requests, _) -> requests, fill);
     }
 
     /** Fills and stores a new object. The caller must record its use before it next waits, or cleanup may take it. */
-    <T> T store(Priority priority, GiveUp giveUp, Function<Bundle, T> fill) {
+    <T> T store(Priority priority, BiFunction<Requests, Bundle, Requests> limit, Function<Bundle, T> fill) {
         Keys.SegmentKey place = new Keys.SegmentKey(shard, term, written++);
         Bundle bundle = new Bundle(Keys.segment(shard, term, place.number()));
         T result = fill.apply(bundle);
-        Requests requests = node.bucket().requests(priority, wanted).givingUp(giveUp);
+        Requests requests = limit.apply(node.bucket().requests(priority, wanted), bundle);
         Bundle note = requests.needsParts(bundle.length()) ? new Bundle(UploadNotes.keyFor(place)) : null;
         List<Bundle> bundles = note == null ? List.of(bundle) : List.of(note, bundle);
         bundles.forEach(each -> uploading.add(each.key()));

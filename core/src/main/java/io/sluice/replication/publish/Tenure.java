@@ -1,6 +1,5 @@
 package io.sluice.replication.publish;
 
-import io.sluice.blob.GiveUp;
 import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
@@ -235,8 +234,13 @@ public final class Tenure {
         unpublished.onCapturePublished();
     }
 
-    private GiveUp whenStuck() {
-        return new StuckUpload(node.fibers(), writer, unpublished);
+    private StuckUpload whenStuck() {
+        return new StuckUpload(node.fibers(), writer, unpublished, this::fail);
+    }
+
+    /** Whether it has published within that time, and does not itself hold back the log. */
+    boolean wouldUseLog(long millis) {
+        return !unpublished.pinLog() && publishTimes.agesMillis(node.now()).stream().anyMatch(age -> age < millis);
     }
 
     /** Any thread may call it. */
