@@ -1,6 +1,6 @@
 # New replicas were placed on a node whose disk hung
 
-**Found by** an independent test of [the fix for primaries](hung-disk-keeps-primary.md).
+**Found by** a check of [the fix for primaries](hung-disk-keeps-primary.md), and listed as a known issue.
 
 **How it showed.** Creating an index waited out its timeout.
 

@@ -10,7 +10,7 @@
 
 When a write is 3 s overdue, a process that has restarted in its folder goes by its predecessor's entry. The name must be uncontested, and the process must know the entry's feature level. It must also have read the roll: its predecessor may have told a later controller that it has left this one, and a restart forgets that. `model/office.pml` fails without that rule.
 
-**On real processes.** With two keys unreadable for 45 s, none of 666 searches, writes and readiness checks failed. With two unwritable, two nodes were killed in turn and served again after 9 and 8 s.
+**On real processes.** With two keys unreadable for 45 s, none of 666 searches, writes and readiness checks failed, against 123 of 567 on 0.4.0. With two unwritable, two nodes were killed in turn and served again after 9 and 8 s.
 
 **What remains.** Nobody is elected, and keys that fail both ways still stop searches. [Neither has a safe fix](../stalls-that-stay.md). A write whose reply is lost cannot be read back, and so also ends the lease.
 

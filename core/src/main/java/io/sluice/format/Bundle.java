@@ -33,7 +33,9 @@ public final class Bundle {
                     file,
                     key,
                     content.add(
-                            (offset, length) -> counted(storage.read(file, offset, length)), file.length(), file.checksum())));
+                            (offset, length) -> counted(storage.read(file, offset, length)),
+                            file.length(),
+                            file.checksum())));
         }
         return placed;
     }

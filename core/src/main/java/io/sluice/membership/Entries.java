@@ -71,7 +71,8 @@ final class Entries {
 
     /** Whether the roll in the bucket has it, and will keep it. */
     boolean hasStored(Registration process) {
-        return has(process) && (inherited.contains(process.name()) || isStored(changedIn.getOrDefault(process.name(), 0L)));
+        return has(process)
+                && (inherited.contains(process.name()) || isStored(changedIn.getOrDefault(process.name(), 0L)));
     }
 
     /** Not in a contest, since a write that is in doubt may have given the name to a third process. */

@@ -67,8 +67,6 @@ final class Mandate {
         Contact contact = poller.contact(entry.name());
         if (contact == null || contact.askedAt == null) return false;
         Response response = contact.obeying(epoch);
-        return response != null
-                && response.speaksFor(entry)
-                && contact.askedAt.ageMillis() < Timing.ANSWER_LEASE;
+        return response != null && response.speaksFor(entry) && contact.askedAt.ageMillis() < Timing.ANSWER_LEASE;
     }
 }

@@ -24,6 +24,8 @@ final class IncarnationsTest {
     }
 
     private static boolean hasEnded(long earlier, long running) {
-        return earlier != running && new Registration("node", "", "", "", running).isOrSucceeds(new Roll.Entry("node", "", true, earlier, false, Roll.FIRST_LEVEL));
+        return earlier != running
+                && new Registration("node", "", "", "", running)
+                        .isOrSucceeds(new Roll.Entry("node", "", true, earlier, false, Roll.FIRST_LEVEL));
     }
 }

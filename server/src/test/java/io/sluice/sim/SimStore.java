@@ -90,7 +90,9 @@ public final class SimStore implements BlobStore {
     @Override
     public CompletableFuture<String> put(String key, Body body, Condition condition) {
         if (faults.unanswered.test(key)) return upload(body, _ -> "").thenCompose(_ -> new CompletableFuture<>());
-        return faults.trickled.test(key) ? trickle(body).thenCompose(_ -> putAtOnce(key, body, condition)) : putAtOnce(key, body, condition);
+        return faults.trickled.test(key)
+                ? trickle(body).thenCompose(_ -> putAtOnce(key, body, condition))
+                : putAtOnce(key, body, condition);
     }
 
     private CompletableFuture<Void> trickle(Body body) {

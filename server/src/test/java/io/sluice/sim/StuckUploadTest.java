@@ -105,7 +105,8 @@ final class StuckUploadTest {
         node.storeFaults().unwritable = _ -> false;
         write(STUCK, 150);
         write(SOUND, 125);
-        assertThat(IntStream.range(0, 150).mapToObj(_ -> clients.write(SOUND, node.run().primaries.get(SOUND))))
+        assertThat(IntStream.range(0, 150)
+                        .mapToObj(_ -> clients.write(SOUND, node.run().primaries.get(SOUND))))
                 .anyMatch(CompletableFuture::isCompletedExceptionally);
     }
 

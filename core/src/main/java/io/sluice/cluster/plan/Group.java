@@ -101,7 +101,8 @@ final class Group {
                 .min(Comparator.comparingInt((NodeState node) -> -servedBy(node))
                         .thenComparingInt(
                                 node -> -count(shards, shard -> follows(shard, node) && node.keepsUpWith(shard)))
-                        .thenComparingLong(node -> shards.stream().mapToLong(node::bytesBehind).sum())
+                        .thenComparingLong(node ->
+                                shards.stream().mapToLong(node::bytesBehind).sum())
                         .thenComparing(node -> node.isCold(nowMillis))
                         .thenComparing(node -> node.controller)
                         .thenComparingInt(node -> -count(shards, node::stores))

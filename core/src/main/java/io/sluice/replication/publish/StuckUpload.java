@@ -53,7 +53,8 @@ final class StuckUpload {
             // Under throttling a try may only be waiting its turn.
             if (requests.areScarce()) suspect = false;
             if (!isUnanswered(bundle.progress())) return true;
-            forfeit.accept(new BlobException(BlobException.Kind.UNKNOWN, "the store does not answer the upload of " + bundle.key(), null));
+            forfeit.accept(new BlobException(
+                    BlobException.Kind.UNKNOWN, "the store does not answer the upload of " + bundle.key(), null));
             return false;
         });
     }
@@ -72,7 +73,9 @@ final class StuckUpload {
             suspect = now - headAskedAt < SILENCE_MILLIS;
             return false;
         }
-        if (now - pinningSince >= PATIENCE_MILLIS && now - progressAt >= SILENCE_MILLIS && writer.log().refusal(true) != null) return true;
+        if (now - pinningSince >= PATIENCE_MILLIS
+                && now - progressAt >= SILENCE_MILLIS
+                && writer.log().refusal(true) != null) return true;
         if (awaitedHead == 0 || now - headAskedAt >= SILENCE_MILLIS / 2) {
             awaitedHead = writer.publisher().askForHead();
             headAskedAt = now;

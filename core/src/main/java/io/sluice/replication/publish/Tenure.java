@@ -240,7 +240,8 @@ public final class Tenure {
 
     /** Whether it has published within that time, and does not itself hold back the log. */
     boolean wouldUseLog(long millis) {
-        return !unpublished.pinLog() && publishTimes.agesMillis(node.now()).stream().anyMatch(age -> age < millis);
+        return !unpublished.pinLog()
+                && publishTimes.agesMillis(node.now()).stream().anyMatch(age -> age < millis);
     }
 
     /** Any thread may call it. */

@@ -153,7 +153,8 @@ class FailoverTest {
     @CsvSource({"12, 3", "4, 1", "3, 2"})
     void aNodeWhoseDiskHangsKeepsItsReplicasAndGetsNoMore(int nodes, int replicas) {
         var sized = new PlannedCluster(nodes, 3).index("a", 6, replicas);
-        String hung = sized.layout().shards().values().iterator().next().replicas().getLast();
+        String hung =
+                sized.layout().shards().values().iterator().next().replicas().getLast();
         List<ShardId> held = List.copyOf(sized.copiesOn(hung));
         sized.change(hung, node -> node.diskHangs = true);
         sized.step();
@@ -172,7 +173,10 @@ class FailoverTest {
         ShardId shard = new ShardId("a", 0);
         var before = sized.layout().shards().get(shard);
         String from = before.replicas().getFirst();
-        String hung = sized.running.keySet().stream().filter(node -> !before.copies().contains(node)).findFirst().orElseThrow();
+        String hung = sized.running.keySet().stream()
+                .filter(node -> !before.copies().contains(node))
+                .findFirst()
+                .orElseThrow();
         sized.change(hung, node -> node.diskHangs = true);
         sized.step();
         assertThatThrownBy(() -> sized.planner.move(shard, from, hung)).hasMessageContaining("disk");

@@ -50,14 +50,16 @@ final class FailingRollKeysTest {
         fail(NONE, NONE);
         cluster.world.runFor(20_000);
         assertThat(cluster.nodes())
-                .allMatch(node -> cluster.roll().entry(node.name()).incarnation() == node.settings.self().incarnation());
+                .allMatch(node -> cluster.roll().entry(node.name()).incarnation()
+                        == node.settings.self().incarnation());
     }
 
     @Test
     void aNodeOnAnotherMachineWaitsForItsEntry() {
         start(3, 1);
         cluster.cutPower(others.getLast());
-        ElectedNode replacement = cluster.start(others.getLast().name(), others.getLast().address());
+        ElectedNode replacement =
+                cluster.start(others.getLast().name(), others.getLast().address());
         fail(NONE, allBut(0));
         assertThat(cluster.world.runUntil(() -> serves(replacement), 30_000)).isFalse();
     }
@@ -101,12 +103,16 @@ final class FailingRollKeysTest {
         fail(allBut(2), allBut(2));
         cluster.isolate(first, Wires.Fault.SILENT);
         for (ElectedNode node : replaced ? first : List.<ElectedNode>of())
-            cluster.start(node.name(), node.name() + "-elsewhere").sized.storeFaults.unwritable = Keys.ROLL.get(2)::equals;
+            cluster.start(node.name(), node.name() + "-elsewhere").sized.storeFaults.unwritable =
+                    Keys.ROLL.get(2)::equals;
         cluster.world.runFor(11_000);
         assertThat(first).allMatch(FailingRollKeysTest::serves);
         cluster.world.runFor(6_000);
         if (replaced)
-            cluster.await("a namesake serves", 15_000, () -> cluster.nodes().stream().anyMatch(node -> serves(node) && !first.contains(node)));
+            cluster.await(
+                    "a namesake serves",
+                    15_000,
+                    () -> cluster.nodes().stream().anyMatch(node -> serves(node) && !first.contains(node)));
         assertThat(first).noneMatch(FailingRollKeysTest::serves);
         if (replaced) return;
         fail(NONE, NONE);
@@ -118,7 +124,9 @@ final class FailingRollKeysTest {
         promises = new MembershipPromises(cluster);
         cluster.highestLevel = 2;
         controller = cluster.settled().controller();
-        others = cluster.nodes().stream().filter(node -> !node.equals(controller)).toList();
+        others = cluster.nodes().stream()
+                .filter(node -> !node.equals(controller))
+                .toList();
     }
 
     private ElectedNode restartWithoutWrites(ElectedNode node) {

@@ -44,7 +44,9 @@ final class OverloadedControllerTest {
 
     @Test
     void aKilledNodeIsGoneAtOnceAndAPausedOneSoon() {
-        List<ElectedNode> others = cluster.nodes().stream().filter(node -> !node.participant.isController()).toList();
+        List<ElectedNode> others = cluster.nodes().stream()
+                .filter(node -> !node.participant.isController())
+                .toList();
         ElectedNode killed = others.get(100);
         ElectedNode paused = others.get(101);
         stallAThird();

@@ -27,13 +27,17 @@ public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus write
 
     /** One node's status, by shard. */
     record NodeShards(
-            Map<ShardId, CopyStatus> copies, Map<ShardId, PrimaryStatus> primaries, List<NodeStatus.Problem> problems, boolean diskHangs) {
+            Map<ShardId, CopyStatus> copies,
+            Map<ShardId, PrimaryStatus> primaries,
+            List<NodeStatus.Problem> problems,
+            boolean diskHangs) {
         static NodeShards of(NodeStatus status) {
             return new NodeShards(
                     status.copies().stream().collect(Collectors.toMap(CopyStatus::shard, copy -> copy)),
                     status.primaries().stream()
                             .collect(Collectors.toMap(PrimaryStatus::shard, primary -> primary, (_, later) -> later)),
-                    status.problems(), status.diskHangs());
+                    status.problems(),
+                    status.diskHangs());
         }
     }
 
@@ -93,14 +97,19 @@ public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus write
         CopyStatus status = answer.copies().get(index.shard(number));
         boolean neverLoaded = status == null || status.applied().equals(CheckpointId.NONE);
         if (neverLoaded && answer.diskHangs() && orders.replicas().contains(node)) {
-            return new WantedCopy(index, number, false, WantedCopy.State.UNASSIGNED, null, "the disk of " + node + " does not answer", null);
+            return new WantedCopy(
+                    index,
+                    number,
+                    false,
+                    WantedCopy.State.UNASSIGNED,
+                    null,
+                    "the disk of " + node + " does not answer",
+                    null);
         }
         String reason = null;
         if (status != null && status.failure() != null) reason = status.failure();
         else if (status != null && status.keepsUp() && orders.loading().contains(node)) reason = "warming up";
-        else if (status == null
-                || neverLoaded
-                || orders.loading().contains(node)) reason = "loading";
+        else if (status == null || neverLoaded || orders.loading().contains(node)) reason = "loading";
         else if (!status.serving())
             reason = "refuses searches: not shown to be fresh in the last " + Freshness.LIMIT_MILLIS / 1000 + " s";
         return new WantedCopy(
