@@ -42,12 +42,6 @@ public final class SharedCatalog implements CatalogService {
     public record Audience(List<String> live, List<String> absent) {
         /** That of a node that is no member. */
         public static final Audience NONE = new Audience(List.of(), List.of());
-
-        private long fingerprint() {
-            CRC32C crc = new CRC32C();
-            crc.update(new Encoder().strings(live).toBytes());
-            return crc.getValue();
-        }
     }
 
     /** What this node knows of its own membership. */
@@ -60,6 +54,11 @@ public final class SharedCatalog implements CatalogService {
 
         /** See {@link CatalogService#knowsMembers}. */
         boolean knowsMembers();
+
+        /** Where its layout has the live members. A name may have changed hands, and its earlier process may still answer. */
+        default List<String> liveAddresses() {
+            return List.of();
+        }
     }
 
     /** Changes that were stored together are told together. */
@@ -265,15 +264,16 @@ public final class SharedCatalog implements CatalogService {
 
     /**
      * It may have to read the changes before this one from the store. It confirms only to a sender that counts the same nodes as
-     * live, since one with an older layout would leave out a node that has just joined.
+     * live, since one with an older layout would leave out a node that has just joined. They must be at the same addresses,
+     * or this process might confirm for a namesake.
      */
     private boolean learn(byte[] message) {
         try {
             Decoder in = new Decoder(message);
             long sendersAudience = in.number();
             stored.learn(fibers.call(() -> CatalogDelta.fromBytes(in.bytes())));
-            Audience own = audience.get();
-            return own.live().isEmpty() || own.fingerprint() == sendersAudience;
+            return fingerprint(audience.get().live()) == sendersAudience
+                    && (in.remaining() == 0 || in.number() == addressesFingerprint());
         } catch (SluiceException _) {
             return false;
         }
@@ -290,8 +290,12 @@ public final class SharedCatalog implements CatalogService {
 
     private Change tell(CatalogDelta delta) {
         Audience nodes = audience.get();
-        byte[] message = fibers.call(() ->
-                new Encoder().number(nodes.fingerprint()).bytes(delta.toBytes()).toBytes());
+        long addresses = addressesFingerprint();
+        byte[] message = fibers.call(() -> new Encoder()
+                .number(fingerprint(nodes.live()))
+                .bytes(delta.toBytes())
+                .number(addresses)
+                .toBytes());
         var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
 
         var absent = Broadcast.call(transport, nodes.absent(), CHANGED, message);
@@ -312,6 +316,17 @@ public final class SharedCatalog implements CatalogService {
                                         || absent.join().values().stream().anyMatch(SharedCatalog::mayHaveTwin)
                                         || confirmations(absent.join())
                                                 < nodes.absent().size())));
+    }
+
+    private long addressesFingerprint() {
+        Footing known = footing;
+        return fingerprint(known == null ? List.of() : known.liveAddresses());
+    }
+
+    private static long fingerprint(List<String> texts) {
+        CRC32C crc = new CRC32C();
+        crc.update(new Encoder().strings(texts).toBytes());
+        return crc.getValue();
     }
 
     private static boolean mayHaveTwin(byte[] reply) {

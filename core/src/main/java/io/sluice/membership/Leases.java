@@ -4,6 +4,7 @@ import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.format.Roll;
 import io.sluice.runtime.Moment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class Leases implements SharedCatalog.Footing {
     private volatile boolean wasVouchedFor;
     private volatile boolean strays = true;
     private volatile int level;
+    private volatile List<String> liveAddresses = List.of();
 
     Leases(MemberContext node) {
         this.node = node;
@@ -51,6 +53,11 @@ public final class Leases implements SharedCatalog.Footing {
     @Override
     public boolean knowsMembers() {
         return isWithin(vouchedAt, Timing.VOUCH_LEASE);
+    }
+
+    @Override
+    public List<String> liveAddresses() {
+        return liveAddresses;
     }
 
     /**
@@ -134,6 +141,13 @@ public final class Leases implements SharedCatalog.Footing {
     /** Its layout has lost a node, which the last word did not count among the strays. */
     void onNodeUnlisted() {
         strays = true;
+    }
+
+    void onMembers(Layout layout) {
+        liveAddresses = layout.nodes().values().stream()
+                .filter(Layout.Member::alive)
+                .map(Layout.Member::transportAddress)
+                .toList();
     }
 
     void onRoll(@Nullable Roll roll, Moment sentAt) {

@@ -232,6 +232,7 @@ final class Subordinate {
         if (next.epoch() != layout.epoch())
             LOG.info("the controller is [{}], in epoch {}", next.controller(), next.epoch());
         if (membersChange && !next.nodes().keySet().containsAll(layout.nodes().keySet())) leases.onNodeUnlisted();
+        if (membersChange) leases.onMembers(next);
         layout = next;
         for (Consumer<Layout> listener : listeners) {
             try {

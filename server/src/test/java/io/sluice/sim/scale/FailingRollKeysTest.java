@@ -13,8 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store fails two of the roll's three keys. */
 final class FailingRollKeysTest {
-    private static final Predicate<String> NONE = _ -> false;
-
     private ElectedCluster cluster;
     private MembershipPromises promises;
     private ElectedNode controller;
@@ -24,7 +22,7 @@ final class FailingRollKeysTest {
     @ValueSource(ints = {0, 1, 2})
     void everythingGoesOnWhileTheyCannotBeRead(int sound) {
         start(3, sound);
-        fail(allBut(sound), NONE);
+        fail(allBut(sound), _ -> false);
         cluster.world.every(20, () -> assertThat(cluster.nodes()).allMatch(FailingRollKeysTest::serves));
         cluster.world.runFor(100_000);
         CompletableFuture<Void> order =
@@ -47,7 +45,7 @@ final class FailingRollKeysTest {
         cluster.world.runFor(70_000);
         awaitAChangeOfTheCatalog();
 
-        fail(NONE, NONE);
+        fail(_ -> false, _ -> false);
         cluster.world.runFor(20_000);
         assertThat(cluster.nodes())
                 .allMatch(node -> cluster.roll().entry(node.name()).incarnation()
@@ -60,7 +58,7 @@ final class FailingRollKeysTest {
         cluster.cutPower(others.getLast());
         ElectedNode replacement =
                 cluster.start(others.getLast().name(), others.getLast().address());
-        fail(NONE, allBut(0));
+        fail(_ -> false, allBut(0));
         assertThat(cluster.world.runUntil(() -> serves(replacement), 30_000)).isFalse();
     }
 
@@ -86,11 +84,11 @@ final class FailingRollKeysTest {
     @Test
     void nobodyIsElectedWhileTheyTakeNoWrites() {
         start(3, 1);
-        fail(NONE, allBut(0));
+        fail(_ -> false, allBut(0));
         cluster.kill(controller);
         cluster.world.runFor(30_000);
         assertThat(others).allMatch(node -> serves(node) && !node.participant.isController());
-        fail(NONE, NONE);
+        fail(_ -> false, _ -> false);
         cluster.await("all are vouched for", 30_000, cluster::allAreVouchedFor);
     }
 
@@ -115,7 +113,7 @@ final class FailingRollKeysTest {
                     () -> cluster.nodes().stream().anyMatch(node -> serves(node) && !first.contains(node)));
         assertThat(first).noneMatch(FailingRollKeysTest::serves);
         if (replaced) return;
-        fail(NONE, NONE);
+        fail(_ -> false, _ -> false);
         cluster.await("all are vouched for", 15_000, cluster::allAreVouchedFor);
     }
 
@@ -132,7 +130,7 @@ final class FailingRollKeysTest {
     private ElectedNode restartWithoutWrites(ElectedNode node) {
         cluster.kill(node);
         ElectedNode again = cluster.start(node.name(), node.address());
-        fail(NONE, allBut(others.size() % Keys.ROLL.size()));
+        fail(_ -> false, allBut(others.size() % Keys.ROLL.size()));
         return again;
     }
 

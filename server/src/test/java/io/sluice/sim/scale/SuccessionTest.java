@@ -46,6 +46,30 @@ final class SuccessionTest {
         assertThat(subject.catalog.current().version()).isGreaterThan(before);
     }
 
+    /** A candidate calls nodes where an old roll has them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aProcessConfirmsNoChangeForItsNamesake(boolean hadTheName) {
+        if (hadTheName) cluster.isolate(List.of(subject), Wires.Fault.REFUSED);
+        // It must not read that it has lost the name, and end.
+        subject.sized.storeFaults.refused = Keys.ROLL::contains;
+        ElectedNode second = cluster.start(subject.name(), "elsewhere");
+        cluster.world.runFor(hadTheName ? 8_000 : 2_000);
+        ElectedNode member = hadTheName ? second : subject;
+        ElectedNode outsider = hadTheName ? subject : second;
+        cluster.heal();
+
+        cluster.world.every(1, () -> asked.plug.addresses.put(subject.name(), outsider.address()));
+        for (int i = 0; i < 5; i++) {
+            promises.changeCatalogThrough(asked);
+            cluster.world.runFor(700);
+        }
+        assertThat(member.leases().isLiveMember()).isTrue();
+        cluster.kill(outsider);
+        promises.changeCatalogThrough(controller);
+        cluster.await("a change is acknowledged", 3_000, () -> promises.acknowledgedChanges > 0);
+    }
+
     @Test
     void aNodeThatIsStillJoiningAcknowledgesOnlyWhatAllHave() {
         ElectedNode added = cluster.start(ElectedCluster.name(9), ElectedCluster.name(9));
