@@ -24,6 +24,7 @@ public final class Arrival {
     private static final long UNAWAITED_MILLIS = 1_000;
 
     private final Trail trail;
+    private final long longestWaitMillis;
     private final CompletableFuture<Void> lastCall = new CompletableFuture<>();
 
     /** Since its last byte reached this machine, at most. */
@@ -35,6 +36,12 @@ public final class Arrival {
     private volatile boolean repeatable = true;
 
     Arrival(Trail trail) {
+        this(trail, Long.MAX_VALUE);
+    }
+
+    /** @param longestWaitMillis as {@link SocketSweeps} gives it */
+    Arrival(Trail trail, long longestWaitMillis) {
+        this.longestWaitMillis = longestWaitMillis;
         this.trail = trail;
     }
 
@@ -115,7 +122,7 @@ public final class Arrival {
         long neglected = Math.max(trail.unreadMillis(), most + trail.unseenMillis());
         if (trail.sharesSocket()) most = neglected;
         else if (told == null || trail.mayHaveBeenHeldBack())
-            most = Math.max(most, Math.min(neglected, trail.sendableMillis()));
+            most = Math.max(most, Math.min(neglected, Math.min(trail.sendableMillis(), longestWaitMillis)));
         Age sinceRead = trail.sinceRead();
         return new Age(sinceRead.leastMillis() + least, sinceRead.mostMillis() + most);
     }

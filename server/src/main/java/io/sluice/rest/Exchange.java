@@ -38,6 +38,9 @@ final class Exchange {
     /** Time for the network thread to read what lies in its sockets. */
     private static final long READING_MILLIS = 200;
 
+    /** How long an answer waits for {@link SocketSweeps}. */
+    private static final long SWEEP_MILLIS = 10;
+
     private static final String OPAQUE_ID = "X-Opaque-Id";
 
     private static final byte[] NO_BODY = new byte[0];
@@ -56,6 +59,7 @@ final class Exchange {
             MemoryBudget budget,
             Executor workers,
             RequestMetrics metrics,
+            SocketSweeps sweeps,
             Set<Exchange> running) {}
 
     private enum Stage {
@@ -84,7 +88,7 @@ final class Exchange {
     private final AtomicReference<@Nullable CompletableFuture<?>> cancellable = new AtomicReference<>();
 
     Exchange(Services services, Context context, LoopBacklog backlog, Trail trail, HttpServerRequest http) {
-        this.arrival = new Arrival(trail);
+        this.arrival = new Arrival(trail, SocketSweeps.longestWaitMillis(http.connection()));
         this.backlog = backlog;
         this.services = services;
         this.context = context;
@@ -206,12 +210,12 @@ final class Exchange {
         if (route.role() != Role.READ) arrival.onWhole();
         services.running().add(this);
         if (route.role() == Role.WRITE && arrival.seemsToHaveWaited())
-            afterNextPoll(() -> dispatch(route, head, incoming));
+            afterNextPoll(context, () -> dispatch(route, head, incoming));
         else dispatch(route, head, incoming);
     }
 
     /** The loop reads its sockets between a task and the timers that it sets. */
-    private void afterNextPoll(Runnable task) {
+    static void afterNextPoll(Context context, Runnable task) {
         context.runOnContext(_ -> context.owner().timer(1, TimeUnit.NANOSECONDS).onComplete(_ -> task.run()));
     }
 
@@ -236,10 +240,24 @@ final class Exchange {
             if (route.role() != Role.WRITE)
                 memory.add(JsonSize.of(request.body()).treeBytes());
             outcome = route.handler().handle(request);
+            if (refreshes(route, request)) outcome = outcome.thenCompose(this::afterSweep);
         } catch (RuntimeException | StackOverflowError e) {
             outcome = CompletableFuture.failedFuture(e);
         }
         await(route, outcome);
+    }
+
+    private static boolean refreshes(Route route, RestRequest request) {
+        return route.name().equals("refresh")
+                || (route.role() == Role.WRITE
+                        && !request.params().getOrDefault("refresh", "false").equals("false"));
+    }
+
+    private CompletableFuture<RestResponse> afterSweep(RestResponse response) {
+        return services.sweeps()
+                .sweep()
+                .thenApply(_ -> response)
+                .completeOnTimeout(response, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void await(Route route, CompletableFuture<RestResponse> outcome) {

@@ -146,6 +146,7 @@ public final class RestServer implements AutoCloseable {
                 budget,
                 workers,
                 new RequestMetrics(registry),
+                new SocketSweeps(),
                 ConcurrentHashMap.newKeySet());
     }
 
@@ -229,6 +230,7 @@ public final class RestServer implements AutoCloseable {
         Executor loop = task -> context.runOnContext(_ -> task.run());
         LoopBacklog backlog = new LoopBacklog(loop, System::nanoTime);
         Standstills standstills = new Standstills(Scheduler.system(), loop, BootClock::millis);
+        SocketSweeps.Loop swept = services.sweeps().add(task -> Exchange.afterNextPoll(context, task));
         HttpServer server = context.owner()
                 .createHttpServer(options)
                 .connectionHandler(connection -> {
@@ -238,6 +240,7 @@ public final class RestServer implements AutoCloseable {
                     VertxInternals.limitHeaders(connection, options, MAX_HEADERS);
                     pipelining.watch(connection);
                     Intake.addTo(connection, standstills);
+                    swept.watch(connection);
                     Lingering.addTo(connection, linger);
                 })
                 .requestHandler(request -> handle(context, backlog, Intake.takeTrailOf(request), request))
