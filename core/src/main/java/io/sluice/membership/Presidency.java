@@ -156,11 +156,11 @@ final class Presidency implements Poller.Caller {
     }
 
     private void drop(String name) {
+        strays = true;
         // A node that has left in good order may still answer, and so may this one.
         if (name.equals(node.name())) return;
         roll.entries.drop(name);
         poller.forget(name);
-        strays = true;
     }
 
     @Override

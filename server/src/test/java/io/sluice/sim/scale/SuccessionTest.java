@@ -71,6 +71,17 @@ final class SuccessionTest {
     }
 
     @Test
+    void aControllerThatLeavesItsOwnLayoutIsAStrayFromThatInstant() {
+        cluster.wires.delayTo = to -> to.equals(controller.address()) ? 200_000 : 0;
+        cluster.await(
+                "it has given itself up",
+                90_000,
+                () -> !asked.participant.layout().nodes().containsKey(controller.name()));
+        assertThat(controller.leases().isKnown()).isTrue();
+        assertThat(asked.leases().mayHaveStrays()).isTrue();
+    }
+
+    @Test
     void aNodeThatIsStillJoiningAcknowledgesOnlyWhatAllHave() {
         ElectedNode added = cluster.start(ElectedCluster.name(9), ElectedCluster.name(9));
         cluster.await("it has read the catalog", 2_000, () -> added.catalog != null);
