@@ -130,5 +130,8 @@ final class MembersIT {
             cluster.callOn(healthy, "PUT", "/orders-" + round + "?timeout=3s", ALONE)
                     .ok();
         cluster.callOn(healthy, "PUT", "/orders-2/_doc/1", "{}").ok();
+        // This index's replica cannot start, and the wait for it must leave the write some of its time.
+        cluster.callOn(healthy, "PUT", "/first-written/_doc/1?timeout=16s", "{}")
+                .ok();
     }
 }

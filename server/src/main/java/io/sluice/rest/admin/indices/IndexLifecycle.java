@@ -189,12 +189,15 @@ public final class IndexLifecycle implements IndexCreator {
 
     private CompletableFuture<Outcome> createWritable(
             String name, Deadline deadline, UnaryOperator<UnaryOperator<Catalog>> fence) {
+        // A write needs neither the replicas nor every node, so a sick node must not use up its time.
+        Duration patience =
+                Duration.ofMillis(Math.clamp(deadline.leftMillis(), 2, CatalogEditor.DEFAULT_TIMEOUT.toMillis()) / 2);
         return create(
                 name,
                 Json.object(),
                 "1",
                 ChangeTerms.onTheWay(deadline),
-                CatalogEditor.DEFAULT_TIMEOUT,
+                patience,
                 index -> new IndexTarget(index, List.of()).requireWritable(),
                 fence);
     }
