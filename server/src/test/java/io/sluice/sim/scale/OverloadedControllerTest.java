@@ -61,7 +61,7 @@ final class OverloadedControllerTest {
     private void stallAThird() {
         long start = cluster.world.now();
         String controller = cluster.layout().controller();
-        cluster.wires.delayTo = to -> {
+        cluster.wires.delayBetween = (_, to) -> {
             long backAt = start + STALL_MILLIS * (Integer.parseInt(to.substring(1)) - 200) / 100;
             return to.equals(controller) ? 0 : Math.max(0, backAt - cluster.world.now());
         };

@@ -72,13 +72,20 @@ final class SuccessionTest {
 
     @Test
     void aControllerThatLeavesItsOwnLayoutIsAStrayFromThatInstant() {
-        cluster.wires.delayTo = to -> to.equals(controller.address()) ? 200_000 : 0;
+        cluster.wires.delayBetween = (from, to) -> from.equals(to) && to.equals(controller.address()) ? 200_000 : 0;
+        for (ElectedNode node : others) {
+            node.participant.onChange(layout -> {
+                if (!layout.nodes().containsKey(controller.name()))
+                    cluster.world.after(
+                            0, () -> assertThat(node.leases().mayHaveStrays()).isTrue());
+            });
+        }
         cluster.await(
                 "it has given itself up",
                 90_000,
                 () -> !asked.participant.layout().nodes().containsKey(controller.name()));
         assertThat(controller.leases().isKnown()).isTrue();
-        assertThat(asked.leases().mayHaveStrays()).isTrue();
+        cluster.world.runFor(100);
     }
 
     @Test

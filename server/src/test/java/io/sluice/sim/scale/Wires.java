@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 
 /**
@@ -39,8 +40,8 @@ final class Wires {
 
     /** How long a call is held up on its way. It arrives even if its sender has given up. */
     ToLongFunction<Transport.Action> delay = _ -> 0;
-    /** The same, by the address that it goes to. */
-    ToLongFunction<String> delayTo = _ -> 0;
+    /** The same, by the addresses of its two ends. */
+    ToLongBiFunction<String, String> delayBetween = (_, _) -> 0;
 
     private final World world;
     private final Map<String, Plug> listening = new HashMap<>();
@@ -108,7 +109,7 @@ final class Wires {
             var _ = connect(target).whenComplete((_, failure) -> {
                 if (failure == null)
                     world.after(
-                            delay.applyAsLong(action) + delayTo.applyAsLong(to),
+                            delay.applyAsLong(action) + delayBetween.applyAsLong(address, to),
                             () -> send(target, () -> target.handle(this, action, request, reply)));
             });
             return reply;
