@@ -100,6 +100,23 @@ class LoadIT {
                 .containsExactlyInAnyOrder("1", "100");
     }
 
+    /** With the option, a load sends what it does for any export at feature level 1. */
+    @ParameterizedTest
+    @ValueSource(strings = {"--parallel=1", "--keep-existing"})
+    void anExportYieldsToWhatALoadStoredWithoutVersions(String option) throws IOException {
+        String index = "unversioned" + option.length();
+        create(index, FOUR_SHARDS);
+        String hit = "{\"_id\": \"%s\", \"_routing\": \"%s\", \"_version\": 5, \"_source\": {\"line\": %d}}\n";
+        String newer = hit.formatted("same", "ann", 2) + hit.formatted("moved", "ann", 2);
+        String older =
+                hit.formatted("same", "ann", 1) + hit.formatted("moved", "bob", 1) + hit.formatted("withdrawn", "ann", 1);
+        load(index, newer.getBytes(StandardCharsets.UTF_8), "--keep-existing").succeeded();
+        CLUSTER.call("DELETE", "/" + index + "/_doc/withdrawn?routing=ann&version=0&version_type=external_gte", "");
+        assertThat(load(index, older.getBytes(StandardCharsets.UTF_8), option).succeeded().output())
+                .contains("1 loaded, 0 rejected, 2 skipped");
+        assertLines(index, Map.of("same", 2, "moved", 2, "withdrawn", 1));
+    }
+
     @Test
     void theLastHitForAnIdWinsWhateverItsVersion() throws IOException {
         byte[] hits = """
@@ -581,6 +598,12 @@ class LoadIT {
                             .failure())
                     .contains("[filled-2] is still being filled");
         assertThat(file).doesNotExist();
+        String reindex = "{\"source\": {\"index\": \"%s\"}, \"dest\": {\"index\": \"refilled\"}}";
+        assertThat(CLUSTER.call("POST", "/_reindex", reindex.formatted("filled-2")).body())
+                .contains("[filled-2] is still being filled");
+        CLUSTER.call("POST", "/filled-1/_refresh", "").ok();
+        assertThat(CLUSTER.call("POST", "/_reindex", reindex.formatted("filled-*")).ok().path("total").asInt())
+                .isEqualTo(100);
         assertThat(Script.run("export", "filled-*", file.toString(), "--url", CLUSTER.url())
                         .succeeded()
                         .output())

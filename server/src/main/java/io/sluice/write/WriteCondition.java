@@ -33,7 +33,7 @@ public record WriteCondition(Kind kind, long value, long term) {
         OUTDATED,
         /** A delete that was sent to a rebuild's source. It finds no document that lay in another shard there. Only version 5 has it. */
         OWN_SHARD,
-        /** An external version for an id that nothing has written or deleted, unless with version 0. Only version 5 has it. */
+        /** An external version for an id that has no document, and no delete marker above version 0. Only version 5 has it. */
         EXTERNAL_INITIAL
     }
 
@@ -92,7 +92,7 @@ public record WriteCondition(Kind kind, long value, long term) {
             case OUTDATED -> fingerprint(current) != value;
             case ABSENT -> current.deleted();
             case EXTERNAL -> value > revision.version();
-            case EXTERNAL_INITIAL -> revision.version() == 0;
+            case EXTERNAL_INITIAL -> current.deleted() && revision.version() == 0;
             case EXTERNAL_GTE -> value >= revision.version();
             case SEQ_NO -> !current.deleted() && revision.seqNo() == value && revision.term() == term;
         };

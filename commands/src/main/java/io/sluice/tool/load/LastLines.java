@@ -1,5 +1,6 @@
 package io.sluice.tool.load;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
 import io.sluice.tool.load.BulkSender.Action;
@@ -73,7 +74,8 @@ final class LastLines implements Closeable {
             if (action != null) actions.add(action);
         }
         Map<Long, Result> results = sender.send(actions);
-        results.putAll(sender.send(overHigherVersions(pasts.keySet(), results)));
+        results.putAll(sender.send(overHigherVersions(refused(pasts.keySet(), results))));
+        results.putAll(sender.send(overLowestMarkers(refused(pasts.keySet(), results))));
         List<Item> loaded = new ArrayList<>();
         List<Move> moves = new ArrayList<>();
         for (Map.Entry<Item, Past> entry : pasts.entrySet()) {
@@ -107,14 +109,27 @@ final class LastLines implements Closeable {
         return loaded;
     }
 
+    private static Stream<Item> refused(Set<Item> items, Map<Long, Result> results) {
+        return items.stream().filter(item -> {
+            Result result = results.get(item.line());
+            return result != null && result.isConflict();
+        });
+    }
+
     /** An exported version starts again after a delete, so a higher one does not stop a line that is to replace anything. */
-    private static List<Action> overHigherVersions(Set<Item> items, Map<Long, Result> results) {
-        return items.stream()
-                .filter(item -> {
-                    Result result = results.get(item.line());
-                    return item.hasLeastVersion() && result != null && result.isConflict();
-                })
-                .map(Actions::replace)
+    private static List<Action> overHigherVersions(Stream<Item> refused) {
+        return refused.filter(Item::hasLeastVersion).map(Actions::replace).toList();
+    }
+
+    /** A line of the lowest version ties with a document, which stays, or with a marker that a load or a rebuild left, which is nobody's delete. */
+    private List<Action> overLowestMarkers(Stream<Item> refused) throws IOException, InterruptedException {
+        List<Item> lowest = refused.filter(item -> !item.yields() && Objects.equals(item.version(), Item.LOWEST_VERSION)).toList();
+        if (lowest.isEmpty()) return List.of();
+        List<Optional<JsonNode>> found = destination.followForReading(lowest.getFirst().line(), existing -> new Documents(sender)
+                .at(lowest.stream().map(item -> new Place(item, existing.index(), item.routing())).toList(), false));
+        return IntStream.range(0, lowest.size())
+                .filter(i -> found.get(i).isEmpty())
+                .mapToObj(i -> Actions.index(lowest.get(i), true))
                 .toList();
     }
 
@@ -236,13 +251,13 @@ final class LastLines implements Closeable {
 
     /**
      * A document or marker under another key that is as new as the line. If a document has the line's own key, a run stopped before it could
-     * delete the others, so a tie with those does not count.
+     * delete the others, so a tie with those does not count. An exported hit that yields spares them, since an export can have an id under two keys.
      */
     private static @Nullable Stored asNewAs(Item item, Past past) {
         if (item.version() == null) return null;
         long rank = item.rankAmongOthers();
-        boolean winsTies = rank == Item.LOWEST_VERSION
-                || past.documents.stream().anyMatch(document -> Objects.equals(document.routing(), item.routing()));
+        boolean winsTies = (rank > Item.LOWEST_VERSION || item.origin() == Item.NO_ORIGIN)
+                && past.documents.stream().anyMatch(document -> Objects.equals(document.routing(), item.routing()));
         return Stream.concat(Stream.ofNullable(past.marker), past.documents.stream())
                 .filter(document -> !Objects.equals(document.routing(), item.routing()))
                 .filter(document -> document.version() > rank || (document.version() == rank && !winsTies))

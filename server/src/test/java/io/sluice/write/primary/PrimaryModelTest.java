@@ -194,7 +194,7 @@ class PrimaryModelTest {
             case NONE -> true;
             case ABSENT -> live == null;
             case EXTERNAL -> old == null || condition.value() > old.version();
-            case EXTERNAL_INITIAL -> old == null || old.version() == 0;
+            case EXTERNAL_INITIAL -> old == null || (live == null && old.version() == 0);
             case EXTERNAL_GTE -> old == null || condition.value() >= old.version();
             case SEQ_NO -> live != null && live.seqNo() == condition.value() && live.term() == condition.term();
         };
