@@ -75,6 +75,12 @@ public record Rebuild(
                         + "] is being built from another, and takes no writes before the switch. Write to its source");
     }
 
+    /** Throws a 400 for a target before its switch, since a copy of it would pass for whole. */
+    public static void requireFilled(IndexMetadata index, Catalog catalog) {
+        if (catalog.rebuildInto(index.uuid()) != null)
+            throw SluiceException.illegalArgument("index [" + index.name() + "] is still being filled by a rebuild");
+    }
+
     /** For a change to a source that cannot be passed on. */
     public static SluiceException cannotTake(IndexMetadata source, IndexMetadata target, SluiceException cause) {
         return new SluiceException(

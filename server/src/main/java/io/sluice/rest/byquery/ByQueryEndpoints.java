@@ -1,5 +1,6 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.catalog.Rebuild;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.catalog.Catalog;
@@ -165,12 +166,12 @@ public final class ByQueryEndpoints {
                 : RestResponse.ok(Json.object().put("task", job.label().taskId()));
     }
 
-    private static List<MatchSource> sourcesOf(List<IndexTarget> targets, QueryOrder order, MemoryClaim memory) {
+    private static List<MatchSource> sourcesOf(List<IndexTarget> targets, Catalog noLater, QueryOrder order, MemoryClaim memory) {
         return targets.stream()
                 .flatMap(target -> {
                     SortedSet<String> aliases = new TreeSet<>(
                             Whereabouts.namedAliasesOf(target.index(), order).toList());
-                    return MatchSource.allOf(target, order.routing(), memory).map(source -> source.knownAs(aliases));
+                    return MatchSource.allOf(target, order.routing(), memory).map(source -> source.knownAs(aliases).reachedIn(noLater.version()));
                 })
                 .toList();
     }
@@ -193,12 +194,16 @@ public final class ByQueryEndpoints {
     /** It starts again from the names if an index is deleted meanwhile. */
     private Choice choose(QueryOrder order, Catalog atArrival, Supplier<Age> age, MemoryClaim memory) {
         while (true) {
+            Catalog before = means.resolver().cached();
             List<IndexTarget> targets = JobMeans.await(means.resolver().resolve(order.indices(), Duration.ZERO));
-            List<MatchSource> sources = sourcesOf(targets, order, memory);
-            if (order.copy() == null)
-                targets.forEach(
-                        target -> target.requireWritableIn(means.resolver().cached()));
-            else Copying.requireFit(order.copy().index(), means.resolver().cached(), sources);
+            List<MatchSource> sources = sourcesOf(targets, before, order, memory);
+            Catalog catalog = means.resolver().cached();
+            if (order.copy() == null) {
+                targets.forEach(target -> target.requireWritableIn(catalog));
+            } else {
+                targets.forEach(target -> Rebuild.requireFilled(target.index(), catalog));
+                Copying.requireFit(order.copy().index(), catalog, sources);
+            }
             memory.add(InPlace.bytesOfViews(order, sources, means.resolver().cached()));
             BooleanSupplier whole = () -> sources.stream().allMatch(source -> means.indexOf(source.shard()) != null);
             try {
@@ -208,7 +213,7 @@ public final class ByQueryEndpoints {
                                 .choose(
                                         targets,
                                         () -> numbered(order, sources, age.get()),
-                                        earlier -> numbered(order, sourcesOf(earlier, order, memory), age.get()));
+                                        earlier -> numbered(order, sourcesOf(earlier, atArrival, order, memory), age.get()));
                 if (whole.getAsBoolean()) return choice;
             } catch (SluiceException e) {
                 if (whole.getAsBoolean() || age.get().leastMillis() > WriteRouter.MAX_WAIT.toMillis()) throw e;

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param chosen the matches, if the query must not run again
  * @param first what the query found, if it may run again but must take nothing newer
  * @param aliases those of the index that the job's names matched at its start, or null if they were not noted
+ * @param catalogVersion no later than the catalog in which the names led here, or -1 if it was not noted
  */
 record MatchSource(
         String index,
@@ -38,10 +39,11 @@ record MatchSource(
         List<String> routing,
         @Nullable SeqNos chosen,
         @Nullable FirstChoice first,
-        @Nullable SortedSet<String> aliases) {
+        @Nullable SortedSet<String> aliases,
+        long catalogVersion) {
 
     MatchSource(String index, ShardId shard, @Nullable String filter, List<String> routing, @Nullable SeqNos chosen) {
-        this(index, shard, filter, routing, chosen, null, null);
+        this(index, shard, filter, routing, chosen, null, null, -1);
     }
 
     /** The filter is claimed once as a text, and for each shard as a message. A wildcard may join those of all aliases. */
@@ -69,15 +71,19 @@ record MatchSource(
     }
 
     MatchSource keepingTo(SeqNos matches) {
-        return new MatchSource(index, shard, filter, routing, matches, first, aliases);
+        return new MatchSource(index, shard, filter, routing, matches, first, aliases, catalogVersion);
     }
 
     MatchSource boundedBy(@Nullable FirstChoice choice) {
-        return new MatchSource(index, shard, filter, routing, chosen, choice, aliases);
+        return new MatchSource(index, shard, filter, routing, chosen, choice, aliases, catalogVersion);
     }
 
     MatchSource knownAs(@Nullable SortedSet<String> names) {
-        return new MatchSource(index, shard, filter, routing, chosen, first, names);
+        return new MatchSource(index, shard, filter, routing, chosen, first, names, catalogVersion);
+    }
+
+    MatchSource reachedIn(long version) {
+        return new MatchSource(index, shard, filter, routing, chosen, first, aliases, version);
     }
 
     boolean mayHaveHad(String alias) {
@@ -100,6 +106,7 @@ record MatchSource(
             if (names != null) aliasesByIndex.put(source.index, new TreeSet<>(names));
             return source.boundedBy(first).knownAs(aliasesByIndex.get(source.index));
         });
+        if (in.remaining() > 0) sources.replaceAll(source -> source.reachedIn(in.fixedLong()));
         return sources;
     }
 
@@ -113,6 +120,7 @@ record MatchSource(
             out.optional(
                     indices.add(source.index) ? source.aliases : null, (names, _) -> out.strings(List.copyOf(names)));
         }
+        sources.forEach(source -> out.fixedLong(source.catalogVersion));
         return out;
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.rest.byquery;
 
+import io.sluice.write.LastCopies;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -111,7 +112,7 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
                 IndexMetadata old = reached.get(parent);
                 if (old != null && !aliasesWentOver(old, now.index())) continue;
                 for (MatchSource source : sources) {
-                    if (uuidOf(source).equals(parent) && isSeenAlike(source, now))
+                    if (uuidOf(source).equals(parent) && isSeenAlike(source, now) && switchedSinceStart(source, now.index(), catalog))
                         found.put(source.shard().indexUuid(), uuid);
                 }
             }
@@ -120,6 +121,13 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
             // Its names lead nowhere, which its next round reports.
             return Map.of();
         }
+    }
+
+    /** The target of an earlier switch, which was undone, lacks what its source has taken since. So does all that was made from it. */
+    private boolean switchedSinceStart(MatchSource source, IndexMetadata last, Catalog catalog) {
+        List<String> earlier = Lineage.forebearsBackTo(uuidOf(source), last, catalog);
+        IndexMetadata first = earlier.size() == 1 ? last : Objects.requireNonNull(catalog.byUuid(earlier.get(earlier.size() - 2)));
+        return LastCopies.of(first).catalogVersion() >= source.catalogVersion();
     }
 
     /** The uuids of the indices without which the job could not follow those switches. */

@@ -3,6 +3,8 @@ package io.sluice.rest.byquery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.binary.Decoder;
+import io.sluice.write.LastCopies;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
@@ -103,6 +105,26 @@ final class SwitchesInARowTest {
         switchTwice();
         assertThat(places.newHeirsIn(catalog)).isEqualTo(Map.of("items-1", "items-3"));
         assertThat(places.neededIn(catalog)).containsExactly("items-2", "items-1");
+    }
+
+    @Test
+    void aJobFollowsNoSwitchFromBeforeItsStart() {
+        switchTwice();
+        catalog = catalog.with(new LastCopies(List.of(0L), List.of(0L), 5).notedIn(catalog.byUuid("items-2")))
+                .with(new LastCopies(List.of(0L), List.of(0L), 9).notedIn(catalog.byUuid("items-3")));
+        for (String target : List.of("items-2", "items-3")) {
+            moveAliasTo(target);
+            assertThat(storedJobBegunIn(5).newHeirsIn(catalog)).isEqualTo(Map.of("items-1", target));
+            Whereabouts later = storedJobBegunIn(7);
+            assertThat(later.newHeirsIn(catalog)).isEmpty();
+            assertThatThrownBy(() -> later.targetsIn(catalog)).hasMessageContaining("no longer stands for");
+        }
+    }
+
+    private static Whereabouts storedJobBegunIn(long catalogVersion) {
+        Whereabouts job = jobOnAPattern(Map.of());
+        Decoder in = new Decoder(JobRoom.stored(job.order(), List.of(job.sources().getFirst().reachedIn(catalogVersion))));
+        return new Whereabouts(QueryOrder.readFrom(in), MatchSource.readAll(in), Map.of());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import io.sluice.catalog.Rebuild;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -53,8 +54,7 @@ record BranchJob(
     private static final int TRIES_BEFORE_DAMAGE = 10;
 
     static IndexMetadata requireWhole(IndexMetadata source, Catalog catalog) {
-        if (catalog.rebuildInto(source.uuid()) != null)
-            throw SluiceException.illegalArgument("index [" + source.name() + "] is still being filled by a rebuild");
+        Rebuild.requireFilled(source, catalog);
         if (source.unfinished())
             throw SluiceException.illegalArgument("index [" + source.name()
                     + "] may lack documents, since its rebuild never finished. To copy it as it is, open it first");
