@@ -108,11 +108,14 @@ class LoadIT {
         create(index, FOUR_SHARDS);
         String hit = "{\"_id\": \"%s\", \"_routing\": \"%s\", \"_version\": 5, \"_source\": {\"line\": %d}}\n";
         String newer = hit.formatted("same", "ann", 2) + hit.formatted("moved", "ann", 2);
-        String older =
-                hit.formatted("same", "ann", 1) + hit.formatted("moved", "bob", 1) + hit.formatted("withdrawn", "ann", 1);
+        String older = hit.formatted("same", "ann", 1)
+                + hit.formatted("moved", "bob", 1)
+                + hit.formatted("withdrawn", "ann", 1);
         load(index, newer.getBytes(StandardCharsets.UTF_8), "--keep-existing").succeeded();
         CLUSTER.call("DELETE", "/" + index + "/_doc/withdrawn?routing=ann&version=0&version_type=external_gte", "");
-        assertThat(load(index, older.getBytes(StandardCharsets.UTF_8), option).succeeded().output())
+        assertThat(load(index, older.getBytes(StandardCharsets.UTF_8), option)
+                        .succeeded()
+                        .output())
                 .contains("1 loaded, 0 rejected, 2 skipped");
         assertLines(index, Map.of("same", 2, "moved", 2, "withdrawn", 1));
     }
@@ -599,10 +602,14 @@ class LoadIT {
                     .contains("[filled-2] is still being filled");
         assertThat(file).doesNotExist();
         String reindex = "{\"source\": {\"index\": \"%s\"}, \"dest\": {\"index\": \"refilled\"}}";
-        assertThat(CLUSTER.call("POST", "/_reindex", reindex.formatted("filled-2")).body())
+        assertThat(CLUSTER.call("POST", "/_reindex", reindex.formatted("filled-2"))
+                        .body())
                 .contains("[filled-2] is still being filled");
         CLUSTER.call("POST", "/filled-1/_refresh", "").ok();
-        assertThat(CLUSTER.call("POST", "/_reindex", reindex.formatted("filled-*")).ok().path("total").asInt())
+        assertThat(CLUSTER.call("POST", "/_reindex", reindex.formatted("filled-*"))
+                        .ok()
+                        .path("total")
+                        .asInt())
                 .isEqualTo(100);
         assertThat(Script.run("export", "filled-*", file.toString(), "--url", CLUSTER.url())
                         .succeeded()

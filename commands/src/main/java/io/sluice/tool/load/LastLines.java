@@ -1,6 +1,5 @@
 package io.sluice.tool.load;
 
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
 import io.sluice.tool.load.BulkSender.Action;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -123,10 +123,18 @@ final class LastLines implements Closeable {
 
     /** A line of the lowest version ties with a document, which stays, or with a marker that a load or a rebuild left, which is nobody's delete. */
     private List<Action> overLowestMarkers(Stream<Item> refused) throws IOException, InterruptedException {
-        List<Item> lowest = refused.filter(item -> !item.yields() && Objects.equals(item.version(), Item.LOWEST_VERSION)).toList();
+        List<Item> lowest = refused.filter(
+                        item -> !item.yields() && Objects.equals(item.version(), Item.LOWEST_VERSION))
+                .toList();
         if (lowest.isEmpty()) return List.of();
-        List<Optional<JsonNode>> found = destination.followForReading(lowest.getFirst().line(), existing -> new Documents(sender)
-                .at(lowest.stream().map(item -> new Place(item, existing.index(), item.routing())).toList(), false));
+        List<Optional<JsonNode>> found = destination.followForReading(
+                lowest.getFirst().line(),
+                existing -> new Documents(sender)
+                        .at(
+                                lowest.stream()
+                                        .map(item -> new Place(item, existing.index(), item.routing()))
+                                        .toList(),
+                                false));
         return IntStream.range(0, lowest.size())
                 .filter(i -> found.get(i).isEmpty())
                 .mapToObj(i -> Actions.index(lowest.get(i), true))

@@ -1,9 +1,9 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.catalog.Rebuild;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.catalog.Catalog;
+import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobKind;
 import io.sluice.job.JobRecord;
@@ -166,12 +166,14 @@ public final class ByQueryEndpoints {
                 : RestResponse.ok(Json.object().put("task", job.label().taskId()));
     }
 
-    private static List<MatchSource> sourcesOf(List<IndexTarget> targets, Catalog noLater, QueryOrder order, MemoryClaim memory) {
+    private static List<MatchSource> sourcesOf(
+            List<IndexTarget> targets, Catalog noLater, QueryOrder order, MemoryClaim memory) {
         return targets.stream()
                 .flatMap(target -> {
                     SortedSet<String> aliases = new TreeSet<>(
                             Whereabouts.namedAliasesOf(target.index(), order).toList());
-                    return MatchSource.allOf(target, order.routing(), memory).map(source -> source.knownAs(aliases).reachedIn(noLater.version()));
+                    return MatchSource.allOf(target, order.routing(), memory)
+                            .map(source -> source.knownAs(aliases).reachedIn(noLater.version()));
                 })
                 .toList();
     }
@@ -213,7 +215,8 @@ public final class ByQueryEndpoints {
                                 .choose(
                                         targets,
                                         () -> numbered(order, sources, age.get()),
-                                        earlier -> numbered(order, sourcesOf(earlier, atArrival, order, memory), age.get()));
+                                        earlier -> numbered(
+                                                order, sourcesOf(earlier, atArrival, order, memory), age.get()));
                 if (whole.getAsBoolean()) return choice;
             } catch (SluiceException e) {
                 if (whole.getAsBoolean() || age.get().leastMillis() > WriteRouter.MAX_WAIT.toMillis()) throw e;

@@ -1,12 +1,12 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.write.LastCopies;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.rest.IndexTarget;
 import io.sluice.source.Wildcards;
 import io.sluice.write.FirstSeqNo;
+import io.sluice.write.LastCopies;
 import io.sluice.write.Lineage;
 import io.sluice.write.Operation;
 import io.sluice.write.WriteCondition;
@@ -112,7 +112,9 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
                 IndexMetadata old = reached.get(parent);
                 if (old != null && !aliasesWentOver(old, now.index())) continue;
                 for (MatchSource source : sources) {
-                    if (uuidOf(source).equals(parent) && isSeenAlike(source, now) && switchedSinceStart(source, now.index(), catalog))
+                    if (uuidOf(source).equals(parent)
+                            && isSeenAlike(source, now)
+                            && switchedSinceStart(source, now.index(), catalog))
                         found.put(source.shard().indexUuid(), uuid);
                 }
             }
@@ -126,7 +128,8 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
     /** The target of an earlier switch, which was undone, lacks what its source has taken since. So does all that was made from it. */
     private boolean switchedSinceStart(MatchSource source, IndexMetadata last, Catalog catalog) {
         List<String> earlier = Lineage.forebearsBackTo(uuidOf(source), last, catalog);
-        IndexMetadata first = earlier.size() == 1 ? last : Objects.requireNonNull(catalog.byUuid(earlier.get(earlier.size() - 2)));
+        IndexMetadata first =
+                earlier.size() == 1 ? last : Objects.requireNonNull(catalog.byUuid(earlier.get(earlier.size() - 2)));
         return LastCopies.of(first).catalogVersion() >= source.catalogVersion();
     }
 

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.binary.Decoder;
-import io.sluice.write.LastCopies;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.json.Json;
 import io.sluice.rest.IndexExpression;
+import io.sluice.write.LastCopies;
 import io.sluice.write.Lineage;
 import java.util.List;
 import java.util.Map;
@@ -123,7 +123,8 @@ final class SwitchesInARowTest {
 
     private static Whereabouts storedJobBegunIn(long catalogVersion) {
         Whereabouts job = jobOnAPattern(Map.of());
-        Decoder in = new Decoder(JobRoom.stored(job.order(), List.of(job.sources().getFirst().reachedIn(catalogVersion))));
+        Decoder in = new Decoder(
+                JobRoom.stored(job.order(), List.of(job.sources().getFirst().reachedIn(catalogVersion))));
         return new Whereabouts(QueryOrder.readFrom(in), MatchSource.readAll(in), Map.of());
     }
 

@@ -1,12 +1,12 @@
 package io.sluice.rest.admin.indices;
 
-import io.sluice.catalog.Rebuild;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Uuids;
