@@ -10,8 +10,8 @@
 
 **What failed.** We first made every takeover wait for all absent witnesses. Writes then resumed later than `ElectionTest`, `SignsOfLifeTest` and `GrowthTest` allow after two pauses, a partition or a silent zone.
 
-**What remains.** A witness that stayed in the cluster, but missed the writer's last notes, is still believed.
+**What remained.** A witness that stayed in the cluster, but missed the writer's last notes, was believed until [a later fix](witness-missed-last-notes.md).
 
 **Cost.** A failover waits up to 8 s if a witness is silent and the usual ones have been away since the writer's last note.
 
-**Test.** `WitnessesTest.aWitnessThatWasAwayDoesNotHideASlowOne` and `SignsOfLifeTest.aNodeThatReturnsByTakingOfficeKnowsThatItWasAway`. `WitnessesTest.aWitnessThatOnlyTheWriterCouldNotReachHidesASlowOne` shows what remains.
+**Test.** `WitnessesTest.aWitnessThatWasAwayDoesNotHideASlowOne` and `SignsOfLifeTest.aNodeThatReturnsByTakingOfficeKnowsThatItWasAway`.

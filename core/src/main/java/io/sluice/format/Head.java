@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param counter rises with each write, so that no two versions have the same bytes or ETag
  * @param logStart every record in an earlier slot is in one of these checkpoints, or in the log of a forfeit
  * @param logEnd the slot of the log's seal, noted before the log is removed; otherwise {@link #LOG_OPEN}
+ * @param testimony null if every node that was told of the log has heard of each slot that was acknowledged
  */
 public record Head(
         String writer,
@@ -25,7 +26,8 @@ public record Head(
         long logEnd,
         List<Entry> entries,
         List<Forfeit> forfeits,
-        List<Unarchived> unarchived) {
+        List<Unarchived> unarchived,
+@Nullable Testimony testimony) {
     public static final long LOG_OPEN = -1;
 
     /**
@@ -98,13 +100,29 @@ public record Head(
         }
     }
 
+    /**
+     * How to learn the log's length, once some witness of it may have missed a slot.
+     *
+     * @param storedSlots so many had been stored when this head was sent
+     * @param reliable each of these nodes has heard of every later slot that was acknowledged
+     */
+    public record Testimony(long storedSlots, List<String> reliable) {
+        private static Testimony readFrom(Decoder in) {
+            return new Testimony(in.number(), in.strings());
+        }
+
+        private void writeTo(Encoder out) {
+            out.number(storedSlots).strings(reliable);
+        }
+    }
+
     /** Every shard's entry is looked up in every head, and a writer may have thousands. */
     public Head {
         entries = entries.stream().sorted(Comparator.comparing(Entry::shard)).toList();
     }
 
     public static Head empty(String writer) {
-        return new Head(writer, 0, false, 0, LOG_OPEN, List.of(), List.of(), List.of());
+        return new Head(writer, 0, false, 0, LOG_OPEN, List.of(), List.of(), List.of(), null);
     }
 
     public @Nullable Entry entry(ShardId shard) {
@@ -150,15 +168,19 @@ public record Head(
     }
 
     public Head next(long nextLogStart, List<Entry> nextEntries, List<Forfeit> nextForfeits) {
-        return new Head(writer, counter + 1, false, nextLogStart, LOG_OPEN, nextEntries, nextForfeits, unarchived);
+        return new Head(writer, counter + 1, false, nextLogStart, LOG_OPEN, nextEntries, nextForfeits, unarchived, testimony);
     }
 
     public Head keeping(List<Unarchived> next) {
-        return new Head(writer, counter, sealed, logStart, logEnd, entries, forfeits, next);
+        return new Head(writer, counter, sealed, logStart, logEnd, entries, forfeits, next, testimony);
+    }
+
+    public Head testifying(@Nullable Testimony next) {
+        return new Head(writer, counter, sealed, logStart, logEnd, entries, forfeits, unarchived, next);
     }
 
     public Head seal(long nextLogEnd) {
-        return new Head(writer, counter + 1, true, logStart, nextLogEnd, entries, forfeits, unarchived);
+        return new Head(writer, counter + 1, true, logStart, nextLogEnd, entries, forfeits, unarchived, testimony);
     }
 
     public byte[] encode() {
@@ -170,7 +192,9 @@ public record Head(
                     .number(logEnd + 1)
                     .list(entries, Entry::writeTo)
                     .list(forfeits, Forfeit::writeTo);
-            if (!unarchived.isEmpty()) out.list(unarchived, Unarchived::writeTo);
+            boolean testifies = testimony != null && out.atLevelTwo();
+            if (testifies || !unarchived.isEmpty()) out.list(unarchived, Unarchived::writeTo);
+            if (testifies) Objects.requireNonNull(testimony).writeTo(out);
         });
     }
 
@@ -194,6 +218,7 @@ public record Head(
                 in.number() - 1,
                 in.list(Entry::readFrom),
                 in.format() == 1 ? List.of() : in.list(Forfeit::readFrom),
-                in.remaining() == 0 ? List.of() : in.list(Unarchived::readFrom));
+                in.remaining() == 0 ? List.of() : in.list(Unarchived::readFrom),
+in.remaining() == 0 ? null : Testimony.readFrom(in));
     }
 }

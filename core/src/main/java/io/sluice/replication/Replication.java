@@ -4,6 +4,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.blob.Priority;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
+import io.sluice.format.Head;
 import io.sluice.id.ShardId;
 import io.sluice.replication.follow.Copy;
 import io.sluice.replication.follow.Follower;
@@ -103,8 +104,8 @@ public final class Replication {
     }
 
     /** As {@link Witnesses#ask}. */
-    public long witnessedSlots(String ofWriter) {
-        return witnesses.ask(ofWriter);
+    public long witnessedSlots(Head head) {
+        return witnesses.ask(head);
     }
 
     /** Why some primaries here have been refusing writes, or null. */

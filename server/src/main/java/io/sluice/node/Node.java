@@ -34,6 +34,7 @@ import io.sluice.metrics.TrafficTotals;
 import io.sluice.probe.ConditionWatch;
 import io.sluice.probe.SameBucket;
 import io.sluice.probe.WriteTrials;
+import io.sluice.format.Head;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Retirement;
@@ -383,8 +384,8 @@ final class Node {
         return lag.reason();
     }
 
-    private long witnessedSlots(String writer) {
-        return replication.witnessedSlots(writer);
+    private long witnessedSlots(Head head) {
+        return replication.witnessedSlots(head);
     }
 
     private void onDamage(ShardId shard) {

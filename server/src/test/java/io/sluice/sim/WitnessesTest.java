@@ -1,11 +1,13 @@
 package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.cluster.Layout;
+import io.sluice.format.Head;
 import io.sluice.id.ShardId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -24,6 +26,7 @@ final class WitnessesTest {
     private final SimNetwork network = new SimNetwork(world);
     private final List<SimNode> nodes = new ArrayList<>();
     private final Promises promises = new Promises(world, bucket, nodes, List.of(SHARD));
+    private final Clients clients = new Clients(world, nodes, promises, 0);
     private final SortedMap<String, Layout.Member> members = new TreeMap<>();
     private long layouts;
 
@@ -64,16 +67,69 @@ final class WitnessesTest {
         assertNoticed(slot, start("a2"));
     }
 
+    /** At this level no head doubts it. */
     @Test
+    @AtFeatureLevel(1)
     void aWitnessThatWasAwayDoesNotHideASlowOne() {
         loseASlotThatOnlyASlowWitnessHeardOf(true);
     }
 
-    /** An expected failure. Nothing tells it that it has missed a note, and to doubt every witness would slow a lost zone's failover. */
     @Test
-    void aWitnessThatOnlyTheWriterCouldNotReachHidesASlowOne() {
-        assertThatThrownBy(() -> loseASlotThatOnlyASlowWitnessHeardOf(false)).isInstanceOf(AssertionError.class);
-        assertThat(nodes.get(1).run().primaries).containsKey(SHARD);
+    void aWitnessThatOnlyTheWriterCouldNotReachDoesNotHideASlowOne() {
+        loseASlotThatOnlyASlowWitnessHeardOf(false);
+    }
+
+    @Test
+    void aSilentWitnessCostsOneHeadAndIsTrustedAgainOnceItHasCaughtUp() {
+        SimNode writer = start("a1");
+        SimNode silent = start("a2");
+        start("a3");
+        bucket.observe(promises);
+        writer.setRefreshMillis(-1);
+        assign(writer, 0);
+        long heads = head().counter();
+        write(writer, 300);
+        assertThat(head().counter()).isEqualTo(heads);
+
+        silent.run().fibers.pause(2_000, false);
+        for (int i = 0; i < 5; i++) write(writer, 300);
+        assertThat(head().counter()).isEqualTo(heads + 1);
+        assertThat(head().testimony().reliable()).containsExactly("a3");
+
+        world.runFor(1_000);
+        write(writer, 300);
+        assertThat(world.runUntil(() -> head().testimony() == null, 60_000)).isTrue();
+    }
+
+    @Test
+    void theHeadStandsInWhileNoWitnessAnswers() {
+        SimNode writer = start("a1");
+        List<SimNode> others = List.of(start("a2"), start("a3"));
+        bucket.observe(promises);
+        writer.setRefreshMillis(-1);
+        assign(writer, 0);
+        others.forEach(other -> network.cut(writer.name(), other.name(), 60_000));
+        write(writer, 1_000);
+        String slot = writeAndLose(writer);
+        kill(writer);
+        assertNoticed(slot, others.getFirst());
+    }
+
+    private Head head() {
+        return Head.decode(bucket.objects().get(lastKeyWith("/head")).bytes());
+    }
+
+    private String lastKeyWith(String part) {
+        return bucket.objects().keySet().stream()
+                .filter(key -> key.contains(part))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private void write(SimNode writer, long withinMillis) {
+        CompletableFuture<Void> write = clients.write(SHARD, writer.run().primaries.get(SHARD));
+        world.runFor(withinMillis);
+        assertThat(write).isCompleted();
     }
 
     private void loseASlotThatOnlyASlowWitnessHeardOf(boolean otherWasAway) {
@@ -84,6 +140,8 @@ final class WitnessesTest {
         writer.setRefreshMillis(-1);
         assign(writer, 0);
         network.cut(writer.name(), cutOff.name(), 60_000);
+        // The head that this causes counts only the first slot.
+        write(writer, 1_000);
         String slot = writeAndLose(writer);
         kill(writer);
         slow.run().fibers.pause(2_000, false);
@@ -129,14 +187,8 @@ final class WitnessesTest {
         bucket.observe(promises);
         writer.setRefreshMillis(-1);
         assign(writer, 0);
-        CompletableFuture<Void> write = new Clients(world, nodes, promises, 0)
-                .write(SHARD, writer.run().primaries.get(SHARD));
-        world.runFor(1_000);
-        assertThat(write).isCompleted();
-        String slot = bucket.objects().keySet().stream()
-                .filter(key -> key.contains("/log/"))
-                .findAny()
-                .orElseThrow();
+        write(writer, 1_000);
+        String slot = lastKeyWith("/log/");
         // The judge takes a store that keeps its objects for granted.
         bucket.observe(null);
         bucket.objects().remove(slot);

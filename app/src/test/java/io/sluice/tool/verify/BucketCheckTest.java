@@ -230,7 +230,8 @@ class BucketCheckTest {
                 Head.LOG_OPEN,
                 head.entries(),
                 List.of(),
-                List.of(new Head.Unarchived(entry.shard(), entry.term(), log)));
+                List.of(new Head.Unarchived(entry.shard(), entry.term(), log)),
+null);
         bucket.objects().put(Keys.head(head.writer()), keeping.encode());
         bucket.objects().remove(Keys.log(head.writer(), log.from()));
         assertDamage(Keys.log(head.writer(), log.from()) + " is missing");

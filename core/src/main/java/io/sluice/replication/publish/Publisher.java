@@ -9,6 +9,7 @@ import io.sluice.format.Manifest;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.takeover.Receipts;
 import io.sluice.replication.takeover.Seals;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
@@ -42,6 +43,7 @@ final class Publisher {
     private final NodeContext node;
     private final Writer writer;
     private final Hints hints;
+    private final Receipts receipts;
     private final Requests headRequests;
     private final Signal wake;
     private final Changes changes;
@@ -52,10 +54,11 @@ final class Publisher {
     private long counterAsked;
     private long packsPublished;
 
-    Publisher(NodeContext node, Writer writer, Hints hints, Requests requests, Stored<Head> created) {
+    Publisher(NodeContext node, Writer writer, Hints hints, Receipts receipts, Requests requests, Stored<Head> created) {
         this.node = node;
         this.writer = writer;
         this.hints = hints;
+        this.receipts = receipts;
         this.headRequests = requests.hedged(new Hedging(0.1));
         this.wake = new Signal(node.fibers());
         this.changes = new Changes(node.fibers());
@@ -120,7 +123,7 @@ final class Publisher {
     }
 
     private boolean headIsDue() {
-        if (!newForfeits.isEmpty() || head().counter() < counterAsked) return true;
+        if (!newForfeits.isEmpty() || head().counter() < counterAsked || receipts.needHead()) return true;
         long sinceHead = node.now() - headAt;
         boolean mayWait = sinceHead < PIGGYBACK_MILLIS;
         for (Tenure tenure : writer.tenures()) {
@@ -156,7 +159,7 @@ final class Publisher {
             manifests.add(Objects.requireNonNull(tenure.checkpoints().newest()).manifest());
         }
         Head next =
-                head().next(logStart(), List.copyOf(entries.values()), forfeits).keeping(unarchived);
+                head().next(logStart(), List.copyOf(entries.values()), forfeits).keeping(unarchived).testifying(receipts.propose());
         long packsNamed = writer.packer().firstUnstagedPack();
         if (proposed.keySet().stream().anyMatch(tenure -> tenure.checkpoints().hasUnpublished()))
             hints.announcePacks(next);
@@ -168,6 +171,7 @@ final class Publisher {
         }
         head = new Stored<>(next, won.etag());
         headAt = node.now();
+        receipts.onHeadStored();
         writer.log().onStartPublished(next.logStart());
         packsPublished = packsNamed;
         proposed.forEach(Tenure::onPublished);

@@ -16,6 +16,7 @@ import io.sluice.history.ChapterRoom;
 import io.sluice.history.Chapters;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.replication.takeover.Receipts;
 import io.sluice.replication.takeover.Witnesses;
 import io.sluice.runtime.Moment;
 import io.sluice.shard.DeposedException;
@@ -61,15 +62,15 @@ public final class Writer {
     private volatile boolean running = true;
     private long fencedManifests;
 
-    private Writer(NodeContext node, Stored<Head> head, Witnesses witnesses, Listener listener) {
+    private Writer(NodeContext node, Stored<Head> head, Receipts receipts, Listener listener) {
         this.node = node;
         this.id = head.value().writer();
         this.phases = new RefreshPhases(node.now(), node.now() + WriterLog.millisToJustAfterBeat(node.fibers()));
         Requests requests = node.bucket().requests(Priority.URGENT, this::running);
-        this.log = new WriterLog(node, id, requests, witnesses, this::onSealed, this::onLogGrown);
+        this.log = new WriterLog(node, id, requests, receipts, this::onSealed, this::onLogGrown);
         this.hints = new Hints(node, this, listener);
         this.packer = new Packer(node, this, requests, phases);
-        this.publisher = new Publisher(node, this, hints, requests, head);
+        this.publisher = new Publisher(node, this, hints, receipts, requests, head);
         this.cleanup = new WriterCleanup(node, this);
         // A chapter is about as large as a pack, so together they take what the replay of a log may.
         this.chapterRoom = new ChapterRoom(
@@ -86,9 +87,9 @@ public final class Writer {
                 .write(Keys.head(head.writer()), head.encode(), BlobStore.Condition.ABSENT);
         if (!(outcome instanceof Requests.Outcome.Won won))
             throw new CancellationException("the new head was sealed at once");
-        Writer writer = new Writer(node, new Stored<>(head, won.etag()), witnesses, listener);
-        witnesses.tell(head.writer(), 0);
+        Writer writer = new Writer(node, new Stored<>(head, won.etag()), witnesses.begin(head.writer()), listener);
         writer.startFiber(writer.log::run);
+        writer.startFiber(() -> writer.log.acknowledge(writer.publisher::wake));
         writer.startFiber(writer.packer::run);
         writer.startFiber(writer.publisher::run);
         writer.startFiber(writer.hints::sendHeartbeats);

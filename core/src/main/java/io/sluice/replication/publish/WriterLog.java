@@ -11,7 +11,7 @@ import io.sluice.format.LogSlot;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
-import io.sluice.replication.takeover.Witnesses;
+import io.sluice.replication.takeover.Receipts;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Fibers;
@@ -82,20 +82,23 @@ final class WriterLog {
     private final String writer;
     private final Requests writes;
     private final Requests reads;
-    private final Witnesses witnesses;
+    private final Receipts receipts;
     private final Consumer<String> onSealed;
     private final Runnable onGrown;
     private final Signal wake;
+    private final Signal slotStored;
     private final Changes shrunk;
 
     /** For fibers only, in slot order. */
     private final Deque<Slot> uploading = new ArrayDeque<>();
 
+    private final Deque<Slot> awaitingReceipts = new ArrayDeque<>();
     private final Deque<Slot> closed = new ArrayDeque<>();
     private final Map<ShardId, Mark> marks = new HashMap<>();
     private final LogLength length;
     private Slot open = new Slot(0);
     private CompletableFuture<Boolean> worthSendingEarly = new CompletableFuture<>();
+    private long storedSlots;
     private long confirmedSlots;
     private long lastHadRoomAt;
     private boolean ended;
@@ -105,17 +108,18 @@ final class WriterLog {
             NodeContext node,
             String writer,
             Requests requests,
-            Witnesses witnesses,
+            Receipts receipts,
             Consumer<String> onSealed,
             Runnable onGrown) {
         this.node = node;
         this.writer = writer;
         this.writes = requests.hedged(new Hedging(0.07));
         this.reads = requests.hedged(new Hedging(0.05));
-        this.witnesses = witnesses;
+        this.receipts = receipts;
         this.onSealed = onSealed;
         this.onGrown = onGrown;
         this.wake = new Signal(node.fibers());
+        this.slotStored = new Signal(node.fibers());
         this.shrunk = new Changes(node.fibers());
         this.length = new LogLength(node.logBytes());
     }
@@ -225,7 +229,8 @@ final class WriterLog {
 
     /** Fails everything that is not confirmed, now and later. */
     void end(DeposedException cause) {
-        List<Slot> unconfirmed = new ArrayList<>(uploading);
+        List<Slot> unconfirmed = new ArrayList<>(awaitingReceipts);
+        unconfirmed.addAll(uploading);
         synchronized (this) {
             ended = true;
             unconfirmed.addAll(closed);
@@ -233,6 +238,8 @@ final class WriterLog {
             closed.clear();
         }
         unconfirmed.forEach(slot -> slot.confirmed.completeExceptionally(cause));
+        receipts.end();
+        slotStored.raise();
         wake.raise();
         shrunk.announce();
     }
@@ -330,18 +337,36 @@ final class WriterLog {
         while (!uploading.isEmpty() && uploading.getFirst().stored) {
             Slot done = uploading.removeFirst();
             synchronized (this) {
-                confirmedSlots = done.nextNumber();
                 length.onStored(done.bytes);
             }
-            if (!done.items.isEmpty()) witnesses.tell(writer, done.nextNumber());
-            done.confirmed.complete(null);
+            storedSlots = done.nextNumber();
+            if (!done.items.isEmpty()) receipts.tell(storedSlots);
+            awaitingReceipts.add(done);
+            slotStored.raise();
         }
         wake.raise();
         shrunk.announce();
     }
 
+    /** The fiber that confirms stored slots to their callers, in order. */
+    void acknowledge(Runnable onHeadNeeded) {
+        while (!isEnded()) {
+            if (awaitingReceipts.isEmpty()) {
+                slotStored.await(Fibers.FOREVER);
+                continue;
+            }
+            receipts.await(awaitingReceipts.getFirst().nextNumber(), onHeadNeeded);
+            Slot done = awaitingReceipts.removeFirst();
+            synchronized (this) {
+                if (ended) return;
+                confirmedSlots = done.nextNumber();
+            }
+            done.confirmed.complete(null);
+        }
+    }
+
     private boolean upload(Slot slot) {
-        byte[] bytes = node.fibers().call(new LogSlot(false, slot.items, confirmedSlots())::encode);
+        byte[] bytes = node.fibers().call(new LogSlot(false, slot.items, storedSlots)::encode);
         return writes.write(Keys.log(writer, slot.number), bytes, BlobStore.Condition.ABSENT)
                 instanceof Requests.Outcome.Won;
     }

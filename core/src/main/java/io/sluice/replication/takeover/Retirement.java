@@ -5,6 +5,7 @@ import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
 import io.sluice.id.ShardId;
@@ -22,7 +23,7 @@ public final class Retirement {
     private final Takeover takeover;
 
     /** The seals that it may set end other shards' logs too, so it needs {@link Witnesses#ask} like any takeover. */
-    public Retirement(Fibers fibers, Bucket bucket, ToLongFunction<String> witnessedSlots) {
+    public Retirement(Fibers fibers, Bucket bucket, ToLongFunction<Head> witnessedSlots) {
         this.fibers = fibers;
         this.requests = bucket.requests(Priority.URGENT, () -> true);
         this.takeover = new Takeover(fibers, bucket, Takeover.LITTLE_MEMORY_BYTES, witnessedSlots);

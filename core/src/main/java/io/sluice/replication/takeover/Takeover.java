@@ -63,7 +63,7 @@ public final class Takeover {
     private final Requests requests;
     private final Seals seals;
     private final EarlierOwners earlierOwners;
-    private final ToLongFunction<String> witnessedSlots;
+    private final ToLongFunction<Head> witnessedSlots;
     private final long surveyBytes;
     private final SlotBuffer buffer;
 
@@ -78,7 +78,7 @@ public final class Takeover {
      *
      * @param witnessedSlots as {@link Witnesses#ask}
      */
-    public Takeover(Fibers fibers, Bucket bucket, long memoryBytes, ToLongFunction<String> witnessedSlots) {
+    public Takeover(Fibers fibers, Bucket bucket, long memoryBytes, ToLongFunction<Head> witnessedSlots) {
         this.fibers = fibers;
         this.bucket = bucket;
         // A conditional write that was sent is followed until its outcome is known.
@@ -200,9 +200,10 @@ public final class Takeover {
                 writer,
                 _ -> fibers.supply(() -> {
                     try {
-                        CompletableFuture<Long> witnessed = fibers.supply(() -> witnessedSlots.applyAsLong(writer));
+                        Stored<Head> read = Objects.requireNonNull(seen);
+CompletableFuture<Long> witnessed = fibers.supply(() -> witnessedSlots.applyAsLong(read.value()));
                         bucket.testConditions();
-                        Head head = seals.sealHead(Objects.requireNonNull(seen)).value();
+                        Head head = seals.sealHead(read).value();
                         return new Deposed(head, seals.sealLog(head, surveyBytes, witnessed));
                     } finally {
                         deposing.remove(writer);

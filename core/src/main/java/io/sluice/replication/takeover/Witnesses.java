@@ -7,6 +7,7 @@ import io.sluice.cluster.Layout;
 import io.sluice.cluster.Stamp;
 import io.sluice.error.Failures;
 import io.sluice.format.Envelope;
+import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
@@ -18,10 +19,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -32,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps outside the bucket how long each log has been. A bucket that has lost a log's last slots is just as a crash could have
  * left it, so only this tells the two apart. A writer's witnesses are its own node and two more, in other zones if there are any.
- * No write waits for them, and what they say is only a lower bound. For fibers only.
+ * What they say is a lower bound, and {@link Receipts} has when it is exact. For fibers only.
  */
 public final class Witnesses {
     private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
@@ -59,7 +62,7 @@ public final class Witnesses {
     private final Map<String, Long> heardAt = new HashMap<>();
 
     private final Signal laidOut;
-    private @Nullable String ownWriter;
+    private @Nullable Receipts ownWriter;
 
     private record Answer(String witness, long slots, boolean hasFollowed) {
         static Answer none(String witness) {
@@ -111,29 +114,38 @@ public final class Witnesses {
     /** A witness that is new or has returned would otherwise know nothing until the next write. */
     private void followLayouts() {
         while (true) {
-            laidOut.await(Fibers.FOREVER);
+            laidOut.await(ownWriter != null && ownWriter.lacksOne() ? PATIENCE_MILLIS : Fibers.FOREVER);
             if (!node.cluster().layout().isAlive(node.name())) heardAt.clear();
-            else if (ownWriter != null) tell(ownWriter, storedSlots.getOrDefault(ownWriter, 0L));
+            else if (ownWriter != null) ownWriter.tellAgain();
         }
     }
 
-    /** This node's writer has stored its first so many slots, and is about to acknowledge them. A new one tells of none. */
-    public void tell(String writer, long slots) {
-        ownWriter = writer;
-        hear(writer, slots);
-        Encoder message = new Encoder();
-        writeNote(Map.entry(writer, slots), message);
+    /** This node has a new writer, which tells of no slots yet. */
+    public Receipts begin(String writer) {
+        ownWriter = new Receipts(node.fibers(), this, writer);
+        ownWriter.tell(0);
+        return ownWriter;
+    }
+
+    /** The other witnesses of this node's writer, as the layout is now. */
+    List<String> chosen() {
         Layout layout = node.cluster().layout();
         if (!Stamp.of(layout).equals(chosenIn)) {
             chosen = of(node.name(), layout, Layout.Member::alive).limit(TOLD).toList();
             chosenIn = Stamp.of(layout);
         }
-        for (String witness : chosen)
-            node.transport().call(witness, Messages.SLOTS_STORED, message.toBytes(), Messages.TIMEOUT);
+        return chosen;
     }
 
-    /** The most slots that any witness knows the writer to have stored. */
-    public long ask(String writer) {
+    CompletableFuture<?> send(String witness, String writer, long slots) {
+        Encoder message = new Encoder();
+        writeNote(Map.entry(writer, slots), message);
+        return node.transport().call(witness, Messages.SLOTS_STORED, message.toBytes(), Messages.TIMEOUT);
+    }
+
+    /** The most slots that any witness knows the writer to have stored. Its head has just been read. */
+    public long ask(Head head) {
+        String writer = head.writer();
         String home = Keys.nodeOf(writer);
         Layout layout = node.cluster().layout();
         long deadline = node.fibers().millis() + LONGEST_WAIT_MILLIS;
@@ -148,20 +160,23 @@ public final class Witnesses {
                 writer,
                 deadline,
                 witness -> !witness.equals(home) && node.cluster().layout().isAlive(witness));
-        List<String> usual = of(home, layout, _ -> true).limit(TOLD).toList();
-        long known = most(answers);
-        if (answers.stream()
-                .anyMatch(answer ->
-                        answer.hasFollowed() && (answer.witness().equals(home) || usual.contains(answer.witness()))))
-            return known;
+        Head.Testimony testimony = head.testimony();
+        Set<String> needed = new LinkedHashSet<>();
         // A node is counted out after a short silence, and these may be the only ones that know, as witnesses or
         // stand-ins.
-        List<String> absent = of(home, layout, _ -> true)
-                .limit(ASKED)
-                .filter(witness ->
-                        !asked.contains(witness) || !node.cluster().layout().isAlive(witness))
-                .toList();
-        return Math.max(known, most(askAll(absent, writer, deadline, _ -> true)));
+        if (!hasFollowed(answers, home, of(home, layout, _ -> true).limit(TOLD).toList()))
+            of(home, layout, _ -> true).limit(ASKED).forEach(needed::add);
+        if (testimony != null && !hasFollowed(answers, home, testimony.reliable())) needed.addAll(testimony.reliable());
+        needed.removeIf(witness -> asked.contains(witness) && node.cluster().layout().isAlive(witness));
+        long known = Math.max(most(answers), most(askAll(List.copyOf(needed), writer, deadline, _ -> true)));
+        return testimony == null ? known : Math.max(known, testimony.storedSlots());
+    }
+
+    /** Whether the writer's node or one of these witnesses says so. */
+    private static boolean hasFollowed(List<Answer> answers, String home, List<String> witnesses) {
+        return answers.stream()
+                .filter(Answer::hasFollowed)
+                .anyMatch(answer -> answer.witness().equals(home) || witnesses.contains(answer.witness()));
     }
 
     private static long most(List<Answer> answers) {
@@ -217,7 +232,7 @@ public final class Witnesses {
         return turns.entrySet().stream().sorted(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
     }
 
-    private void hear(String writer, long slots) {
+    void hear(String writer, long slots) {
         heardAt.put(writer, node.now());
         note(writer, slots);
     }

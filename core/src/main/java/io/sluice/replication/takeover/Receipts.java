@@ -1,0 +1,140 @@
+package io.sluice.replication.takeover;
+
+import io.sluice.binary.Formats;
+import io.sluice.format.Head;
+import io.sluice.runtime.Changes;
+import io.sluice.runtime.Fibers;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A writer's side of its {@link Witnesses}. A witness cannot know that it has missed a note. So a slot is acknowledged only once each
+ * node that was ever told of the log has confirmed it, or the head no longer calls that node reliable. If that leaves none, the head
+ * counts the slot itself. So a takeover needs only one reliable witness. {@code model/receipts.pml} checks this. For fibers only.
+ */
+public final class Receipts {
+    /** After this the head is written, so that a write waits for the store and not for a node. */
+    private static final long PATIENCE_MILLIS = 50;
+
+    /** The witnesses that a head leaves out, and what it says for that reason. */
+    private record Stance(List<String> doubted, Head.@Nullable Testimony testimony) {
+        static final Stance NO_DOUBT = new Stance(List.of(), null);
+
+        boolean hasWitnessOf(long slots) {
+            return testimony == null || !testimony.reliable().isEmpty() || testimony.storedSlots() >= slots;
+        }
+    }
+
+    private final Fibers fibers;
+    private final Witnesses witnesses;
+    private final String writer;
+    private final Changes changes;
+    private final SortedMap<String, Long> confirmed = new TreeMap<>();
+
+    /** The last head that is known to be stored, and the last that was sent. A takeover may find either. */
+    private Stance stored = Stance.NO_DOUBT;
+
+    private Stance sent = Stance.NO_DOUBT;
+
+    private long told;
+
+    /** Whoever has confirmed fewer slots is doubted in the next head. */
+    private long due;
+
+    /** How many slots are waiting to count as acknowledged, or 0. */
+    private long awaited;
+
+    private boolean ended;
+
+    Receipts(Fibers fibers, Witnesses witnesses, String writer) {
+        this.fibers = fibers;
+        this.witnesses = witnesses;
+        this.writer = writer;
+        this.changes = new Changes(fibers);
+    }
+
+    /** The writer has stored its first so many slots. */
+    public void tell(long slots) {
+        told = slots;
+        witnesses.hear(writer, slots);
+        List<String> chosen = witnesses.chosen();
+        chosen.forEach(witness -> confirmed.putIfAbsent(witness, 0L));
+        for (String witness : confirmed.keySet()) {
+            if (isExcused(witness) && !chosen.contains(witness)) continue;
+            var _ = witnesses.send(witness, writer, slots).thenRunAsync(() -> onReceipt(witness, slots), fibers::start);
+        }
+    }
+
+    void tellAgain() {
+        tell(told);
+    }
+
+    boolean lacksOne() {
+        return witnesses.chosen().stream().anyMatch(witness -> !hasConfirmed(witness, told));
+    }
+
+    private void onReceipt(String witness, long slots) {
+        confirmed.merge(witness, slots, Math::max);
+        changes.announce();
+    }
+
+    /** Returns once so many slots may be acknowledged, or the writer has ended. Only one fiber calls it. */
+    public void await(long slots, Runnable onHeadNeeded) {
+        // At feature level 1 no head could end the wait.
+        if (slots > due && Formats.atLevelTwo()) awaited = slots;
+        while (!isWaitOver()) {
+            if (needHead()) onHeadNeeded.run();
+            if (!changes.await(this::isWaitOver, PATIENCE_MILLIS)) due = slots;
+        }
+        due = slots;
+        awaited = 0;
+    }
+
+    private boolean isWaitOver() {
+        return ended || (hasWitness() && hasReceipts());
+    }
+
+    /** Whether a slot waits for a head. */
+    public boolean needHead() {
+        return !hasWitness() || (due == awaited && !hasReceipts());
+    }
+
+    /** A node that is alone has only its own disk, or it would write a head for every slot. */
+    private boolean hasWitness() {
+        return (stored.hasWitnessOf(awaited) && sent.hasWitnessOf(awaited)) || witnesses.chosen().isEmpty();
+    }
+
+    private boolean hasReceipts() {
+        return confirmed.keySet().stream().allMatch(witness -> hasConfirmed(witness, awaited) || isExcused(witness));
+    }
+
+    private boolean hasConfirmed(String witness, long slots) {
+        return confirmed.getOrDefault(witness, 0L) >= slots;
+    }
+
+    private boolean isExcused(String witness) {
+        return stored.doubted().contains(witness) && sent.doubted().contains(witness);
+    }
+
+    /** What the head that is about to be sent must say. */
+    public Head.@Nullable Testimony propose() {
+        List<String> reliable = confirmed.keySet().stream()
+                .filter(witness -> hasConfirmed(witness, due) && witnesses.chosen().contains(witness))
+                .toList();
+        List<String> doubted = confirmed.keySet().stream().filter(witness -> !reliable.contains(witness)).toList();
+        sent = doubted.isEmpty() || !Formats.atLevelTwo() ? Stance.NO_DOUBT : new Stance(doubted, new Head.Testimony(told, reliable));
+        return sent.testimony();
+    }
+
+    public void onHeadStored() {
+        stored = sent;
+        changes.announce();
+    }
+
+    public void end() {
+        ended = true;
+        changes.announce();
+    }
+}
