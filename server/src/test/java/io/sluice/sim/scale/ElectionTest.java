@@ -200,7 +200,14 @@ final class ElectionTest {
     /** Every member answers the heir at once, but the process that has lost its name is no member. */
     @Test
     void anHeirWaitsOutTheWordGivenToAProcessThatHasJustBeenReplaced() {
-        start(6, 1);
+        List<Boolean> wordOutlastedController = new ArrayList<>();
+        for (int seed = 1; seed <= 4; seed++) wordOutlastedController.add(handOverJustAfterReplacing(seed));
+        assertThat(wordOutlastedController).contains(true);
+    }
+
+    /** The cluster's rules are checked throughout. In about one run in seven, the word runs out too soon to put them to the test. */
+    private boolean handOverJustAfterReplacing(int seed) {
+        start(6, seed);
         ElectedNode controller = cluster.controller();
         ElectedNode replaced = bystander();
         cluster.isolate(List.of(replaced), Wires.Fault.REFUSED);
@@ -209,8 +216,9 @@ final class ElectionTest {
         cluster.await("its name is taken", 1_000, successor.participant::isMember);
         var _ = controller.participant.leave();
         cluster.await("an heir has the office", 1_000, () -> !controller.participant.isController());
-        assertThat(replaced.leases().knowsMembers()).isTrue();
+        boolean stillReliesOnIt = replaced.leases().knowsMembers();
         run(5);
+        return stillReliesOnIt;
     }
 
     @Test
