@@ -341,6 +341,21 @@ final class HistoryFaultsTest {
         instants.forEach(this::rewind);
     }
 
+    @Test
+    void everyWriteThatOutlastsACrashIsCounted() {
+        retain("1h");
+        writeFor(2);
+        rig.node.storeFaults().unwritable = key -> key.contains("/log/");
+        writeFor(2);
+        restartAfter(() -> rig.node.storeFaults().unwritable = _ -> false);
+        rig.world.runFor(2_000);
+        var span = new Retrospect.Span(0, Long.MAX_VALUE / DAY * DAY, DAY);
+        Retrospect history = rig.finish(branches().retrospects(source(), span)).getFirst();
+        assertThat(history.writes().counts().values().stream().mapToLong(each -> each.total()).sum())
+                .isPositive()
+                .isEqualTo(copyOf(SHARD).appliedSeqNo() + 1);
+    }
+
     private void retain(String retention) {
         rig.change(catalog -> catalog.with(
                 BackupRig.withSettings(catalog.byUuid("source"), "{'history': {'retention': '" + retention + "'}}")));

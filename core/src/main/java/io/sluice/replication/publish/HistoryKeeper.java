@@ -185,11 +185,6 @@ final class HistoryKeeper {
         }
     }
 
-    /** The last head of a term that is released must name all the slots with its records. */
-    void awaitLastRecord() {
-        if (!recent.stored().isDone()) node.fibers().await(recent.stored());
-    }
-
     /** Follows the index's setting. */
     void review() {
         if (!hasFiber && (keeping() != null || abandoned)) startFiber();

@@ -151,7 +151,6 @@ public final class Tenure {
             while (!releaseAsked) serveOneRound(primary);
             enter(NodeStatus.PrimaryState.RELEASING);
             node.fibers().perform(primary::stop);
-            history.awaitLastRecord();
             finalCapture = true;
             publishChanges(primary);
             rounds.onFinalCheckpoint();
@@ -227,7 +226,11 @@ public final class Tenure {
         PinnedCapture previous = capture;
         capture = new PinnedCapture(node.fibers(), node.fibers().call(primary::capture));
         if (previous != null) previous.release();
+        // A history is made from the log, so no write may outlast a crash in a checkpoint alone. And the head that releases
+        // a term must name all the slots with its records.
+        CompletableFuture<Void> logged = history.recent().stored();
         checkpoints.storeLargeFiles(capture.snapshot(), whenStuck());
+        if (!logged.isDone()) node.fibers().await(logged);
         checkRunning();
         writer.packer().add(this, capture.snapshot());
         writer.publisher().awaitNextCheckpoint(this);
