@@ -9,6 +9,7 @@ import io.sluice.format.Roll;
 import io.sluice.id.ShardId;
 import io.sluice.membership.Directive;
 import io.sluice.membership.Participant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
