@@ -7,10 +7,11 @@
 #define KEYS  3
 #define FENCE 3    /* beyond every ballot from before the loss */
 
-typedef Vote { byte promised; byte ballot; byte value }
+typedef Vote { byte promised; byte bidder; byte ballot; byte value }
 
 Vote keys[KEYS];
 bool lost;         /* key 0 has no say meanwhile */
+bool rereads;      /* the rounds read their keys again after each step; those of earlier releases rely on the fence */
 byte chosen;
 
 inline first() { if :: !lost -> k = 0 :: k = 1 :: k = 2 fi }
@@ -23,7 +24,7 @@ inline learn() {
   fi
 }
 
-inline promise() { if :: keys[k].promised < mine -> keys[k].promised = mine; learn() :: else -> goto refused fi }
+inline promise() { if :: keys[k].promised < mine -> keys[k].promised = mine; keys[k].bidder = mine; learn() :: else -> goto refused fi }
 
 inline take() {
   if
@@ -32,12 +33,30 @@ inline take() {
   fi
 }
 
+#define promises(n) (keys[n].bidder == mine)
+#define has_taken(n) (keys[n].ballot == mine)
+#define count(holds) ((!lost && holds(0)) + holds(1) + holds(2))
+
+/* A step that is too quick for a repair to pass within it needs no such read. */
+inline reread(ayes) {
+#ifdef BREAK_NO_SECOND_READ
+  skip
+#else
+  if
+  :: rereads && ayes < 2 -> goto refused
+  :: else
+  fi
+#endif
+}
+
 proctype Round(byte mine) {
   byte k, newest, value = mine;
   atomic { first(); promise() }
   atomic { second(); promise() }
+  atomic { reread(count(promises)) }
   atomic { first(); take() }
-  atomic { second(); take(); assert(chosen == 0 || chosen == value); chosen = value }
+  atomic { second(); take() }
+  atomic { reread(count(has_taken)); assert(chosen == 0 || chosen == value); chosen = value }
 refused:
   skip
 }
@@ -45,7 +64,10 @@ refused:
 inline consult(other) {
   k = other;
 #ifndef BREAK_NO_FENCE
-  keys[k].promised = (keys[k].promised > FENCE -> keys[k].promised : FENCE);
+  if
+  :: keys[k].promised = (keys[k].promised > FENCE -> keys[k].promised : FENCE)
+  :: rereads    /* the key is slow to take it */
+  fi;
 #endif
   highest = (keys[k].promised > highest -> keys[k].promised : highest);
   learn()
@@ -53,10 +75,11 @@ inline consult(other) {
 
 init {
   byte k, highest, newest, value;
+  if :: rereads = true :: true fi;
   atomic { run Round(1); run Round(2) }
   lost = true;
   atomic { consult(1) }
   atomic { consult(2) }
-  atomic { keys[0].promised = highest; keys[0].ballot = newest; keys[0].value = value; lost = false }
+  atomic { keys[0].promised = highest; keys[0].bidder = 0; keys[0].ballot = newest; keys[0].value = value; lost = false }
   run Round(FENCE + 1)
 }

@@ -32,6 +32,10 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
         return whole(fibers, requests, key, read.value(), read.sentAt(), seen);
     }
 
+    boolean isMissing() {
+        return unchanged.equals(Condition.ABSENT);
+    }
+
     /** The highest promise and the newest version among them. */
     static Vote furthest(List<Vote> votes) {
         return new Vote(
@@ -53,7 +57,7 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
     private RollKey write(Fibers fibers, Requests requests, Vote next) {
         return switch (requests.write(key, next.encode(), unchanged)) {
             case Requests.Outcome.Won won -> {
-                seen.onWhole(key);
+                seen.onWhole(key, next.promised());
                 yield new RollKey(key, next, new Condition.Matches(won.etag()), sentAt, seen);
             }
             case Requests.Outcome.Lost lost -> whole(fibers, requests, key, lost.stored(), sentAt, seen);
@@ -65,7 +69,7 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
         Optional<Vote> vote = decode(blob);
         RollKey found = new RollKey(key, vote.orElse(Vote.BLANK), new Condition.Matches(blob.etag()), sentAt, seen);
         if (vote.isEmpty()) return found.rebuilt(fibers, requests);
-        seen.onWhole(key);
+        seen.onWhole(key, found.vote().promised());
         return found;
     }
 
@@ -79,7 +83,7 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
         List<RollKey> others = fibers.map(names, names.size(), other -> readIfWhole(requests, other)).stream()
                 .flatMap(Optional::stream)
                 .toList();
-        if (others.isEmpty()) return unchanged.equals(Condition.ABSENT) ? this : write(fibers, requests, Vote.BLANK);
+        if (others.isEmpty()) return isMissing() ? this : write(fibers, requests, Vote.BLANK);
         long fence = seen.fenceFor(
                 key, furthest(others.stream().map(RollKey::vote).toList()).promised() + FENCE_BALLOTS);
         List<Vote> votes = fibers.map(others, others.size(), other -> other.voteAfterFence(fibers, requests, fence));

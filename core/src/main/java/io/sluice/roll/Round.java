@@ -8,6 +8,8 @@ import io.sluice.format.Keys;
 import io.sluice.format.Roll.Version;
 import io.sluice.format.Roll.Vote;
 import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,11 @@ import java.util.function.UnaryOperator;
 
 /** The two steps of Paxos, with the roll's keys as acceptors. Each key takes them at its own pace. For fibers only. */
 final class Round implements AutoCloseable {
+    /** A repair reads a key that took no fence {@link Quorum#SLOW_MILLIS} after the loss, so it misses no step that took less. */
+    private static final long QUICK_STEP_MILLIS = SLOW_MILLIS * 96 / 100;
+
     private final Fibers fibers;
+    private final SeenKeys seenKeys;
     private final Requests requests;
     private final BiConsumer<String, Boolean> onKeptUp;
     private final Map<String, CompletableFuture<RollKey>> latest = new LinkedHashMap<>();
@@ -33,6 +39,7 @@ final class Round implements AutoCloseable {
             SeenKeys seenKeys,
             BiConsumer<String, Boolean> onKeptUp) {
         this.fibers = fibers;
+        this.seenKeys = seenKeys;
         this.requests = requests.onlyWhile(() -> !over);
         this.onKeptUp = onKeptUp;
         for (RollKey copy : known) latest.put(copy.key(), CompletableFuture.completedFuture(copy));
@@ -79,8 +86,21 @@ final class Round implements AutoCloseable {
     }
 
     private List<RollKey> ask(UnaryOperator<Vote> rule, Predicate<Vote> isYes) {
+        Moment began = Quorum.answers(List.copyOf(latest.values())).stream()
+                .filter(copy -> isYes.test(copy.vote()))
+                .map(RollKey::sentAt)
+                .min(Comparator.comparingLong(Moment::millis))
+                .orElse(Moment.now(fibers));
         latest.replaceAll(
                 (_, before) -> fibers.supply(() -> fibers.await(before).update(fibers, requests, rule)));
+        List<RollKey> ayes = awaitMajority(isYes);
+        if (ayes.isEmpty() || began.ageMillis() < QUICK_STEP_MILLIS) return ayes;
+        // The first key may have been lost, and rebuilt without its vote, before the second voted.
+        latest.replaceAll((key, _) -> fibers.supply(() -> RollKey.fetch(fibers, requests, key, seenKeys)));
+        return awaitMajority(isYes);
+    }
+
+    private List<RollKey> awaitMajority(Predicate<Vote> isYes) {
         List<CompletableFuture<RollKey>> answers = List.copyOf(latest.values());
         Quorum.await(fibers, answers);
         if (majority(answers, isYes).isEmpty()) answers.forEach(answer -> fibers.waitFor(answer, SLOW_MILLIS));

@@ -1,12 +1,17 @@
 package io.sluice.roll;
 
+import io.sluice.format.Keys;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** What one node remembers of the roll's keys between its reads. For fibers only. */
 final class SeenKeys {
+    /** Only a node that knows all the keys to have existed goes on to ballots this high. So any one key tells a new reader so. */
+    private static final long FIRST_BALLOT_OF_ALL_KEYS = 1L << 40;
+
     private final Set<String> found = new HashSet<>();
     private final Map<String, Long> fences = new HashMap<>();
 
@@ -19,7 +24,16 @@ final class SeenKeys {
         found.add(key);
     }
 
-    void onWhole(String key) {
+    boolean allExisted() {
+        return found.containsAll(Keys.ROLL);
+    }
+
+    long leastBallot() {
+        return allExisted() ? FIRST_BALLOT_OF_ALL_KEYS : 1;
+    }
+
+    void onWhole(String key, long promised) {
+        found.addAll(promised >= FIRST_BALLOT_OF_ALL_KEYS ? Keys.ROLL : List.of(key));
         fences.remove(key);
     }
 

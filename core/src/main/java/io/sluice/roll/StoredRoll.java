@@ -79,6 +79,7 @@ public final class StoredRoll {
 
     public Found read(Requests requests) {
         while (true) {
+            boolean knewAllKeys = seenKeys.allExisted();
             List<RollKey> copies = readEnough(requests);
             List<RollKey> agreeing = agreeing(copies);
             if (!agreeing.isEmpty()) {
@@ -89,6 +90,8 @@ public final class StoredRoll {
                 if (++readCount % READS_PER_MENDING == 0) passOn(requests, agreed, copies);
                 return new Found(agreed, agreeing);
             }
+            // The next read knows the missing key for lost, and rebuilds it.
+            if (!knewAllKeys && copies.stream().anyMatch(RollKey::isMissing) && seenKeys.allExisted()) continue;
             Version settled = settle(requests, copies);
             if (settled != null) return new Found(settled, copies);
         }
@@ -136,10 +139,11 @@ public final class StoredRoll {
     /** The roll that a change must start from, under a new ballot that is this node's alone. Null if it was outbid. */
     private @Nullable Version prepare(Round round, Requests requests, List<RollKey> known) {
         Vote seen = furthest(known);
-        long ballot = Math.max(seen.promised(), outbidBy) + 1;
+        long next = Math.max(seen.promised(), outbidBy) + 1;
+long ballot = Math.max(next, seenKeys.leastBallot());
         // A round is under way. Hundreds of nodes may undo one mark, and none would finish if each outbid the last at
         // once.
-        if (ballot > seen.accepted().ballot() + 1)
+        if (next > seen.accepted().ballot() + 1)
             fibers.sleep(fibers.random().nextLong(slowMillis(requests), 2 * slowMillis(requests)));
         List<RollKey> promised = round.bid(ballot);
         outbidBy = round.highestPromise();

@@ -312,12 +312,11 @@ final class StoredRollTest {
         assertThat(aWonChangeIsMissed(new SimStore.Faults())).isFalse();
     }
 
-    /** A known issue. */
     @Test
-    void itStillCanIfTheOtherKeysRefusedTheRepairsWrites() {
+    void norCanItIfTheOtherKeysRefusedTheRepairsWrites() {
         SimStore.Faults repairs = new SimStore.Faults();
         repairs.unwritable = Keys.ROLL.subList(1, 3)::contains;
-        assertThat(aWonChangeIsMissed(repairs)).isTrue();
+        assertThat(aWonChangeIsMissed(repairs)).isFalse();
     }
 
     /** The first key takes a change and is damaged. Another node rebuilds it, and then the last key takes that change too. */
@@ -342,18 +341,30 @@ final class StoredRollTest {
 
     @Test
     void aCopyThatHasVanishedDoesNotHelpAnOldOneToAMajority() {
+        write(1);
         assertThat(readAfterACopyVanished(true)).isEqualTo(2);
     }
 
-    /** A known issue: it should be 2. To this reader, the key might never have been written. */
     @Test
-    void aNewNodeTakesAVanishedCopyForOneThatNeverWas() {
+    void aNewNodeLearnsFromAnotherKeyThatACopyHasVanished() {
+        boolean won = run((stored, requests) -> {
+            boolean all = true;
+            for (int change = 0; change < 3; change++) all &= stored.replace(requests, stored.read(requests), roll(1));
+            return all;
+        });
+        assertThat(won).isTrue();
+        assertThat(readAfterACopyVanished(false)).isEqualTo(2);
+    }
+
+    /** A known issue: it should be 2. The key that is left dates from before any node had seen all three. */
+    @Test
+    void aNewNodeTakesAVanishedCopyOfANewRollForOneThatNeverWas() {
+        write(1);
         assertThat(readAfterACopyVanished(false)).isEqualTo(1);
     }
 
     /** One key missed version 2, another is deleted, and the third fails for a while. */
     private long readAfterACopyVanished(boolean hasReadBefore) {
-        write(1);
         SimFibers fibers = new SimFibers(world);
         CompletableFuture<StoredRoll.Found> found = start(fibers, faults, (stored, requests) -> {
             if (hasReadBefore) stored.read(requests);
