@@ -27,7 +27,7 @@ public record Head(
         List<Entry> entries,
         List<Forfeit> forfeits,
         List<Unarchived> unarchived,
-@Nullable Testimony testimony) {
+        @Nullable Testimony testimony) {
     public static final long LOG_OPEN = -1;
 
     /**
@@ -168,7 +168,8 @@ public record Head(
     }
 
     public Head next(long nextLogStart, List<Entry> nextEntries, List<Forfeit> nextForfeits) {
-        return new Head(writer, counter + 1, false, nextLogStart, LOG_OPEN, nextEntries, nextForfeits, unarchived, testimony);
+        return new Head(
+                writer, counter + 1, false, nextLogStart, LOG_OPEN, nextEntries, nextForfeits, unarchived, testimony);
     }
 
     public Head keeping(List<Unarchived> next) {
@@ -219,6 +220,6 @@ public record Head(
                 in.list(Entry::readFrom),
                 in.format() == 1 ? List.of() : in.list(Forfeit::readFrom),
                 in.remaining() == 0 ? List.of() : in.list(Unarchived::readFrom),
-in.remaining() == 0 ? null : Testimony.readFrom(in));
+                in.remaining() == 0 ? null : Testimony.readFrom(in));
     }
 }

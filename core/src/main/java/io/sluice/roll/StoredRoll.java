@@ -140,7 +140,7 @@ public final class StoredRoll {
     private @Nullable Version prepare(Round round, Requests requests, List<RollKey> known) {
         Vote seen = furthest(known);
         long next = Math.max(seen.promised(), outbidBy) + 1;
-long ballot = Math.max(next, seenKeys.leastBallot());
+        long ballot = Math.max(next, seenKeys.leastBallot());
         // A round is under way. Hundreds of nodes may undo one mark, and none would finish if each outbid the last at
         // once.
         if (next > seen.accepted().ballot() + 1)

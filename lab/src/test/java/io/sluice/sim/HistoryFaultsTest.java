@@ -351,7 +351,9 @@ final class HistoryFaultsTest {
         rig.world.runFor(2_000);
         var span = new Retrospect.Span(0, Long.MAX_VALUE / DAY * DAY, DAY);
         Retrospect history = rig.finish(branches().retrospects(source(), span)).getFirst();
-        assertThat(history.writes().counts().values().stream().mapToLong(each -> each.total()).sum())
+        assertThat(history.writes().counts().values().stream()
+                        .mapToLong(each -> each.total())
+                        .sum())
                 .isPositive()
                 .isEqualTo(copyOf(SHARD).appliedSeqNo() + 1);
     }

@@ -127,7 +127,8 @@ final class WitnessesTest {
     }
 
     private void write(SimNode writer, long withinMillis) {
-        CompletableFuture<Void> write = clients.write(SHARD, writer.run().primaries.get(SHARD));
+        CompletableFuture<Void> write =
+                clients.write(SHARD, writer.run().primaries.get(SHARD));
         world.runFor(withinMillis);
         assertThat(write).isCompleted();
     }

@@ -231,7 +231,7 @@ class BucketCheckTest {
                 head.entries(),
                 List.of(),
                 List.of(new Head.Unarchived(entry.shard(), entry.term(), log)),
-null);
+                null);
         bucket.objects().put(Keys.head(head.writer()), keeping.encode());
         bucket.objects().remove(Keys.log(head.writer(), log.from()));
         assertDamage(Keys.log(head.writer(), log.from()) + " is missing");

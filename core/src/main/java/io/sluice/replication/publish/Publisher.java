@@ -54,7 +54,8 @@ final class Publisher {
     private long counterAsked;
     private long packsPublished;
 
-    Publisher(NodeContext node, Writer writer, Hints hints, Receipts receipts, Requests requests, Stored<Head> created) {
+    Publisher(
+            NodeContext node, Writer writer, Hints hints, Receipts receipts, Requests requests, Stored<Head> created) {
         this.node = node;
         this.writer = writer;
         this.hints = hints;
@@ -158,8 +159,9 @@ final class Publisher {
             entries.put(tenure.shard(), entry);
             manifests.add(Objects.requireNonNull(tenure.checkpoints().newest()).manifest());
         }
-        Head next =
-                head().next(logStart(), List.copyOf(entries.values()), forfeits).keeping(unarchived).testifying(receipts.propose());
+        Head next = head().next(logStart(), List.copyOf(entries.values()), forfeits)
+                .keeping(unarchived)
+                .testifying(receipts.propose());
         long packsNamed = writer.packer().firstUnstagedPack();
         if (proposed.keySet().stream().anyMatch(tenure -> tenure.checkpoints().hasUnpublished()))
             hints.announcePacks(next);

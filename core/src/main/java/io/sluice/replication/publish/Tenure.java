@@ -226,7 +226,8 @@ public final class Tenure {
         PinnedCapture previous = capture;
         capture = new PinnedCapture(node.fibers(), node.fibers().call(primary::capture));
         if (previous != null) previous.release();
-        // A history is made from the log, so no write may outlast a crash in a checkpoint alone. And the head that releases
+        // A history is made from the log, so no write may outlast a crash in a checkpoint alone. And the head that
+        // releases
         // a term must name all the slots with its records.
         CompletableFuture<Void> logged = history.recent().stored();
         checkpoints.storeLargeFiles(capture.snapshot(), whenStuck());

@@ -103,7 +103,8 @@ public final class Receipts {
 
     /** A node that is alone has only its own disk, or it would write a head for every slot. */
     private boolean hasWitness() {
-        return (stored.hasWitnessOf(awaited) && sent.hasWitnessOf(awaited)) || witnesses.chosen().isEmpty();
+        return (stored.hasWitnessOf(awaited) && sent.hasWitnessOf(awaited))
+                || witnesses.chosen().isEmpty();
     }
 
     private boolean hasReceipts() {
@@ -121,10 +122,15 @@ public final class Receipts {
     /** What the head that is about to be sent must say. */
     public Head.@Nullable Testimony propose() {
         List<String> reliable = confirmed.keySet().stream()
-                .filter(witness -> hasConfirmed(witness, due) && witnesses.chosen().contains(witness))
+                .filter(witness ->
+                        hasConfirmed(witness, due) && witnesses.chosen().contains(witness))
                 .toList();
-        List<String> doubted = confirmed.keySet().stream().filter(witness -> !reliable.contains(witness)).toList();
-        sent = doubted.isEmpty() || !Formats.atLevelTwo() ? Stance.NO_DOUBT : new Stance(doubted, new Head.Testimony(told, reliable));
+        List<String> doubted = confirmed.keySet().stream()
+                .filter(witness -> !reliable.contains(witness))
+                .toList();
+        sent = doubted.isEmpty() || !Formats.atLevelTwo()
+                ? Stance.NO_DOUBT
+                : new Stance(doubted, new Head.Testimony(told, reliable));
         return sent.testimony();
     }
 

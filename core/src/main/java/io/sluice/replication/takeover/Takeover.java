@@ -201,7 +201,8 @@ public final class Takeover {
                 _ -> fibers.supply(() -> {
                     try {
                         Stored<Head> read = Objects.requireNonNull(seen);
-CompletableFuture<Long> witnessed = fibers.supply(() -> witnessedSlots.applyAsLong(read.value()));
+                        CompletableFuture<Long> witnessed =
+                                fibers.supply(() -> witnessedSlots.applyAsLong(read.value()));
                         bucket.testConditions();
                         Head head = seals.sealHead(read).value();
                         return new Deposed(head, seals.sealLog(head, surveyBytes, witnessed));

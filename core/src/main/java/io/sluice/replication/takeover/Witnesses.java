@@ -167,7 +167,8 @@ public final class Witnesses {
         if (!hasFollowed(answers, home, of(home, layout, _ -> true).limit(TOLD).toList()))
             of(home, layout, _ -> true).limit(ASKED).forEach(needed::add);
         if (testimony != null && !hasFollowed(answers, home, testimony.reliable())) needed.addAll(testimony.reliable());
-        needed.removeIf(witness -> asked.contains(witness) && node.cluster().layout().isAlive(witness));
+        needed.removeIf(
+                witness -> asked.contains(witness) && node.cluster().layout().isAlive(witness));
         long known = Math.max(most(answers), most(askAll(List.copyOf(needed), writer, deadline, _ -> true)));
         return testimony == null ? known : Math.max(known, testimony.storedSlots());
     }
