@@ -1,5 +1,7 @@
 package io.sluice.rest.search;
 
+import java.util.Optional;
+import io.sluice.write.FirstSeqNo;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
@@ -30,9 +32,17 @@ final class SwitchedTokens {
 
     private static boolean mayReplace(IndexMetadata index, Set<String> written, Catalog catalog) {
         List<String> forebears = Lineage.forebears(index, catalog);
-        if (forebears.isEmpty()) return false;
+        IndexMetadata earliest = forebears.isEmpty() ? index : catalog.byUuid(forebears.getLast());
         // A deleted index no longer says which one it replaced.
-        if (catalog.byUuid(forebears.getLast()) == null) return !written.equals(Set.of(index.uuid()));
-        return forebears.stream().anyMatch(written::contains);
+        if (earliest == null) return !written.equals(Set.of(index.uuid()));
+        return forebears.stream().anyMatch(written::contains) || mayReplaceWithoutLineage(earliest, written, catalog);
+    }
+
+    /** A switch at feature level 1 leaves only the target's sequence numbers, which start beyond those of all that it replaced. */
+    private static boolean mayReplaceWithoutLineage(IndexMetadata index, Set<String> written, Catalog catalog) {
+        if (index.definition().damage() != null || index.settings().has(Lineage.SETTING)) return false;
+        long first = FirstSeqNo.of(index);
+        return first > 0 && written.stream().map(uuid -> Optional.ofNullable(catalog.byUuid(uuid)))
+                .anyMatch(other -> other.filter(known -> known.definition().damage() == null).map(FirstSeqNo::of).orElse(0L) < first);
     }
 }
