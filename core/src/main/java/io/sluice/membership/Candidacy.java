@@ -258,7 +258,9 @@ final class Candidacy implements Poller.Caller {
         }
         // A roll that has been lost says nothing of the controller that this node knows of.
         Roll before = roll.epoch() < subordinate.highestEpoch() ? roll.rivalled() : roll;
-        Roll.Office office = new Roll.Office(node.name(), true, roll.office().level());
+        // A copied snapshot raises the level of a backup bucket's catalog, and not that of its roll.
+        int level = Math.max(roll.office().level(), subordinate.foundingLevel());
+        Roll.Office office = new Roll.Office(node.name(), true, level);
         Bid next = new Bid(before, new Roll(epoch, 0, entries.list(), 0, roll.orders(), office), watch.markSeenAt());
         bid = next;
         return replace(seen, next.roll()) ? victory(next, seen.found().at()) : null;

@@ -95,7 +95,7 @@ final class Subordinate {
         return isRivalAtWork() && !rival.equals(node.name()) && comesFirst(rivalRank, rival, ownRank, node.name());
     }
 
-    /** For a bucket with no roll. If that was lost, a new one must not raise the level. */
+    /** The least level of a roll that this node begins. If the last was lost, a new one must not raise the level. */
     int foundingLevel() {
         return leases.level();
     }

@@ -1,15 +1,15 @@
 package io.sluice.rest.search;
 
-import java.util.Optional;
-import io.sluice.write.FirstSeqNo;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
 import io.sluice.rest.IndexTarget;
 import io.sluice.shard.Freshness;
+import io.sluice.write.FirstSeqNo;
 import io.sluice.write.Lineage;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -42,7 +42,13 @@ final class SwitchedTokens {
     private static boolean mayReplaceWithoutLineage(IndexMetadata index, Set<String> written, Catalog catalog) {
         if (index.definition().damage() != null || index.settings().has(Lineage.SETTING)) return false;
         long first = FirstSeqNo.of(index);
-        return first > 0 && written.stream().map(uuid -> Optional.ofNullable(catalog.byUuid(uuid)))
-                .anyMatch(other -> other.filter(known -> known.definition().damage() == null).map(FirstSeqNo::of).orElse(0L) < first);
+        return first > 0
+                && written.stream()
+                        .map(uuid -> Optional.ofNullable(catalog.byUuid(uuid)))
+                        .anyMatch(other ->
+                                other.filter(known -> known.definition().damage() == null)
+                                                .map(FirstSeqNo::of)
+                                                .orElse(0L)
+                                        < first);
     }
 }

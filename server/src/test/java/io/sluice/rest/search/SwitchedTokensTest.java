@@ -2,19 +2,16 @@ package io.sluice.rest.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
-import io.sluice.write.FirstSeqNo;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
+import io.sluice.json.Json;
 import io.sluice.rest.IndexTarget;
 import io.sluice.shard.Freshness;
+import io.sluice.write.FirstSeqNo;
 import io.sluice.write.Lineage;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import io.sluice.json.Json;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +39,10 @@ final class SwitchedTokensTest {
         IndexMetadata first = index("items-1");
         IndexMetadata second = FirstSeqNo.beyond(first, index("items-2"));
         IndexMetadata third = FirstSeqNo.beyond(second, index("items-3"));
-        Catalog catalog = new Catalog("cluster", 1, new TreeMap<>(), List.of()).with(first).with(second).with(third)
+        Catalog catalog = new Catalog("cluster", 1, new TreeMap<>(), List.of())
+                .with(first)
+                .with(second)
+                .with(third)
                 .with(Lineage.descend(third, FirstSeqNo.beyond(third, index("items-4"))));
         Token token = Token.of(Map.of(new ShardId(written, 0), 7L));
         List<IndexTarget> targets = List.of(new IndexTarget(catalog.byUuid(searched), List.of()));

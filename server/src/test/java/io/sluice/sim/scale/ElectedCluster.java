@@ -34,6 +34,8 @@ final class ElectedCluster implements Placed {
     /** For the processes that are still to start. */
     int highestLevel = Roll.FIRST_LEVEL;
 
+    int foundLevel = Roll.FIRST_LEVEL;
+
     Duration replaceAfter = Duration.ofSeconds(60);
 
     /** By address. */
@@ -69,12 +71,7 @@ final class ElectedCluster implements Placed {
         var self =
                 new Registration(name, "zone-" + Integer.parseInt(name.substring(1)) % ZONES, "", address, incarnation);
         var settings = new MemberSettings(
-                self,
-                Roll.FIRST_LEVEL,
-                highestLevel,
-                Roll.FIRST_LEVEL,
-                site.shape().cap(),
-                replaceAfter);
+                self, Roll.FIRST_LEVEL, highestLevel, foundLevel, site.shape().cap(), replaceAfter);
         var node = new ElectedNode(
                 site,
                 wires,
