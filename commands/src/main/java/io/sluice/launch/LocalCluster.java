@@ -75,6 +75,13 @@ public final class LocalCluster {
         exclusively(() -> save(members));
     }
 
+    /** For a member's next start. */
+    public void setArguments(String name, List<String> arguments) throws IOException {
+        exclusively(() -> save(members().stream()
+                .map(member -> member.name().equals(name) ? member.withArguments(arguments) : member)
+                .toList()));
+    }
+
     /** Stops the nodes, then what they depend on. */
     public void down() throws IOException, InterruptedException {
         stop(nodes(), "TERM", DOWN_LIMIT);

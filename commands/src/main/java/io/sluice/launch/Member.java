@@ -50,6 +50,10 @@ public record Member(
         return new Member(name, role, newPid, url, dataDir, log, arguments, environment);
     }
 
+    Member withArguments(List<String> others) {
+        return new Member(name, role, pid, url, dataDir, log, others, environment);
+    }
+
     /** What it was started with, which a client needs too; null if it is not secured. */
     public @Nullable Security security() {
         int option = arguments.indexOf(SECURITY);

@@ -74,18 +74,30 @@ record Breakage(Rig rig) {
 
     String cut(List<String> from, List<String> to, boolean bothWays, Meanwhile meanwhile)
             throws IOException, InterruptedException {
+        List<Cut> cuts = cuts(from, to, false);
+        if (bothWays) cuts.addAll(cuts(to, from, false));
+        return "cut %s %s %s. %s".formatted(from, bothWays ? "<->" : "->", to, withCuts(cuts, meanwhile));
+    }
+
+    String barCalls(List<String> from, List<String> to, Meanwhile meanwhile) throws IOException, InterruptedException {
+        return "%s could not call %s. %s".formatted(from, to, withCuts(cuts(from, to, true), meanwhile));
+    }
+
+    private static List<Cut> cuts(List<String> senders, List<String> receivers, boolean answersPass) {
         List<Cut> cuts = new ArrayList<>();
-        for (String sender : from) {
-            for (String receiver : to) {
-                if (sender.equals(receiver)) continue;
-                cuts.add(new Cut(sender, receiver));
-                if (bothWays) cuts.add(new Cut(receiver, sender));
+        for (String sender : senders) {
+            for (String receiver : receivers) {
+                if (!sender.equals(receiver)) cuts.add(new Cut(sender, receiver, answersPass));
             }
         }
+        return cuts;
+    }
+
+    private String withCuts(List<Cut> cuts, Meanwhile meanwhile) throws IOException, InterruptedException {
         rig.network.cut(cuts);
         String more = meanwhile.run();
         rig.network.mend(cuts);
-        return "cut %s %s %s. %s".formatted(from, bothWays ? "<->" : "->", to, more);
+        return more;
     }
 
     String withRule(String rule, Meanwhile meanwhile) throws IOException, InterruptedException {

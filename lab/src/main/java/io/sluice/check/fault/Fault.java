@@ -24,7 +24,11 @@ final class Fault {
     private static final String HOSTILE = """
             {"errorRate": %s, "lostReplyRate": %s, "lateWriteRate": %2$s, "cutBodyRate": %2$s, "flipBitRate": %2$s, "listDelayMs": 30000}""";
 
-    private static final List<String> ROLL_KEYS = List.of("members", "roster", "attendance");
+    static final List<String> ROLL_KEYS = List.of("members", "roster", "attendance");
+
+    /** The kinds of key that say what exists and who does what, beside the roll. */
+    private static final List<String> RECORDS =
+            List.of("^catalog", "^definitions/", "^jobs/", "^snapshots", "/owner$", "/(history|annals)$");
 
     private final Rig rig;
     private final RandomGenerator random;
@@ -98,7 +102,15 @@ final class Fault {
             case ZONE_LOSS -> loseZone();
             case SLOW_JOIN -> joinSlowly(node);
             case REPLACED_NODE -> breakage.replaced(node, () -> hold(6, 10), () -> hold(8, 12));
-            case CALM, ROLLING_RESTART, LAME_WRITER, FLOOD -> throw new IllegalArgumentException(kind + " runs alone");
+            case STUTTER -> stutter(any(nodes));
+            case FIREWALL -> firewall(any(List.of(node, placement.controller())));
+            case NEW_ADDRESS -> readdress(random.nextInt(3) == 0 ? nodes : List.of(node));
+            case LATE_WRITES -> breakage.withRule(rule(node, "PUT", any(RECORDS), "\"hold\": true"), () -> hold(5, 20));
+            case FAILING_KEYS ->
+                breakage.withRule(
+                        "{\"keyPattern\": \"%s\", \"errorRate\": 1}".formatted(any(RECORDS)), mayKill(primary));
+            case CALM, ROLLING_RESTART, LAME_WRITER, FLOOD, DAMAGED_ROLL ->
+                throw new IllegalArgumentException(kind + " runs alone");
         };
     }
 
@@ -133,9 +145,39 @@ final class Fault {
         String rule = random.nextBoolean()
                 ? "{\"keyPattern\": \"%s\", \"errorRate\": 1}".formatted(oneKey)
                 : "{\"methods\": [\"PUT\"], \"keyPattern\": \"%s\", \"errorRate\": 1}".formatted(anyOf(ROLL_KEYS));
+        return breakage.withRule(rule, mayKill(node));
+    }
+
+    /** A wait, for which the node is dead in half the cases. */
+    Meanwhile mayKill(String node) {
         Meanwhile hold = () -> hold(3, 15);
-        return breakage.withRule(
-                rule, random.nextBoolean() ? hold : () -> breakage.killed(List.of(node), _ -> {}, hold));
+        return random.nextBoolean() ? hold : () -> breakage.killed(List.of(node), _ -> {}, hold);
+    }
+
+    /** Pauses that are mostly too short for the others to count it out, or for itself to notice. */
+    private String stutter(String node) throws IOException, InterruptedException {
+        int pauses = 0;
+        for (int left = random.nextInt(5, 15); left > 0 && over.getCount() > 0; left--) {
+            if (!breakage.paused(node, () -> hold(0, 1.5)).isEmpty()) pauses++;
+            hold(0.1, 1);
+        }
+        return pauses == 0 ? "" : "paused %s %d times. ".formatted(node, pauses);
+    }
+
+    /** A node cannot call the others, or cannot be called. Calls the other way are answered. */
+    private String firewall(String node) throws IOException, InterruptedException {
+        Meanwhile hold = () -> hold(8, 25);
+        return random.nextBoolean()
+                ? breakage.barCalls(List.of(node), nodes, hold)
+                : breakage.barCalls(nodes, List.of(node), hold);
+    }
+
+    private String readdress(List<String> moved) throws IOException, InterruptedException {
+        Breakage.DiskChange disk = random.nextBoolean() ? Disks::wipe : _ -> {};
+        return breakage.killed(moved, disk, () -> {
+            for (String node : moved) rig.readdress(node);
+            return hold(0, 3);
+        });
     }
 
     private static String anyOf(List<String> keys) {

@@ -33,13 +33,19 @@ public enum FaultKind {
     ZONE_LOSS,
     SLOW_JOIN,
     REPLACED_NODE,
+    STUTTER,
+    FIREWALL,
+    NEW_ADDRESS,
+    LATE_WRITES,
+    FAILING_KEYS,
     CALM,
     ROLLING_RESTART,
     LAME_WRITER,
-    FLOOD;
+    FLOOD,
+    DAMAGED_ROLL;
 
     /** Whether it waits for a healthy cluster, and no other fault runs beside it. */
     boolean runsAlone() {
-        return this == CALM || this == ROLLING_RESTART || this == LAME_WRITER || this == FLOOD;
+        return this == CALM || this == ROLLING_RESTART || this == LAME_WRITER || this == FLOOD || this == DAMAGED_ROLL;
     }
 }

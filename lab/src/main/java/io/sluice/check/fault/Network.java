@@ -9,6 +9,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -21,7 +23,14 @@ import org.jspecify.annotations.Nullable;
  * included, and delivers it when the cut ends, as TCP does after a partition.
  */
 final class Network implements Closeable {
-    record Cut(String from, String to) {}
+    /** @param answersPass whether it spares the connections that {@code to} has opened */
+    record Cut(String from, String to, boolean answersPass) {
+        Cut(String from, String to) {
+            this(from, to, false);
+        }
+    }
+
+    private record Route(String name, int port, @Nullable String caller) {}
 
     private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
     private static final int BACKLOG = 1000;
@@ -30,6 +39,7 @@ final class Network implements Closeable {
     private final IntFunction<String> ownerOfPort;
     private final List<Cut> cuts = new CopyOnWriteArrayList<>();
     private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
+    private final Map<String, Route> routes = new ConcurrentHashMap<>();
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
 
     /** @param ownerOfPort names the process whose outgoing connection has a local port */
@@ -42,11 +52,19 @@ final class Network implements Closeable {
         try {
             ServerSocket listener = new ServerSocket(0, BACKLOG, LOOPBACK);
             listeners.add(listener);
-            Thread.startVirtualThread(() -> accept(listener, name, port, caller));
-            return LOOPBACK.getHostAddress() + ":" + listener.getLocalPort();
+            String address = LOOPBACK.getHostAddress() + ":" + listener.getLocalPort();
+            routes.put(address, new Route(name, port, caller));
+            Thread.startVirtualThread(() -> accept(listener, address));
+            return address;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns another address for the same port. The old one hangs up, and stays bound so that no stranger gets it. */
+    String move(String address) {
+        Route route = Objects.requireNonNull(routes.remove(address));
+        return proxy(route.name(), route.port(), route.caller());
     }
 
     void cut(List<Cut> more) {
@@ -70,11 +88,15 @@ final class Network implements Closeable {
         reset();
     }
 
-    private void accept(ServerSocket listener, String name, int port, @Nullable String callerName) {
+    private void accept(ServerSocket listener, String address) {
         try {
             while (true) {
                 Socket caller = listener.accept();
-                Thread.startVirtualThread(() -> new Connection(caller, callerName, name).run(port));
+                Route route = routes.get(address);
+                if (route == null) caller.close();
+                else
+                    Thread.startVirtualThread(
+                            () -> new Connection(caller, route.caller(), route.name()).run(route.port()));
             }
         } catch (IOException e) {
             if (!listener.isClosed()) throw new UncheckedIOException(e);
@@ -128,7 +150,8 @@ final class Network implements Closeable {
         }
 
         private boolean holdsBack(Cut cut, boolean forward) {
-            return calleeName.equals(forward ? cut.to() : cut.from())
+            return (forward || !cut.answersPass())
+                    && calleeName.equals(forward ? cut.to() : cut.from())
                     && callerName().equals(forward ? cut.from() : cut.to());
         }
 

@@ -45,6 +45,7 @@ final class Ordeal {
             case ROLLING_RESTART -> restartInTurn(fault);
             case LAME_WRITER -> lameWriter(fault);
             case FLOOD -> flood(fault);
+            case DAMAGED_ROLL -> damageRoll(fault);
             default -> throw new IllegalArgumentException(kind + " shares the cluster");
         };
     }
@@ -82,6 +83,14 @@ final class Ordeal {
                 rig.history.add(new Event.Lame(node, start, HistoryFile.now()));
             return "";
         });
+    }
+
+    /** It runs alone, since the roll is promised to outlive the loss of only one of its keys. */
+    private String damageRoll(Fault fault) throws IOException, InterruptedException {
+        String key = fault.any(Fault.ROLL_KEYS);
+        rig.damage(key);
+        return "overwrote " + key + ". "
+                + fault.mayKill(fault.placement.controller()).run();
     }
 
     /** A bulk load outruns its primary's publishing, and then that primary is killed with its log unpublished. */

@@ -29,6 +29,7 @@ public final class Rig implements Closeable {
     /** Only these, since libfaketime slows a process. */
     static final List<String> NODES_WITH_SETTABLE_CLOCKS = List.of("node-1", "node-2");
 
+    private static final String ADVERTISE = "--advertise=";
     private static final Duration ADMIN_PATIENCE = Duration.ofSeconds(3);
 
     private static final Pattern UPLOAD_KEY = Pattern.compile("<Upload><Key>(?!probes(/|%2F))");
@@ -120,6 +121,21 @@ public final class Rig implements Closeable {
         Thread.sleep(1000);
     }
 
+    /** Gives a stopped node another address for the other nodes. Clients keep theirs, as behind a load balancer. */
+    void readdress(String name) throws IOException {
+        List<String> arguments = new ArrayList<>(cluster.member(name).arguments());
+        arguments.replaceAll(argument -> argument.startsWith(ADVERTISE)
+                ? ADVERTISE + network.move(argument.substring(ADVERTISE.length()))
+                : argument);
+        cluster.setArguments(name, arguments);
+    }
+
+    /** Overwrites an object in the bucket. */
+    void damage(String key) {
+        Http.Answer answer = store().send("PUT", "/sluice/" + key, "damaged");
+        if (!answer.ok()) throw new IllegalStateException("cannot damage " + key + ": " + answer);
+    }
+
     /** Reserves processes, all or none, for a fault that stops or pauses them. */
     synchronized boolean claim(List<String> names) {
         return Collections.disjoint(claimed, names) && claimed.addAll(names);
@@ -185,7 +201,7 @@ public final class Rig implements Closeable {
             arguments.replaceAll(argument -> argument.replaceAll(address + "\\b", proxy));
         }
         int transportPort = Integer.parseInt(arguments.get(arguments.indexOf("--transport-port") + 1));
-        arguments.add("--advertise=" + network.proxy(member.name(), transportPort, null));
+        arguments.add(ADVERTISE + network.proxy(member.name(), transportPort, null));
         Map<String, String> environment = new HashMap<>(member.environment());
         if (settableClocks && NODES_WITH_SETTABLE_CLOCKS.contains(member.name()))
             environment.putAll(clocks.environment(member.name()));

@@ -169,6 +169,10 @@ public sealed interface Event {
         public static final int DOCUMENTS = 12;
     }
 
+    /** A search by an alias for the ids that a bulk wrote to that index, with that bulk's token or else after its refresh. */
+    record ReadBack(Call call, String index, boolean byToken, List<String> written, List<String> found)
+            implements Event {}
+
     /** Why a write must not be applied. Each was acknowledged before the write was sent. */
     enum Ban {
         DELETED_INDEX,

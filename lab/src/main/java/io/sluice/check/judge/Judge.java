@@ -125,6 +125,16 @@ public final class Judge {
         grouped(AliasRead.class, AliasRead::alias)
                 .forEach((alias, reads) ->
                         reads.forEach(new AliasJudge(steps.getOrDefault(alias, List.of()), verdict, limits)::judge));
+        for (Event.ReadBack read : all(Event.ReadBack.class)) {
+            verdict.check(
+                    read.byToken() ? Rule.TOKEN_IS_HONOURED : Rule.REFRESH_IS_VISIBLE,
+                    read.found().containsAll(read.written()),
+                    read);
+            verdict.check(
+                    Rule.ONE_GENERATION,
+                    Set.copyOf(read.found()).size() == read.found().size(),
+                    read);
+        }
         all(Event.Counter.class).forEach(new CounterJudge(verdict)::judge);
         var offerChanges = grouped(Event.OfferChange.class, Event.OfferChange::index);
         grouped(Event.OfferSearch.class, Event.OfferSearch::index)

@@ -6,16 +6,23 @@ import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.Reading;
 import io.sluice.check.history.HistoryFile;
 import io.sluice.check.load.Http.Answer;
+import io.sluice.error.Failures;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +125,22 @@ final class Errands {
         return answer.acknowledged();
     }
 
+    /** Rebuilds an index, and switches its alias to the target. A hasty one has no throttle, and may hold writes for long. */
+    void rebuild(String source, String target, String alias, int shards, boolean hasty) {
+        String path = "/" + source + "/_rebuild/" + target;
+        insist(
+                "POST",
+                path + (hasty ? "" : "?requests_per_second=150"),
+                "{'settings': {'number_of_shards': " + shards + "}}");
+        insist(
+                node -> {
+                    Answer answer = node.send("POST", path + "/_switch?timeout=5s" + (hasty ? "&max_wait=10s" : ""), "");
+                    // An earlier try may have switched.
+                    return answer.call().status() == 404 ? node.get("/" + target + "/_alias/" + alias) : answer;
+                },
+                Answer::ok);
+    }
+
     /** Indexes sources by id, and gives each item's call. It goes by an alias, so that a late one creates no index. */
     Map<String, Call> bulk(Http node, String index, Map<String, String> sources, boolean refresh) {
         StringBuilder lines = new StringBuilder();
@@ -168,6 +191,31 @@ final class Errands {
     Answer readAll(Http node, String index, String query) {
         Answer refresh = node.send("POST", "/" + index + "/_refresh", "");
         return refresh.ok() ? read(node, index, query, index, refresh.call().start()) : refresh;
+    }
+
+    /** Begins rounds at a steady pace, so that a stuck node holds up only its own, and waits for them all. */
+    static void overlap(
+            int mostRounds,
+            long gapMillis,
+            BooleanSupplier enough,
+            SplittableRandom random,
+            Consumer<RandomGenerator> round) {
+        List<CompletableFuture<Void>> rounds = new ArrayList<>();
+        while (rounds.size() < mostRounds && !enough.getAsBoolean()) {
+            RandomGenerator own = random.split();
+            rounds.add(CompletableFuture.runAsync(() -> round.accept(own), Thread::startVirtualThread));
+            pause(gapMillis);
+        }
+        rounds.forEach(Failures::await);
+    }
+
+    /** Returns whether it waited all that time. */
+    boolean pauseUnlessEnding(long millis) {
+        for (long left = millis; left > 0; left -= PAUSE.toMillis()) {
+            if (ending()) return false;
+            pause(Math.min(left, PAUSE.toMillis()));
+        }
+        return true;
     }
 
     static void pause(long millis) {

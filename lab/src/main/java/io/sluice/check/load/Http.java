@@ -9,6 +9,7 @@ import io.sluice.security.Security;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,12 +20,15 @@ import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import javax.net.SocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Times a request. It never sends a write twice, and never throws: a failure is a status. */
@@ -196,6 +200,32 @@ public final class Http {
             if (e instanceof InterruptedException) Thread.currentThread().interrupt();
             return Event.NO_ANSWER;
         }
+    }
+
+    boolean isLocal() {
+        return List.of("127.0.0.1", "localhost", "[::1]")
+                .contains(URI.create(url).getHost());
+    }
+
+    /** A connection of its own, since the JDK's client neither pipelines nor says when a request has left. */
+    Socket connect() throws IOException {
+        URI address = URI.create(url);
+        boolean secured = address.getScheme().equals("https");
+        SocketFactory sockets = secured ? session.client().sslContext().getSocketFactory() : SocketFactory.getDefault();
+        return sockets.createSocket(
+                address.getHost(), address.getPort() < 0 ? address.toURL().getDefaultPort() : address.getPort());
+    }
+
+    /** A request as it is written to such a connection. Its body must be ASCII. */
+    String spell(String methodAndPath, List<String> headers, String body) {
+        List<String> lines = new ArrayList<>(List.of(
+                methodAndPath + " HTTP/1.1",
+                "Host: " + URI.create(url).getAuthority(),
+                "Content-Type: application/json",
+                "Content-Length: " + body.length()));
+        if (session.authorization() != null) lines.add("Authorization: " + session.authorization());
+        lines.addAll(headers);
+        return String.join("\r\n", lines) + "\r\n\r\n" + body;
     }
 
     private HttpRequest.Builder request(String method, String path, String body) {

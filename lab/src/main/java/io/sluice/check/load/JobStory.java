@@ -6,23 +6,28 @@ import io.sluice.check.load.Http.Answer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Adds one to the stock of thousands of items by one job, while another copies them. Both are slow enough to meet faults. */
 final class JobStory {
-    private static final int ITEMS = 3_000;
     private static final String OPTIONS = "?wait_for_completion=false&requests_per_second=200";
+    private static final String STOCK = "/sort/0";
+    private static final String VERSION = "/_version";
     private static final String INDEX =
             "'settings': {'number_of_shards': %d}, 'mappings': {'properties': {'stock': {'type': 'long'}}}";
 
     private final Errands errands;
     private final RandomGenerator random;
+    private final int size;
 
-    JobStory(Errands errands, RandomGenerator random) {
+    JobStory(Errands errands, RandomGenerator random, int size) {
         this.errands = errands;
         this.random = random;
+        this.size = size;
     }
 
     void run() {
@@ -32,28 +37,66 @@ final class JobStory {
             errands.create(items, INDEX.formatted(2));
             errands.create(copies, INDEX.formatted(1));
             fill(items);
-            Answer update = start(
-                    "/" + items + "/_update_by_query" + OPTIONS + "&scroll_size=200",
-                    "{'script': 'ctx._source.stock += 1'}");
-            Answer copy = start(
-                    "/_reindex" + OPTIONS + "&require_alias=true",
-                    "{'source': {'index': '%s', 'size': 200}, 'dest': {'index': '%s-in'}}".formatted(items, copies));
-            // A start that is in doubt may have begun a job, and nobody knows its id.
-            if (update.ok()) follow(update, items, "/sort/0");
-            if (copy.ok()) follow(copy, copies, "/_version");
+            Answer update = restock(items);
+            Answer copy = copy(items, copies);
+            follow(update, items, hits -> tally(hits, STOCK));
+            follow(copy, copies, hits -> tally(hits, VERSION));
             errands.delete(items);
             errands.delete(copies);
         }
     }
 
+    /** One job at a time goes through an alias, which a rebuild into another number of shards moves under it. */
+    void runAcrossSwitches() {
+        for (int round = random.nextInt(3); !errands.ending(); round++) {
+            String source = errands.name("overtaken");
+            String target = errands.name("overtaken");
+            String alias = source + "-in";
+            errands.create(source, INDEX.formatted(2));
+            fill(source);
+            UnaryOperator<Answer> overtake = job -> {
+                errands.rebuild(source, target, alias, random.nextBoolean() ? 1 : 3, /* hasty= */ true);
+                return job;
+            };
+            switch (round % 3) {
+                case 0 -> follow(overtake.apply(restock(alias)), target, hits -> tally(hits, STOCK));
+                case 1 -> follow(overtake.apply(deleteAll(alias)), target, hits -> Map.of(1, size - hits.size()));
+                default -> {
+                    String copies = errands.name("copied");
+                    errands.create(copies, INDEX.formatted(1));
+                    follow(overtake.apply(copy(alias, copies)), copies, hits -> tally(hits, VERSION));
+                    errands.delete(copies);
+                }
+            }
+            errands.delete(source);
+            errands.delete(target);
+        }
+    }
+
+    private Answer restock(String items) {
+        return start(
+                "/" + items + "/_update_by_query" + OPTIONS + "&scroll_size=200",
+                "{'script': 'ctx._source.stock += 1'}");
+    }
+
+    private Answer deleteAll(String items) {
+        return start("/" + items + "/_delete_by_query" + OPTIONS + "&scroll_size=200", "{'query': {'match_all': {}}}");
+    }
+
+    private Answer copy(String items, String copies) {
+        return start(
+                "/_reindex" + OPTIONS + "&require_alias=true",
+                "{'source': {'index': '%s', 'size': 200}, 'dest': {'index': '%s-in'}}".formatted(items, copies));
+    }
+
     /** It only creates, so that a late try changes nothing. */
     private void fill(String index) {
-        String lines = IntStream.range(0, ITEMS)
+        String lines = IntStream.range(0, size)
                 .mapToObj(id -> "{'create': {'_id': '" + id + "'}}\n{'stock': 0}\n")
                 .collect(Collectors.joining());
         errands.insist(
                 node -> Errands.send(node, "POST", "/" + index + "-in/_bulk?require_alias=true", lines),
-                answer -> IntStream.range(0, ITEMS)
+                answer -> IntStream.range(0, size)
                         .map(item -> answer.callOfItem(item).status())
                         .allMatch(status -> status == 201 || status == 409));
         errands.insist("POST", "/" + index + "/_refresh", "");
@@ -67,7 +110,15 @@ final class JobStory {
     }
 
     /** {@code times} points to what says, in a hit, how often the job wrote it. */
-    private void follow(Answer started, String index, String times) {
+    private static Map<Integer, Integer> tally(JsonNode hits, String times) {
+        Map<Integer, Integer> written = new TreeMap<>();
+        hits.forEach(hit -> written.merge(hit.at(times).asInt(), 1, Integer::sum));
+        return written;
+    }
+
+    private void follow(Answer started, String index, Function<JsonNode, Map<Integer, Integer>> byTimesWritten) {
+        // A start that is in doubt may have begun a job, and nobody knows its id.
+        if (!started.ok()) return;
         String task = started.body().path("task").asText();
         boolean cancels = random.nextInt(4) == 0;
         int pollsToCancel = random.nextInt(10);
@@ -85,18 +136,18 @@ final class JobStory {
                 "POST",
                 "/" + index + "/_search",
                 "{'size': 10000, '_source': false, 'version': true, 'sort': 'stock'}");
-        Map<Integer, Integer> written = new TreeMap<>();
-        all.body().at("/hits/hits").forEach(hit -> written.merge(hit.at(times).asInt(), 1, Integer::sum));
         JsonNode response = state.body().path("response");
         errands.history.add(new Event.EndedJob(
                 state.call(),
                 task,
-                ITEMS,
+                size,
                 cancels,
-                response.path("created").asInt() + response.path("updated").asInt(),
+                response.path("created").asInt()
+                        + response.path("updated").asInt()
+                        + response.path("deleted").asInt(),
                 response.path("version_conflicts").asInt()
                         + response.path("noops").asInt()
                         + response.path("failures").size(),
-                written));
+                byTimesWritten.apply(all.body().at("/hits/hits"))));
     }
 }

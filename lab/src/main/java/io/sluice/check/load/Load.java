@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -104,12 +105,8 @@ public final class Load {
         SplittableRandom random = new SplittableRandom(~seed);
         OfferStory offers = new OfferStory(errands, new SplittableRandom(Long.reverse(seed)));
         VectorStory vectors = new VectorStory(errands, new SplittableRandom(Long.reverse(~seed)));
-        SplittableRandom ofRules = random.split();
-        Runnable ruleStories = () -> {
-            while (!errands.ending()) new RuleStory(errands, ofRules).run();
-        };
         for (Runnable story : List.of(
-                ruleStories,
+                againAndAgain(random.split(), own -> new RuleStory(errands, own).run()),
                 new AliasStory(errands, random.split())::run,
                 new RefusalStory(errands, random.split())::run,
                 new DeletionStory(errands, random.split())::run,
@@ -123,7 +120,10 @@ public final class Load {
                 offers::shop,
                 vectors::sell,
                 vectors::shop,
-                new JobStory(errands, random.split())::run)) {
+                new JobStory(errands, random.split(), 3_000)::run,
+                new JobStory(errands, random.split(), 1_600)::runAcrossSwitches,
+                againAndAgain(random.split(), own -> new SwitchStory(errands).run(own)),
+                againAndAgain(random.split(), own -> new GivingUpStory(errands).run(own)))) {
             requests.execute(() -> {
                 try {
                     story.run();
@@ -134,6 +134,12 @@ public final class Load {
                 }
             });
         }
+    }
+
+    private Runnable againAndAgain(SplittableRandom random, Consumer<SplittableRandom> story) {
+        return () -> {
+            while (!errands.ending()) story.accept(random);
+        };
     }
 
     /** Call it once the faults have ended. */

@@ -44,7 +44,8 @@ final class RebuildStory {
             String from = source;
             String target = errands.name("rebuilt");
             int shards = List.of(3, 1, 2).get(generation % 3);
-            var switched = CompletableFuture.runAsync(() -> rebuild(from, target, shards), Thread::startVirtualThread);
+            var switched = CompletableFuture.runAsync(
+                    () -> errands.rebuild(from, target, alias, shards, /* hasty= */ false), Thread::startVirtualThread);
             while (!switched.isDone() && !errands.ending()) {
                 write(random.ints(CHANGES_IN_A_BULK, 0, ITEMS)
                         .distinct()
@@ -58,18 +59,6 @@ final class RebuildStory {
             source = target;
         }
         errands.delete(source);
-    }
-
-    private void rebuild(String source, String target, int shards) {
-        String path = "/" + source + "/_rebuild/" + target;
-        errands.insist("POST", path + "?requests_per_second=150", "{'settings': {'number_of_shards': " + shards + "}}");
-        errands.insist(
-                node -> {
-                    Answer answer = node.send("POST", path + "/_switch?timeout=5s", "");
-                    // An earlier try may have switched.
-                    return answer.call().status() == 404 ? node.get("/" + target + "/_alias/" + alias) : answer;
-                },
-                Answer::ok);
     }
 
     /** Most change only a price, which is done in place. */

@@ -81,6 +81,28 @@ final class IndexChangesTest {
     }
 
     @Test
+    void aSellerFindsEachOfItsItemsOnceThroughAnAlias() {
+        BiFunction<Boolean, List<String>, Set<Rule>> finding = (byToken, found) ->
+                broken(new Event.ReadBack(call(5, 200, ""), "index", byToken, List.of("a", "b"), found));
+        assertThat(finding.apply(true, List.of("b", "a"))).isEmpty();
+        assertThat(finding.apply(true, List.of("a"))).containsExactly(Rule.TOKEN_IS_HONOURED);
+        assertThat(finding.apply(false, List.of())).containsExactly(Rule.REFRESH_IS_VISIBLE);
+        assertThat(finding.apply(false, List.of("a", "b", "a"))).containsExactly(Rule.ONE_GENERATION);
+    }
+
+    @Test
+    void aJobThatASwitchStrandsOrRepeatsOrMiscounts() {
+        BiFunction<Integer, Map<Integer, Integer>, Set<Rule>> ending = (counted, byTimesWritten) ->
+                broken(new Event.EndedJob(call(5, 200, ""), "task", 10, false, counted, 0, byTimesWritten));
+        assertThat(ending.apply(10, Map.of(1, 10))).isEmpty();
+        for (Set<Rule> broken : List.of(
+                ending.apply(4, Map.of(1, 4)),
+                ending.apply(10, Map.of(1, 4)),
+                ending.apply(10, Map.of(1, 6, 2, 4)),
+                ending.apply(14, Map.of(1, 10)))) assertThat(broken).containsExactly(Rule.JOB_APPLIED_ONCE);
+    }
+
+    @Test
     void anAcknowledgedChangeBindsEveryNodeAtOnceAndAnotherAfterThirtySeconds() {
         Call elsewhere = new Call("node-2", at(10), at(11), 200, "");
         Step acknowledged = new Step(elsewhere, "index", 0, true);

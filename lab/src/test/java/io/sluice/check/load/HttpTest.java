@@ -1,5 +1,10 @@
 package io.sluice.check.load;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.List;
+import java.net.InetSocketAddress;
+import com.sun.net.httpserver.HttpServer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.check.history.Event;
@@ -22,6 +27,29 @@ class HttpTest {
     private final PortBlock ports = PortBlock.reserve();
 
     HttpTest() throws IOException {}
+
+    /** Nobody reads their answers, so no run would notice if they were malformed. */
+    @Test
+    void spelledRequestsCanBePipelined() throws IOException, InterruptedException {
+        BlockingQueue<String> received = new LinkedBlockingQueue<>();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), ports.first()), 1);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                received.add(exchange.getRequestURI() + " " + exchange.getRequestHeaders().get("Extra") + " " + body);
+                exchange.sendResponseHeaders(200, -1);
+            }
+        });
+        server.start();
+        Http http = new Http("node", "http://127.0.0.1:" + ports.first());
+        try (Socket connection = http.connect()) {
+            String both = http.spell("POST /a", List.of(), "{}") + http.spell("POST /b?c", List.of("Extra: 1"), "[]");
+            connection.getOutputStream().write(both.getBytes(StandardCharsets.UTF_8));
+            assertThat(List.of(received.take(), received.take())).containsExactly("/a null {}", "/b?c [1] []");
+        } finally {
+            server.stop(0);
+        }
+    }
 
     @Test
     void anAnswerThatStopsHalfwayIsInDoubtAndARefusedConnectionIsNot() throws IOException {
