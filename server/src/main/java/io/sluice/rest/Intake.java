@@ -1,5 +1,8 @@
 package io.sluice.rest;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import io.netty.channel.EventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -46,6 +49,9 @@ final class Intake extends ChannelDuplexHandler {
     /** Since when the socket has been left unread, because too many requests wait for their turn. */
     private @Nullable Moment ignoredSince;
 
+    /** When the client connected, until the loop has first looked at its socket. It may have waited long to be accepted. */
+    private @Nullable Moment unpolledSince;
+
     private int unanswered;
     /** When the last answer began to leave, or else when the client connected. */
     private Moment clientsTurn;
@@ -57,6 +63,7 @@ final class Intake extends ChannelDuplexHandler {
         long connected = told >= 0 ? told + Sockets.COARSEST_TICK_MILLIS : standstills.behindMillis();
         Moment now = Moment.now(Clock.SYSTEM);
         this.clientsTurn = new Moment(now.clock(), now.millis() - connected, now.wallMillis() - connected);
+        this.unpolledSince = clientsTurn;
     }
 
     static void addTo(HttpConnection connection, Standstills standstills) {
@@ -77,12 +84,18 @@ final class Intake extends ChannelDuplexHandler {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        standstills.addConnections(1);
+        // The loop reads its sockets between a task and the timers that it sets.
+        EventLoop loop = channel.eventLoop();
+        Executor afterPoll = task -> {
+            var _ = loop.schedule(task, 1, TimeUnit.NANOSECONDS);
+        };
+        standstills.onConnected(afterPoll);
+        afterPoll.execute(() -> unpolledSince = null);
     }
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-        standstills.addConnections(-1);
+        standstills.onDisconnected();
     }
 
     @Override
@@ -120,13 +133,22 @@ final class Intake extends ChannelDuplexHandler {
         if (!more) context.fireUserEventTriggered(event);
     }
 
+    /** Of the request whose headers have just been read. */
+    private long unseenMillisOfNext() {
+        long unseen = standstills.unseenMillis();
+        if (unpolledSince != null) return Math.max(unseen, unpolledSince.ageMillis());
+        if (unanswered == 0 || latest == null || latest.sinceWholeMillis() > unseen) return unseen;
+        // It lay right behind the last one, and may have come with it.
+        return Math.max(unseen, latest.unseenMillis + latest.sinceRead().mostMillis());
+    }
+
     private final class Request implements Trail {
         private final long readNanos = System.nanoTime();
         private final Moment read = Moment.now(Clock.SYSTEM);
         private final LongSupplier stoodMillis = standstills.onRequest();
         private final long unreadMillis =
                 Math.max(standstills.behindMillis(), ignoredSince == null ? 0 : ignoredSince.ageMillis());
-        private final long unseenMillis = standstills.unseenMillis();
+        private final long unseenMillis = unseenMillisOfNext();
         private final long sendableMillis = clientsTurn.ageMillis();
         private final boolean awaitedContinue;
         private long bodyBytes;

@@ -41,6 +41,8 @@ final class Standstills {
     private OptionalLong bootLead;
     private Moment runningAt;
     private int connections;
+    private Executor afterPoll = Runnable::run;
+    private long polledAtMillis;
     private long tickMillis;
     private long earlierTickMillis;
     private long promptMillis;
@@ -70,9 +72,13 @@ final class Standstills {
         return gaps.isEmpty() ? 0 : ranMillis + stoodMillis - gaps.getFirst().fromMillis();
     }
 
-    /** A shorter pause may hide in the wait for a tick. A loop that wakes may run that tick before it reads its sockets. */
+    /**
+     * A shorter pause may hide in the wait for a tick. A loop that wakes may run that tick before it reads its sockets, and one that is
+     * never out of tasks may run many.
+     */
     synchronized long unseenMillis() {
-        return Math.max(tickMillis, earlierTickMillis) + LATE_MILLIS;
+        long unpolled = ranMillis + stoodMillis - polledAtMillis;
+        return Math.max(unpolled, Math.max(tickMillis, earlierTickMillis)) + LATE_MILLIS;
     }
 
     /** Other threads ask too, which shows nothing of the loop. */
@@ -128,8 +134,24 @@ final class Standstills {
         gaps.removeIf(gap -> gap.caughtUpMillis() <= promptMillis);
     }
 
-    synchronized void addConnections(int change) {
-        connections += change;
+    /** @param afterPoll runs a task on the loop once that has next looked at its sockets */
+    synchronized void onConnected(Executor afterPoll) {
+        this.afterPoll = afterPoll;
+        if (connections++ == 0) polledAtMillis = ranMillis + stoodMillis;
+    }
+
+    synchronized void onDisconnected() {
+        connections--;
+    }
+
+    private synchronized void onTick() {
+        onRunning();
+        long now = ranMillis + stoodMillis;
+        if (connections > 0) afterPoll.execute(() -> onPolledSince(now));
+    }
+
+    private synchronized void onPolledSince(long millis) {
+        polledAtMillis = Math.max(polledAtMillis, millis);
     }
 
     private synchronized long nextTickMillis() {
@@ -142,7 +164,7 @@ final class Standstills {
         scheduler.after(nextTickMillis(), () -> {
             try {
                 loop.execute(() -> {
-                    onRunning();
+                    onTick();
                     scheduleTick();
                 });
             } catch (RejectedExecutionException _) {

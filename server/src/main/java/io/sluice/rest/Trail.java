@@ -36,7 +36,7 @@ interface Trail {
         return false;
     }
 
-    /** How long a pause of its network thread may have gone unnoticed, just before its headers were read. */
+    /** For how long before its headers were read it may have lain in its socket, though no pause was noticed. */
     default long unseenMillis() {
         return 0;
     }

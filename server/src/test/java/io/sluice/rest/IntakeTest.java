@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.vertx.core.Context;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
@@ -36,6 +37,7 @@ class IntakeTest {
 
     private final CompletableFuture<Boolean> slowBegan = new CompletableFuture<>();
     private final CompletableFuture<RestResponse> slowAnswer = new CompletableFuture<>();
+    private final CompletableFuture<Context> loopOfQuick = new CompletableFuture<>();
     private final CompletableFuture<Arrival> dated = new CompletableFuture<>();
 
     private final List<Route> routes = List.of(
@@ -46,7 +48,10 @@ class IntakeTest {
             Route.named("quick", Role.WRITE)
                     .on("POST", "/quick")
                     .body()
-                    .to(_ -> CompletableFuture.completedFuture(RestResponse.empty(200))),
+                    .to(_ -> {
+ loopOfQuick.complete(Vertx.currentContext());
+ return CompletableFuture.completedFuture(RestResponse.empty(200));
+}),
             Route.named("dated", Role.WRITE).on("POST", "/dated").body().to(request -> {
                 dated.complete(request.arrival());
                 return slowAnswer;
@@ -106,9 +111,49 @@ class IntakeTest {
     void aRequestIsNeverOlderThanItsGreatestAge(String first, String later) throws Exception {
         CompletableFuture<Boolean> woken = stopLoops();
         try (Socket client = connect()) {
+            assertAgesUntil(woken, 100, client, first, later);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("sendings")
+    @EnabledOnOs(OS.LINUX)
+    void aRequestAgesWhileItsConnectionWaitsToBeAccepted(String first, String later) throws Exception {
+        CompletableFuture<Boolean> woken = stall(VertxInternals.acceptor(vertx));
+        try (Socket client = connect()) {
+            assertAgesUntil(woken, 2 * WAIT_MILLIS, client, first, later);
+        }
+    }
+
+    /** Netty goes on with tasks for up to a second before it looks at its sockets, and the ticks among them are all on time. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aRequestAgesWhileItsLoopHasTimeOnlyForTasks() throws Exception {
+        try (Socket client = connect()) {
+            send(client, post("/quick", "", 2));
+            assertThat(client.getInputStream().read()).isEqualTo('H');
+            // By then its loop ticks at the pace for clients.
+            Thread.sleep(2 * WAIT_MILLIS);
+            CompletableFuture<Boolean> relieved = new CompletableFuture<>();
+            CompletableFuture<Boolean> began = new CompletableFuture<>();
+            keepBusy(loopOfQuick.join(), began, relieved);
+            began.join();
+            assertAgesUntil(relieved, WAIT_MILLIS, client, post("/dated", "", 300_000), "");
+        }
+    }
+
+    private static void keepBusy(Context loop, CompletableFuture<Boolean> began, CompletableFuture<Boolean> relieved) {
+        loop.runOnContext(_ -> {
+            began.complete(true);
+            if (!relieved.isDone()) keepBusy(loop, began, relieved);
+        });
+    }
+
+    private void assertAgesUntil(CompletableFuture<Boolean> woken, long millis, Socket client, String first, String later) throws Exception {
+        try {
             send(client, first);
             long sentNanos = System.nanoTime();
-            Thread.sleep(100);
+            Thread.sleep(millis);
             send(client, later);
             long waitedMillis = Duration.ofNanos(System.nanoTime() - sentNanos).toMillis();
             woken.complete(true);
@@ -139,8 +184,12 @@ class IntakeTest {
 
     /** Until the result is completed. */
     private CompletableFuture<Boolean> stopLoops() {
+        return stall(VertxInternals.eventLoops(vertx));
+    }
+
+    private static CompletableFuture<Boolean> stall(Iterable<? extends Executor> loops) {
         CompletableFuture<Boolean> woken = new CompletableFuture<>();
-        for (Executor loop : VertxInternals.eventLoops(vertx)) {
+        for (Executor loop : loops) {
             CompletableFuture<Boolean> stopped = new CompletableFuture<>();
             loop.execute(() -> {
                 stopped.complete(true);

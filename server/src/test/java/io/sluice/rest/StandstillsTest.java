@@ -95,8 +95,19 @@ class StandstillsTest {
     }
 
     @Test
+    void ticksSayNothingOfTheSocketsUntilAPollHasFollowed() {
+        List<Runnable> afterPoll = new ArrayList<>();
+        standstills.onConnected(afterPoll::add);
+        tickMillis = 50;
+        runFor(900);
+        assertThat(standstills.unseenMillis()).isEqualTo(920);
+        afterPoll.forEach(Runnable::run);
+        assertThat(standstills.unseenMillis()).isEqualTo(70);
+    }
+
+    @Test
     void aLoopIsBehindAfterShortPausesUntilItHasHadTimeToCatchUp() {
-        standstills.addConnections(1);
+        standstills.onConnected(Runnable::run);
         tickMillis = 50;
         runFor(1_000);
         assertThat(standstills.behindMillis()).isZero();
