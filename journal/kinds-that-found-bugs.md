@@ -32,7 +32,9 @@ The new check was put in front of 0.4.0's jars, with its reader of the store's j
 | A search with a token | 2 of 815 |
 | A job across a switch | 6 of 9 |
 
-Three runs did not show that release's bugs with `wait_for` or with two keys at a switch. `firewall`, `new_address`, `failing_keys` and `damaged_roll` were not run on it. In the newest code the check found [one more loss](bugs/deletion-waits-behind-tasks.md).
+Three runs did not show that release's bugs with `wait_for` or with two keys at a switch. `firewall`, `new_address`, `failing_keys` and `damaged_roll` were not run on it. In the newest code the check found [one more loss](bugs/deletion-waits-behind-tasks.md), and [a rewind that was accepted and then dropped](bugs/accepted-rewind-is-dropped.md).
+
+It also showed, once in each release, a second seal in a dead writer's log, in a slot that cleanup had just emptied. Cleanup leaves seals alone, so `bucket_is_clean` fails. That is still open.
 
 ## What failed
 

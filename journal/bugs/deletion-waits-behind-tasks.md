@@ -12,4 +12,4 @@ Busy cores alone did not show it: one node with no other clients lost none of 1,
 
 **Cost.** On such a node more of these deletions get the 503 that deletes nothing. A timer for each connection, and one for each tick of a thread with clients.
 
-**Test.** `IntakeTest.aRequestAgesWhileItsLoopHasTimeOnlyForTasks` and `aRequestAgesWhileItsConnectionWaitsToBeAccepted`. Six of their seven cases fail without the fix.
+**Test.** `IntakeTest.aRequestAgesWhileItsLoopHasTimeOnlyForTasks` and `aRequestAgesWhileItsConnectionWaitsToBeAccepted`. Six of their seven cases fail without the fix. With four times the story's pace, the check lost 4 of 562 such matches before the fix, and none of 1,384 after it.

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 record FailureJudge(Verdict verdict) {
     private static final String UNAVAILABLE_SHARDS = "unavailable_shards_exception";
     private static final String NODE_NOT_CONNECTED = "node_not_connected_exception";
-    private static final String NODE_PAUSED = "node_paused_exception";
+    private static final List<String> AFTER_A_PAUSE = List.of("node_paused_exception", "request_given_up_exception");
     private static final Set<String> TYPES_OF_503 = Set.of(
             UNAVAILABLE_SHARDS,
             "no_shard_available_action_exception",
@@ -45,7 +45,7 @@ record FailureJudge(Verdict verdict) {
     /** A pause may refuse a deletion by query or an admin's change, and no get, search or write of a document. */
     void judge(ServerError error) {
         Call call = error.call();
-        boolean paused = call.status() == 503 && call.error().startsWith(NODE_PAUSED);
+        boolean paused = call.status() == 503 && AFTER_A_PAUSE.stream().anyMatch(call.error()::startsWith);
         boolean saved =
                 failedAfterSaving(call) && WRITE.matcher(error.request()).matches();
         verdict.check(Rule.DOCUMENTED_STATUS, paused || saved || isDocumented(call), error);

@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import io.sluice.write.route.WriteRouter;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
@@ -175,8 +176,7 @@ public final class HistoryEndpoints {
         Overtaking overtaking = overtaking(request, catalog);
         JobService.Started job = start(REWIND, order, request, overtaking);
         if (waits) return answer(job.ending().get().result());
-        overtaking.onAnswer();
-        return task(job.label());
+        return taskUnlessDropped(job, overtaking);
     }
 
     private RestResponse cloneIndex(RestRequest request) {
@@ -190,7 +190,8 @@ public final class HistoryEndpoints {
         var _ = IndexLifecycle.neededCopies(request.param("wait_for_active_shards", "1"), order.shape(source));
         Overtaking overtaking = overtaking(request, catalog);
         JobService.Started job = start(CLONE, order, request, overtaking);
-        RestResponse response = waits ? answerWithin(timeout, job, order) : task(job.label());
+        if (!waits) return taskUnlessDropped(job, overtaking);
+        RestResponse response = answerWithin(timeout, job, order);
         overtaking.onAnswer();
         return response;
     }
@@ -206,8 +207,17 @@ public final class HistoryEndpoints {
                 .put("acknowledged", false)
                 .put("shards_acknowledged", false)
                 .put("index", order.target());
-        return answer(BranchJob.await(JobService.aside(() -> job.ending().get().result())
-                .completeOnTimeout(late, timeout.toMillis(), TimeUnit.MILLISECONDS)));
+        return answer(resultWithin(timeout, job, late));
+    }
+
+    private static RestResponse taskUnlessDropped(JobService.Started job, Overtaking overtaking) {
+        overtaking.onNamingTask(() -> resultWithin(WriteRouter.MAX_WAIT, job, Json.object()));
+        return task(job.label());
+    }
+
+    private static ObjectNode resultWithin(Duration timeout, JobService.Started job, ObjectNode late) {
+        return BranchJob.await(JobService.aside(() -> job.ending().get().result())
+                .completeOnTimeout(late, timeout.toMillis(), TimeUnit.MILLISECONDS));
     }
 
     private static BranchOrder order(

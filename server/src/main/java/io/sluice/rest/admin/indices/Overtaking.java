@@ -1,5 +1,7 @@
 package io.sluice.rest.admin.indices;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.function.Supplier;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -57,6 +59,15 @@ public final class Overtaking {
         answered = clientWaits.getAsBoolean();
     }
 
+    /**
+     * The same for an answer that only names the task. After a pause of this node a client that waits looks like one that has left. Its
+     * job may yet be dropped, so this blocks for the result, and throws that 503.
+     */
+    void onNamingTask(Supplier<JsonNode> result) {
+        onAnswer();
+        if (!answered && result.get().at("/error/type").asText().equals(type)) throw dropped();
+    }
+
     public UnaryOperator<Catalog> around(UnaryOperator<Catalog> change) {
         return before -> {
             Catalog after = change.apply(before);
@@ -69,11 +80,13 @@ public final class Overtaking {
     void requireNone(Catalog catalog) {
         int ownChanges = startsAhead.getAndSet(0);
         if (clientWaits.getAsBoolean()) lastVersion = catalog.version() + ownChanges;
-        else if (!answered && catalog.version() > lastVersion)
-            throw new SluiceException(
-                    503,
-                    type,
-                    "nothing was " + verb
-                            + ": the client may have given the request up, and other changes have been made since");
+        else if (!answered && catalog.version() > lastVersion) throw dropped();
+    }
+
+    private SluiceException dropped() {
+        return new SluiceException(
+                503,
+                type,
+                "nothing was " + verb + ": the client may have given the request up, and other changes have been made since");
     }
 }

@@ -1,5 +1,10 @@
 package io.sluice.rest.admin.indices;
 
+import io.sluice.rest.Errors;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,6 +44,16 @@ class OvertakingTest {
         untold.onAnswer();
         assertThatCode(() -> told.requireNone(version(2))).doesNotThrowAnyException();
         assertThatThrownBy(() -> untold.requireNone(version(2))).hasMessageContaining("nothing was created");
+    }
+
+    @Test
+    void aClientIsNotGivenTheTaskOfAJobThatWasDroppedAsGivenUp() {
+        Overtaking.ofJob(version(1), 0, () -> true).onNamingTask(() -> fail("a client that surely waits is answered at once"));
+
+        Overtaking doubted = Overtaking.ofJob(version(1), 0, () -> false);
+        SluiceException dropped = catchThrowableOfType(SluiceException.class, () -> doubted.requireNone(version(2)));
+        assertThatCode(() -> doubted.onNamingTask(Json::object)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> doubted.onNamingTask(() -> Errors.body(dropped))).hasMessageContaining("nothing was created");
     }
 
     private static Catalog version(long version) {
