@@ -10,6 +10,8 @@ Busy cores alone did not show it: one node with no other clients lost none of 1,
 
 **Fix.** Each tick sets a timer, which runs only after the next poll. A request may be as old as the last tick whose timer has run. Until a connection's first poll it may be as old as the connection, and one that lay right behind another is as old as that one.
 
+On busy cores an older case of the test then failed too. The decoder told of bytes after a request only once its handler had run, which is where a deletion reads its age. The test read it a moment later, and so mostly passed. The decoder now tells first, and the test reads the age in the handler.
+
 **Cost.** On such a node more of these deletions get the 503 that deletes nothing. A timer for each connection, and one for each tick of a thread with clients.
 
-**Test.** `IntakeTest.aRequestAgesWhileItsLoopHasTimeOnlyForTasks` and `aRequestAgesWhileItsConnectionWaitsToBeAccepted`. Six of their seven cases fail without the fix. With four times the story's pace, the check lost 4 of 562 such matches before the fix, and none of 1,384 after it.
+**Test.** `IntakeTest.aRequestAgesWhileItsLoopHasTimeOnlyForTasks` and `aRequestAgesWhileItsConnectionWaitsToBeAccepted`. Both fail without the fix. With four times the story's pace, the check lost 4 of 562 such matches before the fix, and none of 1,384 after it.

@@ -101,6 +101,10 @@ public final class VertxInternals {
             if (requestEnded) context.fireUserEventTriggered(MORE_AFTER_REQUEST);
             super.decode(context, bytes, decoded);
             requestEnded = !decoded.isEmpty() && decoded.getLast() instanceof LastHttpContent;
+            if (!requestEnded || !bytes.isReadable()) return;
+            // The request's end runs its handler, which must know by then.
+            while (decoded.size() > 1) context.fireChannelRead(decoded.removeFirst());
+            context.fireUserEventTriggered(MORE_AFTER_REQUEST);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import io.sluice.write.route.Age;
 import io.vertx.core.Context;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
@@ -38,6 +39,7 @@ class IntakeTest {
     private final CompletableFuture<Boolean> slowBegan = new CompletableFuture<>();
     private final CompletableFuture<RestResponse> slowAnswer = new CompletableFuture<>();
     private final CompletableFuture<Context> loopOfQuick = new CompletableFuture<>();
+    private final CompletableFuture<Age> ageInHandler = new CompletableFuture<>();
     private final CompletableFuture<Arrival> dated = new CompletableFuture<>();
 
     private final List<Route> routes = List.of(
@@ -53,6 +55,7 @@ class IntakeTest {
  return CompletableFuture.completedFuture(RestResponse.empty(200));
 }),
             Route.named("dated", Role.WRITE).on("POST", "/dated").body().to(request -> {
+                ageInHandler.complete(request.arrival().age());
                 dated.complete(request.arrival());
                 return slowAnswer;
             }));
@@ -101,6 +104,7 @@ class IntakeTest {
                         post("/dated", "Expect: 100-continue\r\n", 2).replace("{}", ""),
                         "{}"),
                 argumentSet("before an empty line", small, "\r\n"),
+                argumentSet("with no body, before an empty line", post("/dated", "", 0), "\r\n"),
                 argumentSet("before half a request", small, "POST /qui"));
     }
 
@@ -158,7 +162,7 @@ class IntakeTest {
             long waitedMillis = Duration.ofNanos(System.nanoTime() - sentNanos).toMillis();
             woken.complete(true);
 
-            assertThat(dated.get(30, TimeUnit.SECONDS).age().mostMillis()).isGreaterThanOrEqualTo(waitedMillis);
+            assertThat(ageInHandler.get(30, TimeUnit.SECONDS).mostMillis()).isGreaterThanOrEqualTo(waitedMillis);
         } finally {
             woken.complete(true);
         }
