@@ -11,7 +11,7 @@ Release 0.4.0 passed `sluice check`, and independent tests then lost its writes 
 | External versions and deletes across a switch | Rebuilds | `RebuildSimulationTest` |
 | Partial updates beside nested offers or vectors | Offers, for the first | `WholeSourcesTest` |
 | Short pauses | **`stutter`** | `ElectionFaultsTest` |
-| Cuts that let answers through | **`firewall`** | `SignsOfLifeTest` |
+| Cuts that let answers through | **`firewall`** | `ElectionFaultsTest` |
 | A restart at a new address | **`new_address`** | `SignsOfLifeTest` |
 | Store writes that land late | `zombie`, `hostile_store`, **`late_writes`** | `WriteSimulationTest` |
 | A key that fails or is damaged | `failing_roll`, **`failing_keys`**, **`damaged_roll`** | `StoredRollTest` |

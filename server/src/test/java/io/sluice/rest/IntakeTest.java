@@ -1,7 +1,5 @@
 package io.sluice.rest;
 
-import io.sluice.write.route.Age;
-import io.vertx.core.Context;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
@@ -12,7 +10,9 @@ import io.sluice.metrics.Metrics;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.security.Role;
+import io.sluice.write.route.Age;
 import io.sluice.write.route.WriteRouter;
+import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -47,13 +47,10 @@ class IntakeTest {
                 Vertx.currentContext().runOnContext(_ -> slowBegan.complete(true));
                 return slowAnswer;
             }),
-            Route.named("quick", Role.WRITE)
-                    .on("POST", "/quick")
-                    .body()
-                    .to(_ -> {
- loopOfQuick.complete(Vertx.currentContext());
- return CompletableFuture.completedFuture(RestResponse.empty(200));
-}),
+            Route.named("quick", Role.WRITE).on("POST", "/quick").body().to(_ -> {
+                loopOfQuick.complete(Vertx.currentContext());
+                return CompletableFuture.completedFuture(RestResponse.empty(200));
+            }),
             Route.named("dated", Role.WRITE).on("POST", "/dated").body().to(request -> {
                 ageInHandler.complete(request.arrival().age());
                 dated.complete(request.arrival());
@@ -153,7 +150,8 @@ class IntakeTest {
         });
     }
 
-    private void assertAgesUntil(CompletableFuture<Boolean> woken, long millis, Socket client, String first, String later) throws Exception {
+    private void assertAgesUntil(
+            CompletableFuture<Boolean> woken, long millis, Socket client, String first, String later) throws Exception {
         try {
             send(client, first);
             long sentNanos = System.nanoTime();

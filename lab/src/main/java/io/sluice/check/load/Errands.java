@@ -134,7 +134,8 @@ final class Errands {
                 "{'settings': {'number_of_shards': " + shards + "}}");
         insist(
                 node -> {
-                    Answer answer = node.send("POST", path + "/_switch?timeout=5s" + (hasty ? "&max_wait=10s" : ""), "");
+                    Answer answer =
+                            node.send("POST", path + "/_switch?timeout=5s" + (hasty ? "&max_wait=10s" : ""), "");
                     // An earlier try may have switched.
                     return answer.call().status() == 404 ? node.get("/" + target + "/_alias/" + alias) : answer;
                 },

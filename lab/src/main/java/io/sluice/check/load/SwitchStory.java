@@ -77,7 +77,10 @@ final class SwitchStory {
         }
         if (written.isEmpty()) return;
         String staleness = random.nextBoolean() ? "&max_staleness=5m" : "";
-        lookFor(bulk.item(1).path("_index").asText(), written, byToken ? "?token=" + bulk.body().required("token").asText() + staleness : "");
+        lookFor(
+                bulk.item(1).path("_index").asText(),
+                written,
+                byToken ? "?token=" + bulk.body().required("token").asText() + staleness : "");
     }
 
     private void lookFor(String index, List<String> ids, String token) {

@@ -83,6 +83,13 @@ final class ElectionFaultsTest {
         noPromiseBreaksAndTheClusterComesToRest(seed);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noPromiseBreaksBehindFirewallsThatLetOnlyAnswersThrough(int seed) {
+        afterEachFault = this::barCalls;
+        noPromiseBreaksAndTheClusterComesToRest(seed);
+    }
+
     /** An expected failure. A node that lost the store during a takeover is passed over for a minute, and then gets its primaries back. */
     @Test
     void theOfficeCanMoveAMinuteAfterTheLastFault() {
@@ -97,6 +104,7 @@ final class ElectionFaultsTest {
     private void calmDown() {
         cluster.heal();
         cluster.wires.delay = _ -> 0;
+        cluster.wires.losesCall = (_, _) -> false;
         cluster.site.cap().set(3_000);
         for (ElectedNode node : cluster.nodes()) {
             node.sized.storeFaults.rate = 0;
@@ -165,6 +173,19 @@ final class ElectionFaultsTest {
             node.sized.storeFaults.refused = failing.and(_ -> kind == 1);
             node.sized.storeFaults.unwritable = failing.and(_ -> kind == 2);
         }
+    }
+
+    /** The calls from one node, or to it, or a third of all, or none. */
+    private void barCalls() {
+        String barred = names().get(random.nextInt(names().size()));
+        int salt = random.nextInt();
+        cluster.wires.losesCall = switch (random.nextInt(5)) {
+            case 0 -> (from, _) -> from.equals(barred);
+            case 1 -> (_, to) -> to.equals(barred);
+            case 2 -> (from, to) -> new SplittableRandom(Objects.hash(from, to, salt)).nextInt(3) == 0;
+            case 3 -> (_, _) -> false;
+            default -> cluster.wires.losesCall;
+        };
     }
 
     private void inflict() {

@@ -1,6 +1,5 @@
 package io.sluice.rest.admin.indices;
 
-import io.sluice.write.route.WriteRouter;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
@@ -20,6 +19,7 @@ import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.security.Role;
 import io.sluice.shard.WriteCounts;
 import io.sluice.snapshot.Branches;
+import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;

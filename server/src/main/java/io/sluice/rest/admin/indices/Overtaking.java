@@ -1,11 +1,11 @@
 package io.sluice.rest.admin.indices;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.function.Supplier;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -87,6 +87,7 @@ public final class Overtaking {
         return new SluiceException(
                 503,
                 type,
-                "nothing was " + verb + ": the client may have given the request up, and other changes have been made since");
+                "nothing was " + verb
+                        + ": the client may have given the request up, and other changes have been made since");
     }
 }

@@ -1,14 +1,14 @@
 package io.sluice.rest.admin.indices;
 
-import io.sluice.rest.Errors;
-import io.sluice.error.SluiceException;
-import io.sluice.json.Json;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.sluice.catalog.Catalog;
+import io.sluice.error.SluiceException;
+import io.sluice.json.Json;
+import io.sluice.rest.Errors;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -48,12 +48,14 @@ class OvertakingTest {
 
     @Test
     void aClientIsNotGivenTheTaskOfAJobThatWasDroppedAsGivenUp() {
-        Overtaking.ofJob(version(1), 0, () -> true).onNamingTask(() -> fail("a client that surely waits is answered at once"));
+        Overtaking.ofJob(version(1), 0, () -> true)
+                .onNamingTask(() -> fail("a client that surely waits is answered at once"));
 
         Overtaking doubted = Overtaking.ofJob(version(1), 0, () -> false);
         SluiceException dropped = catchThrowableOfType(SluiceException.class, () -> doubted.requireNone(version(2)));
         assertThatCode(() -> doubted.onNamingTask(Json::object)).doesNotThrowAnyException();
-        assertThatThrownBy(() -> doubted.onNamingTask(() -> Errors.body(dropped))).hasMessageContaining("nothing was created");
+        assertThatThrownBy(() -> doubted.onNamingTask(() -> Errors.body(dropped)))
+                .hasMessageContaining("nothing was created");
     }
 
     private static Catalog version(long version) {
