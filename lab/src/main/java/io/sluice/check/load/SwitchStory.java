@@ -20,10 +20,6 @@ final class SwitchStory {
 
     private static final long MILLIS_BETWEEN_BULKS = 150;
 
-    /** As a feed moves an item to another seller. If the two keys come to share a shard, the delete must still be first. */
-    private static final String MOVE =
-            "{'delete': {'_id': '%1$s', 'routing': '%2$d'}}\n{'index': {'_id': '%1$s', 'routing': '%3$d'}}\n{}\n";
-
     private final Errands errands;
     private final String first;
     private final String alias;
@@ -65,7 +61,7 @@ final class SwitchStory {
                 .limit(ITEMS_IN_A_BULK)
                 .toList();
         StringBuilder lines = new StringBuilder();
-        for (String id : ids) lines.append(MOVE.formatted(id, random.nextInt(100), random.nextInt(100)));
+        for (String id : ids) lines.append(move(id, random));
         boolean byToken = random.nextInt(3) > 0;
         String path = "/" + alias + "/_bulk?require_alias=true&" + (byToken ? "token=true" : "refresh=wait_for");
         Answer bulk = Errands.send(errands.anyNode(), "POST", path, lines.toString());
@@ -81,6 +77,12 @@ final class SwitchStory {
                 bulk.item(1).path("_index").asText(),
                 written,
                 byToken ? "?token=" + bulk.body().required("token").asText() + staleness : "");
+    }
+
+    /** As a feed moves an item to another seller. If the two keys come to share a shard, the delete must still be first. */
+    private static String move(String id, RandomGenerator random) {
+        return "{'delete': {'_id': '%1$s', 'routing': '%2$d'}}\n{'index': {'_id': '%1$s', 'routing': '%3$d'}}\n{}\n"
+                .formatted(id, random.nextInt(100), random.nextInt(100));
     }
 
     private void lookFor(String index, List<String> ids, String token) {
