@@ -1,5 +1,6 @@
 package io.sluice.search;
 
+import io.sluice.write.Routing;
 import static io.sluice.Waiting.eventually;
 import static io.sluice.search.SearchRig.assertFails;
 import static io.sluice.search.SearchRig.ids;
@@ -160,6 +161,18 @@ class OneViewTest {
         rig.load("{'title':'chair'}");
         assertThat(ids(client.search("", "{" + held + "," + LIKE_THE_FIRST + "}")))
                 .containsExactly("1");
+    }
+
+    @Test
+    void aPointInTimeHoldsALikedDocumentUnderEveryKeyOfItsShard() throws IOException {
+        String held = pointInTime(client, "");
+        rig.load("{'title':'chair'}");
+        for (String key : List.of("a", "b", "c", "d", "e")) {
+            String like = LIKE_THE_FIRST.replace("'_id'", "'routing':'" + key + "','_id'");
+            assertThat(ids(client.search("", "{" + held + "," + like + "}")))
+                    .as(key)
+                    .isEqualTo(Routing.shardOf(2, key) == 0 ? List.of("1") : List.of());
+        }
     }
 
     private void setAliases(String aliases) {

@@ -1,5 +1,7 @@
 package io.sluice.rest.search;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.write.Routing;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.search.message.IndexRef;
@@ -14,9 +16,10 @@ import java.util.Set;
  * The part of a point in time in which an inner search looks.
  *
  * @param name an index, or an alias as it stood at the opening
+ * @param routing if given, only the shard of that key is meant
  * @param filtered whether the filters under which it was opened apply
  */
-record HeldPart(String name, boolean filtered) {
+record HeldPart(String name, @Nullable String routing, boolean filtered) {
     List<ShardRef> of(FixedViews.PinnedShards pinned, Catalog present) {
         OpeningAliases opening = pinned.aliases();
         Set<String> aliased = Set.copyOf(
@@ -29,6 +32,8 @@ record HeldPart(String name, boolean filtered) {
         for (ShardRef shard : pinned.shards()) {
             IndexRef index = shard.index();
             if (!index.name().equals(name) && !aliased.contains(index.uuid())) continue;
+            IndexMetadata spread = present.byUuid(index.uuid());
+            if (routing != null && spread != null && Routing.shardOf(spread, routing) != shard.number()) continue;
             if (!filtered)
                 index = new IndexRef(index.name(), index.uuid(), index.mappingVersion(), null, index.amongOthers());
             part.add(new ShardRef(index, shard.number(), part.size(), shard.minSeqNo(), shard.pin()));

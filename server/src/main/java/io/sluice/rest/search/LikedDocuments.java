@@ -31,8 +31,6 @@ record LikedDocuments(
         Searches searches, SearchParameters parameters, SearchRequest outer, Consumer<Premises> premises) {
     private static final long GET_PATIENCE_MILLIS = 2_000;
 
-    /** A point in time takes no routing, and an id may be in use under several. */
-    private static final int MOST_NAMESAKES = 10;
 
     CompletableFuture<Optional<byte[]>> sourceOf(TermsLookup liked) {
         String index = indexOf(liked);
@@ -49,41 +47,33 @@ record LikedDocuments(
     private CompletableFuture<Optional<byte[]>> inPointInTime(String index, TermsLookup liked) {
         SearchRequest.PointInTime held = outer.pointInTime();
         if (held == null) return CompletableFuture.completedFuture(Optional.empty());
-        ObjectNode body = bodyFor(liked.routing() == null ? 1 : MOST_NAMESAKES);
+        ObjectNode body = bodyFor(liked);
         body.putObject("pit").put("id", held.id());
-        body.putObject("query").putObject("term").put("_id", liked.id());
         SearchParameters inner = parameters.inner(Map.of(), Json.toBytes(body));
-        Predicate<Map<String, RawJson>> wanted =
-                hit -> liked.routing() == null || liked.routing().equals(routingOf(hit));
         // Of several with the id, one that the filter shows is meant.
         return or(
-                firstSource(inner.within(new HeldPart(index, true)), wanted),
-                () -> firstSource(inner.within(new HeldPart(index, false)), wanted));
+                firstSource(inner.within(new HeldPart(index, liked.routing(), true))),
+                () -> firstSource(inner.within(new HeldPart(index, liked.routing(), false))));
     }
 
-    private static String routingOf(Map<String, RawJson> hit) {
-        return Json.parse(hit.getOrDefault("_routing", Objects.requireNonNull(hit.get("_id")))
-                        .toBytes())
-                .asText();
-    }
 
     private CompletableFuture<Optional<byte[]>> search(String index, TermsLookup liked) {
-        ObjectNode body = bodyFor(1);
-        body.putObject("query").putObject("term").put("_id", liked.id());
+        ObjectNode body = bodyFor(liked);
         // Without a routing every shard is asked, since the document may have been given one.
-        return firstSource(parameters.inner(index, liked.routing(), Json.toBytes(body)), _ -> true);
+        return firstSource(parameters.inner(index, liked.routing(), Json.toBytes(body)));
     }
 
-    private ObjectNode bodyFor(int size) {
+    private ObjectNode bodyFor(TermsLookup liked) {
         return Json.object()
-                .put("size", size)
+                .put("size", 1)
                 .put("hidden_source", true)
                 .put("track_total_hits", false)
-                .put("timeout", parameters.timeout(outer).toMillis() + "ms");
+                .put("timeout", parameters.timeout(outer).toMillis() + "ms")
+.set("query", Json.object().set("term", Json.object().put("_id", liked.id())));
     }
 
     private CompletableFuture<Optional<byte[]>> firstSource(
-            SearchParameters inner, Predicate<Map<String, RawJson>> wanted) {
+            SearchParameters inner) {
         return Cancellable.then(
                 searches.asAsked(inner, new SearchBody(inner.request().body()), false)
                         .answer(),
@@ -91,7 +81,6 @@ record LikedDocuments(
                     premises.accept(answer.asPremises());
                     return answer.gathered().page().stream()
                             .map(hit -> RawJson.of(hit.json()).members())
-                            .filter(wanted)
                             .findFirst()
                             .map(hit ->
                                     likeable(Json.parse(member(hit, "_index")).asText(), member(hit, "_source")))
