@@ -45,6 +45,6 @@ In an earlier run of 300, with Sluice just started, OpenSearch warm and a build 
 
 - The order of `matched_queries` is that of a hash table in both engines, so it is compared as a set.
 - Phrase scores were 36 times apart on one index. OpenSearch takes `gram_size` from a custom `shingle` filter but not from the built-in one. With it given, all 1,200 answers had the same phrases in the same order.
-- 3 of 1,200 rescorings differed. In the two queries that were examined, the window's edge cut through equal scores. With a window that held every match, none of 500 differed.
+- 3 of 1,200 rescorings differed. In the two queries that were examined, the window's edge cut through equal scores. With a window that held every match, none of 500 differed. A later run checked every difference, by working out each engine's page from its own first ranking and second scores. None of 2,400 rescorings of small, freshly loaded indices differed. On larger ones after a forced merge, which may put documents in another order, 832 of 2,400 did: with ten words in all, ties are common. In each of those, both pages were as worked out, and the windows differed only in documents tied at the edge.
 - Taking the words of a liked document from `copy_to` targets too doubled the scores and lost a hit. OpenSearch reads only the source.
 - Twelve new seeds made 2,460 requests of two nodes, and two answers differed. `linear` smoothing divided by the wrong pair of words, which is fixed. The other has two phrases of equal score in another order.

@@ -1,5 +1,6 @@
 package io.sluice.search.aggregation;
 
+import io.sluice.search.syntax.InnerTotals;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
@@ -158,7 +159,7 @@ final class TopHits implements Aggregation {
             else json.writeNumberField("max_score", best.maxScore());
             json.writeArrayFieldStart("hits");
             for (int i = request.from(); i < best.hits().size(); i++)
-                json.writeRawValue(new String(best.hits().get(i).json(), StandardCharsets.UTF_8));
+                json.writeRawValue(new String(InnerTotals.shown(best.hits().get(i).json(), output.totalAsInt), StandardCharsets.UTF_8));
             json.writeEndArray();
             json.writeEndObject();
         }

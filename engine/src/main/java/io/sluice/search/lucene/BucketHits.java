@@ -109,8 +109,15 @@ final class BucketHits implements HitPicker {
         if (documents == null) documents = new StoredDocuments(shard.getIndexReader());
         byte[] json =
                 names.added(plan, plan.renderer.render(hit, shard.getIndexReader(), documents, null, pulse), hit.doc());
-        if (plan.innerHits == null) return hit.withJson(json);
+        if (plan.innerHits == null || isNested(hit.doc())) return hit.withJson(json);
         if (innerHits == null) innerHits = new InnerHits.Finder(shard, documents, pulse);
         return hit.withJson(innerHits.added(plan.innerHits, json, hit.doc()));
+    }
+
+    /** The search's {@code nested} queries are about roots, so they have nothing to say of such a hit. */
+    private boolean isNested(int doc) throws IOException {
+        LeafReaderContext segment = shard.segmentOf(doc);
+        Families families = Descent.familiesOf(segment.reader());
+        return families != null && !families.roots().get(doc - segment.docBase);
     }
 }

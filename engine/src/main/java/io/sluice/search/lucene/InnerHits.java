@@ -132,17 +132,13 @@ final class InnerHits {
 
         /** The searcher's own way would take a nested object for a deleted document. */
         private Explanation explain(Query query, int object) throws IOException {
-            LeafReaderContext segment = segmentOf(object);
+            LeafReaderContext segment = shard.segmentOf(object);
             return shard.createWeight(shard.rewrite(query), ScoreMode.COMPLETE, 1)
                     .explain(segment, object - segment.docBase);
         }
 
-        private LeafReaderContext segmentOf(int doc) {
-            return shard.getLeafContexts().get(ReaderUtil.subIndex(doc, shard.getLeafContexts()));
-        }
-
         private Matches find(Entry entry, int doc) throws IOException {
-            LeafReaderContext segment = segmentOf(doc);
+            LeafReaderContext segment = shard.segmentOf(doc);
             Prepared query = prepare(entry);
             // Hits come in no order, so each opens the segment anew.
             Children children = Children.of(query.matching(), segment);

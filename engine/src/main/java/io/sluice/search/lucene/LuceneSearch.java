@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.query.nested.AnyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Encoder;
 import io.sluice.index.document.StoredDocuments;
@@ -176,17 +177,21 @@ public final class LuceneSearch {
         String render(int doc, float score) throws IOException {
             var hit = new Hit(scanner.rank, doc, score, List.of(), null, Hit.NOT_FETCHED);
             return new String(
-                    plan.renderer.render(hit, scanner.getIndexReader(), documents(), null, scanner.pulse),
+                    fetch(hit, null, scanner.pulse).json(),
                     StandardCharsets.UTF_8);
         }
 
         boolean hasMatch(JsonNode query) throws IOException {
-            return scanner.count(new Conjunction(plan.passing(query), false, null), 0) > 0;
+            return scanner.count(new Conjunction(AnyLevel.of(plan.passing(query), plan.schema), false, null), 0) > 0;
         }
 
         Hit fetch(Hit hit, Pulse pulse) throws IOException {
             Explanation explanation =
                     plan.request.contents().explain() ? scanner.explain(plan.query.whole, hit.doc()) : null;
+            return fetch(hit, explanation, pulse);
+        }
+
+        private Hit fetch(Hit hit, @Nullable Explanation explanation, Pulse pulse) throws IOException {
             byte[] json = plan.renderer.render(hit, scanner.getIndexReader(), documents(), explanation, pulse);
             if (!plan.named.isEmpty()) {
                 if (names == null) names = new MatchedNames(scanner);

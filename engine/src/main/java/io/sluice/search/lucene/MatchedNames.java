@@ -25,8 +25,8 @@ final class MatchedNames {
     /** A rendered hit, with its {@code matched_queries} if it has any. */
     byte[] added(Plan plan, byte[] hit, int doc) throws IOException {
         if (plan.named.isEmpty()) return hit;
-        boolean scored = plan.request.refinements().namedScores();
-        LeafReaderContext segment = shard.getLeafContexts().get(ReaderUtil.subIndex(doc, shard.getLeafContexts()));
+        boolean scored = plan.namedScores;
+        LeafReaderContext segment = shard.segmentOf(doc);
         Map<String, Float> matched = new LinkedHashMap<>();
         for (Map.Entry<String, Query> named : plan.named.entrySet()) {
             shard.pulse.beat();

@@ -55,6 +55,9 @@ final class Plan {
     /** The queries that have a {@code _name}. */
     final Map<String, Query> named;
 
+    /** Whether they show their scores. The search says so for its inner hits and buckets too. */
+    final boolean namedScores;
+
     /** One for each of the request's {@code rescore}s. */
     final List<Query> rescorers;
 
@@ -82,6 +85,7 @@ final class Plan {
         this.aliasFilter = aliasJson == null ? null : compile(aliasJson);
         this.everything = aliasFilter == null ? MatchAllDocsQuery.INSTANCE : new ConstantScoreQuery(aliasFilter);
         this.named = new HashMap<>();
+        this.namedScores = request.refinements().namedScores();
         Query boosted = Queries.boost(
                 compile(request.query(), named), request.refinements().boostOf(index.name()));
         Query counted = scoringAtLeast(request.minScore(), aliasFilter == null ? boosted : both(boosted, aliasFilter));
@@ -120,6 +124,7 @@ final class Plan {
         this.rescorers = rescored ? search.rescorers : List.of();
         this.named = request.query() == null ? search.named : new HashMap<>();
         if (request.query() != null) search.compile(request.query(), named);
+        this.namedScores = search.namedScores;
         this.innerHits = search.innerHits;
         this.renderer = new HitRenderer(
                 index,

@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import org.apache.lucene.index.ReaderUtil;
 import io.sluice.error.SluiceException;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.clause.KnownTerms;
@@ -94,6 +95,10 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     public Function<LeafReaderContext, SegmentFilter> inEachSegment(Query filter) throws IOException {
         Condition matching = conditions().of(filter);
         return segment -> new NeighbourFilter(matching, segment, pulse);
+    }
+
+    LeafReaderContext segmentOf(int doc) {
+        return leafContexts.get(ReaderUtil.subIndex(doc, leafContexts));
     }
 
     Conditions conditions() {

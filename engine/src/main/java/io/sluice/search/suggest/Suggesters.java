@@ -85,7 +85,7 @@ public final class Suggesters {
     }
 
     /** Reads that from the start of each node's part, and writes an answer's {@code suggest}, if the search has any. */
-    public void render(List<Decoder> parts, boolean typedKeys, LongConsumer memory, JsonGenerator json)
+    public void render(List<Decoder> parts, boolean typedKeys, boolean totalAsInt, LongConsumer memory, JsonGenerator json)
             throws IOException {
         if (isEmpty()) return;
         json.writeObjectFieldStart("suggest");
@@ -99,7 +99,7 @@ public final class Suggesters {
             }
             json.writeArrayFieldStart(typedKeys ? member.type() + "#" + member.name() : member.name());
             for (Suggestion merged : Suggestion.merge(found, member.suggester()))
-                merged.render(member.suggester().order(), member.basics().size(), json);
+                merged.render(member.suggester().order(), member.basics().size(), totalAsInt, json);
             json.writeEndArray();
         }
         json.writeEndObject();

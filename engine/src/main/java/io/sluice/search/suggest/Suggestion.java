@@ -1,5 +1,7 @@
 package io.sluice.search.suggest;
 
+import java.nio.charset.StandardCharsets;
+import io.sluice.search.syntax.InnerTotals;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -64,11 +66,11 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
                     .optionalString(hit);
         }
 
-        void render(JsonGenerator json) throws IOException {
+        void render(boolean totalAsInt, JsonGenerator json) throws IOException {
             if (hit != null) {
                 Map<String, RawJson> members =
                         new LinkedHashMap<>(Map.of("text", RawJson.of(Json.MAPPER.writeValueAsBytes(text))));
-                members.putAll(RawJson.of(hit).members());
+                members.putAll(RawJson.of(InnerTotals.shown(hit.getBytes(StandardCharsets.UTF_8), totalAsInt)).members());
                 json.writeRawValue(RawJson.object(members).toString());
                 return;
             }
@@ -127,7 +129,7 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
         return merged;
     }
 
-    void render(Comparator<Proposal> order, int size, JsonGenerator json) throws IOException {
+    void render(Comparator<Proposal> order, int size, boolean totalAsInt, JsonGenerator json) throws IOException {
         json.writeStartObject();
         json.writeStringField("text", text);
         json.writeNumberField("offset", offset);
@@ -137,7 +139,7 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
                 .filter(each -> each.score() > cutoff)
                 .sorted(order)
                 .limit(size)
-                .toList()) option.render(json);
+                .toList()) option.render(totalAsInt, json);
         json.writeEndArray();
         json.writeEndObject();
     }

@@ -1,5 +1,6 @@
 package io.sluice.search.answer;
 
+import io.sluice.search.syntax.InnerTotals;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.binary.Decoder;
 import io.sluice.catalog.CatalogService;
@@ -123,7 +124,7 @@ public record Answer(
         if (!gathered.aggregations().isEmpty()) {
             List<Decoder> parts =
                     gathered.aggregations().stream().map(Decoder::new).toList();
-            request.refinements().suggesters().render(parts, style.typedKeys(), search.memory()::add, json);
+            request.refinements().suggesters().render(parts, style.typedKeys(), style.totalAsInt(), search.memory()::add, json);
             if (!search.task().body().aggregations().isEmpty()) writeAggregations(parts, json);
         }
         if (search.task().body().profiled())
@@ -182,7 +183,7 @@ public record Answer(
         }
         out.score("max_score", gathered.maxScore());
         json.writeArrayFieldStart("hits");
-        for (Hit hit : gathered.page()) out.raw(hit.json());
+        for (Hit hit : gathered.page()) out.raw(InnerTotals.shown(hit.json(), style.totalAsInt()));
         json.writeEndArray();
         json.writeEndObject();
     }

@@ -110,7 +110,6 @@ public final class Answers {
         GroupExpansion expansion = new GroupExpansion(
                 search,
                 gatherer,
-                style.totalAsInt(),
                 ref -> schemas.ofEach(List.of(indexOf(ref, catalog.current()))).getFirst());
         return Cancellable.then(
                 Cancellable.then(found, parts -> withSchemas(search, parts)),

@@ -38,14 +38,12 @@ final class GroupExpansion {
     private final Search search;
     private final SearchRequest request;
     private final Gatherer gatherer;
-    private final boolean totalAsInt;
     private final Function<IndexRef, Schema> schemas;
 
-    GroupExpansion(Search search, Gatherer gatherer, boolean totalAsInt, Function<IndexRef, Schema> schemas) {
+    GroupExpansion(Search search, Gatherer gatherer, Function<IndexRef, Schema> schemas) {
         this.search = search;
         this.request = search.task().body().request();
         this.gatherer = gatherer;
-        this.totalAsInt = totalAsInt;
         this.schemas = schemas;
     }
 
@@ -128,6 +126,7 @@ final class GroupExpansion {
         ObjectNode body = wanted.body().deepCopy().put("track_total_hits", true).set("query", query);
         if (request.postFilter() != null) body.set("post_filter", request.postFilter());
         if (request.contents().hiddenSource()) body.put("hidden_source", true);
+        if (request.refinements().namedScores()) body.put("include_named_queries_score", true);
         body.set(Refinements.ALIASES, request.refinements().aliases());
         Task task = search.task();
         return new Search(
@@ -148,10 +147,10 @@ final class GroupExpansion {
                 search.memory());
     }
 
-    private RawJson shown(Gathered found) {
+    private static RawJson shown(Gathered found) {
         ObjectNode total = Json.object().put("value", found.total()).put("relation", "eq");
         Map<String, RawJson> hits = new LinkedHashMap<>();
-        hits.put("total", RawJson.of(totalAsInt ? Long.toString(found.total()) : total.toString()));
+        hits.put("total", RawJson.of(total.toString()));
         hits.put(
                 "max_score",
                 RawJson.of(
