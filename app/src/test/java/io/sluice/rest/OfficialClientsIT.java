@@ -1,5 +1,6 @@
 package io.sluice.rest;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -342,6 +343,15 @@ class OfficialClientsIT {
         call("DELETE", "/_search/scroll/_all", Role.ADMIN);
         assertThat(call("GET", scrolls.get(Role.WRITE), Role.WRITE).statusCode())
                 .isEqualTo(404);
+    }
+
+    /** As Spring Data sends them. The body is larger than one that is parsed whole may be with any heap. */
+    @Test
+    void aScrollIsClearedByTheIdsOfVeryManyPages() throws Exception {
+        String first = call("GET", "/" + INDEX + "/_search?scroll=1m", Role.ADMIN).body();
+        String id = Json.MAPPER.readTree(first).path("_scroll_id").asText();
+        List<String> ids = Collections.nCopies((16 << 20) / id.length(), id);
+        assertThat(client.clearScroll(clear -> clear.scrollId(ids)).numFreed()).isOne();
     }
 
     private static int pointsInTime(Role user) throws Exception {

@@ -155,7 +155,7 @@ final class Exchange {
         RequestBody incoming = new RequestBody(
                 memory,
                 services.budget().limitBytes(),
-                route.role() == Role.WRITE,
+                route.streamsBody(),
                 http.getHeader(HttpHeaders.CONTENT_ENCODING));
         incoming.checkRoom(declaredBytes);
         body = incoming;
@@ -237,7 +237,7 @@ final class Exchange {
             // Writes are refused item by item.
             if (route.role() == Role.ADMIN && !http.method().equals(HttpMethod.GET))
                 arrival.requireWithin(WriteRouter.MAX_WAIT);
-            if (route.role() != Role.WRITE)
+            if (!route.streamsBody())
                 memory.add(JsonSize.of(request.body()).treeBytes());
             outcome = route.handler().handle(request);
             if (refreshes(route, request)) outcome = outcome.thenCompose(this::afterSweep);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param name its label in metrics
  * @param params the query parameters that it takes. Any other is refused before the handler runs.
  * @param takesBody whether it takes a body. One that would be ignored is refused.
+ * @param streamsBody whether its body is read without making a tree of it, so that it may be larger
  * @param failsByItem whether a successful answer lists items, each of which may be an error
  * @param changes whether a request that succeeded has changed something, so that its answer must not become a 429
  * @param unrepeatable whether a request that may have taken effect must not get a 503, which clients send again by themselves
@@ -32,6 +33,7 @@ public record Route(
         List<Address> addresses,
         Set<String> params,
         boolean takesBody,
+        boolean streamsBody,
         boolean failsByItem,
         boolean changes,
         boolean unrepeatable,
@@ -61,6 +63,7 @@ public record Route(
         private final List<Address> addresses = new ArrayList<>();
         private final Set<String> params = new HashSet<>();
         private boolean takesBody;
+        private boolean streamsBody;
         private boolean failsByItem;
         private boolean changes;
         private boolean unrepeatable;
@@ -70,6 +73,7 @@ public record Route(
         private Builder(String name, Role role) {
             this.name = name;
             this.role = role;
+            this.streamsBody = role == Role.WRITE;
             this.changes = role != Role.READ;
         }
 
@@ -93,6 +97,11 @@ public record Route(
         public Builder body() {
             takesBody = true;
             return this;
+        }
+
+        public Builder streamedBody() {
+            streamsBody = true;
+            return body();
         }
 
         public Builder failsByItem() {
@@ -130,6 +139,7 @@ public record Route(
                     List.copyOf(addresses),
                     Set.copyOf(params),
                     takesBody,
+                    streamsBody,
                     failsByItem,
                     changes,
                     unrepeatable,

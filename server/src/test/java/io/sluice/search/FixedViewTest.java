@@ -138,7 +138,7 @@ class FixedViewTest {
     }
 
     @Test
-    void aLongScrollHasFewEnoughIdsToSendThemAll() throws IOException {
+    void aLongScrollRepeatsNoId() throws IOException {
         rig.load(IntStream.range(0, 4_200).mapToObj(n -> "{'price':" + n + "}").toArray(String[]::new));
         List<String> seen = new ArrayList<>();
         Set<JsonNode> scrollIds = new HashSet<>();
@@ -152,7 +152,7 @@ class FixedViewTest {
             page = next;
         }
         assertThat(Set.copyOf(seen)).hasSize(total).hasSameSizeAs(seen);
-        assertThat(scrollIds.size()).isEqualTo(4_096);
+        assertThat(scrollIds.size()).isEqualTo(total);
     }
 
     @Test

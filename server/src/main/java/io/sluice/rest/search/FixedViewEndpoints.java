@@ -29,8 +29,6 @@ import java.util.function.BiFunction;
 
 /** The routes of scrolls and points in time. */
 final class FixedViewEndpoints {
-    private static final String ALL = "_all";
-    private static final int MAX_IDS = 1_000;
     private static final SearchBody NOTHING =
             new SearchBody(Json.toBytes(Json.object().put("size", 0).put("track_total_hits", false)));
 
@@ -53,7 +51,7 @@ final class FixedViewEndpoints {
                 Route.named("clear_scroll", Role.READ)
                         .on("DELETE", "/_search/scroll", "/_search/scroll/{scroll_id}")
                         .params("scroll_id")
-                        .body()
+                        .streamedBody()
                         .to(this::clearScrolls),
                 Route.named("create_pit", Role.READ)
                         .on("POST", "/{index}/_search/point_in_time")
@@ -70,10 +68,10 @@ final class FixedViewEndpoints {
                 Route.named("delete_pit", Role.READ)
                         .on("DELETE", "/_search/point_in_time")
                         .body()
-                        .to(request -> closePointsInTime(ids(request, Kind.POINT_IN_TIME, "pit_id"), request.user())),
+                        .to(request -> closePointsInTime(ViewIds.of(request, Kind.POINT_IN_TIME, "pit_id"), request.user())),
                 Route.named("delete_all_pits", Role.READ)
                         .on("DELETE", "/_search/point_in_time/_all")
-                        .to(request -> closePointsInTime(List.of(ALL), request.user())),
+                        .to(request -> closePointsInTime(List.of(ViewIds.ALL), request.user())),
                 Route.named("get_all_pits", Role.READ)
                         .on("GET", "/_search/point_in_time/_all")
                         .to(request -> listPointsInTime(request.user())));
@@ -136,7 +134,7 @@ final class FixedViewEndpoints {
     }
 
     private CompletableFuture<RestResponse> clearScrolls(RestRequest request) {
-        return close(Kind.SCROLL, ids(request, Kind.SCROLL, "scroll_id"), request.user())
+        return close(Kind.SCROLL, ViewIds.of(request, Kind.SCROLL, "scroll_id"), request.user())
                 .thenApply(closed -> {
                     int freed = Collections.frequency(closed.values(), true);
                     return RestResponse.json(
@@ -182,19 +180,6 @@ final class FixedViewEndpoints {
         });
     }
 
-    private static List<String> ids(RestRequest request, Kind kind, String name) {
-        JsonOptions body = Options.of(name, request.json());
-        List<String> inBody = body.list(name).stream().map(JsonNode::asText).toList();
-        body.finish();
-        List<String> ids = inBody.isEmpty() ? request.list(name) : inBody;
-        // Some clients send the ids of all of a scroll's pages.
-        if (kind == Kind.SCROLL && ids.size() > 1)
-            ids = ids.stream().map(id -> FixedViews.viewOf(id, kind)).distinct().toList();
-        if (ids.isEmpty() || ids.size() > MAX_IDS)
-            throw SluiceException.invalid("[" + name + "] needs from 1 to " + MAX_IDS + " ids");
-        return ids;
-    }
-
     /** Those that the user opened, or everybody's for an admin. An id is all that it takes to use or close a view. */
     private CompletableFuture<List<FixedViews.Description>> all(Kind kind, User user) {
         return views.list(kind)
@@ -206,7 +191,7 @@ final class FixedViewEndpoints {
 
     /** Completes with whether each was open. */
     private CompletableFuture<Map<String, Boolean>> close(Kind kind, List<String> ids, User user) {
-        CompletableFuture<List<String>> named = ids.equals(List.of(ALL))
+        CompletableFuture<List<String>> named = ids.equals(List.of(ViewIds.ALL))
                 ? all(kind, user)
                         .thenApply(open ->
                                 open.stream().map(FixedViews.Description::id).toList())

@@ -173,7 +173,7 @@ final class OpenView {
 
     private byte[] render(Answer answer, long after) {
         Hit end = lastOf(answer.gathered());
-        byte[] body = asPage(answer, end == null ? after : ScrollPosition.after(after))
+        byte[] body = asPage(answer, end == null ? after : after + 1)
                 .render()
                 .body();
         // An empty page leaves the scroll where it is, so its id stays good.

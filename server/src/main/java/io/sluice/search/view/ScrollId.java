@@ -10,7 +10,7 @@ import java.util.Base64;
  * What a page of a scroll gives its client. Each page has another, so that a request that is sent again can be told from one for the
  * next page.
  *
- * @param page the number of the page that gave it, from 1; see {@link ScrollPosition#after}
+ * @param page the number of the page that gave it, from 1
  * @param timeout that of each page, so that any node knows how long to wait for the home
  */
 record ScrollId(ViewId view, long page, Duration timeout) {

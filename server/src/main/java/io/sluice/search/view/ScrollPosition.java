@@ -13,9 +13,6 @@ final class ScrollPosition {
     /** More than any client retries. A program that keeps sending one id must not loop for ever. */
     private static final int MAX_REPEATS = 10;
 
-    /** Spring Data keeps each distinct id and sends them all to clear the scroll, so the numbers come round again. */
-    private static final long LAST_NUMBER = 4_096;
-
     private long latest = 1;
     private long previous = -1;
     private int repeats;
@@ -25,11 +22,6 @@ final class ScrollPosition {
 
     ScrollPosition(@Nullable Hit endOfFirst) {
         this.endOfLatest = endOfFirst;
-    }
-
-    /** The number of the page after that one. Only the first page is number 1. */
-    static long after(long page) {
-        return page == LAST_NUMBER ? 2 : page + 1;
     }
 
     /**
@@ -67,6 +59,6 @@ final class ScrollPosition {
         endOfLatest = end;
         repeats = 0;
         previous = latest;
-        latest = after(latest);
+        latest++;
     }
 }

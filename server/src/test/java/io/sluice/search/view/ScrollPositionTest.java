@@ -1,5 +1,6 @@
 package io.sluice.search.view;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.search.hit.Hit;
@@ -11,18 +12,16 @@ class ScrollPositionTest {
         return new Hit(0, doc, 1, List.of(), null, Hit.NOT_FETCHED);
     }
 
-    /** A known issue: the old id should get a 404. The client that has the latest one misses nothing. */
     @Test
-    void anIdOfOneWholeRoundAgoPassesForTheLatest() {
+    void onlyTheLatestTwoIdsAreGoodHoweverLongTheScroll() {
         var position = new ScrollPosition(hit(1));
-        long latest = 1;
-        for (int page = 2; page <= 4_097; page++) {
-            position.madeAfter(latest, hit(page));
-            latest = ScrollPosition.after(latest);
+        int pages = 10_000;
+        for (int page = 1; page < pages; page++) position.madeAfter(page, hit(page + 1));
+        for (long page = 1; page < pages - 1; page++) {
+            long old = page;
+            assertThatThrownBy(() -> position.endOf(old)).hasMessageContaining("has been used already");
         }
-        long ofSecondPage = ScrollPosition.after(1);
-        assertThat(position.endOf(ofSecondPage).doc()).isEqualTo(4_097);
-        position.madeAfter(ofSecondPage, hit(4_098));
-        assertThat(position.endOf(latest).doc()).isEqualTo(4_097);
+        assertThat(position.endOf(pages - 1).doc()).isEqualTo(pages - 1);
+        assertThat(position.endOf(pages).doc()).isEqualTo(pages);
     }
 }
