@@ -1,6 +1,5 @@
 package io.sluice.rest;
 
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -348,7 +348,8 @@ class OfficialClientsIT {
     /** As Spring Data sends them. The body is larger than one that is parsed whole may be with any heap. */
     @Test
     void aScrollIsClearedByTheIdsOfVeryManyPages() throws Exception {
-        String first = call("GET", "/" + INDEX + "/_search?scroll=1m", Role.ADMIN).body();
+        String first =
+                call("GET", "/" + INDEX + "/_search?scroll=1m", Role.ADMIN).body();
         String id = Json.MAPPER.readTree(first).path("_scroll_id").asText();
         List<String> ids = Collections.nCopies((16 << 20) / id.length(), id);
         assertThat(client.clearScroll(clear -> clear.scrollId(ids)).numFreed()).isOne();

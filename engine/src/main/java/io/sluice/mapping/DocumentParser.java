@@ -26,10 +26,12 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,7 @@ public final class DocumentParser {
     private final JsonParser json;
     private final DocumentBlock block = new DocumentBlock();
     private final Map<String, JsonNode> additions = new LinkedHashMap<>();
+    private final Set<CutInput> cutInputs = new LinkedHashSet<>();
     private final boolean lenient;
     private final Meter meter = Meter.current();
     /** Until then a node of 0.4.0 may have to replay the document, so it must be one that 0.4.0 takes. */
@@ -79,7 +82,7 @@ public final class DocumentParser {
 
     public static ParsedDocument parse(Schema schema, String id, byte[] source) {
         DocumentParser pass = read(schema, id, source, false);
-        if (pass.additions.isEmpty()) return new ParsedDocument.Fields(pass.fields());
+        if (pass.additions.isEmpty()) return new ParsedDocument.Fields(pass.fields(), pass.cutInputs);
         ObjectNode addition = Json.object();
         Schema extended = schema;
         // A document that its own additions would not accept must leave the mapping alone. What a template maps may
@@ -96,12 +99,16 @@ public final class DocumentParser {
                 throw e.status() == 400 ? new CostlyRefusalException(e) : e;
             }
         }
-        return new ParsedDocument.NeedsMapping(addition, extended);
+        return new ParsedDocument.NeedsMapping(addition, extended, pass.cutInputs);
     }
 
     /** For a source that an older schema accepted, as in a log: it leaves out whatever this schema would refuse. */
     public static List<IndexableField> parseLenient(Schema schema, String id, byte[] source) {
         return read(schema, id, source, true).fields();
+    }
+
+    static Set<CutInput> cutInputsOf(Schema schema, String id, byte[] accepted) {
+        return read(schema, id, accepted, true).cutInputs;
     }
 
     private static DocumentParser read(Schema schema, String id, byte[] source, boolean lenient) {
@@ -280,7 +287,8 @@ public final class DocumentParser {
             if (field instanceof MappedCompletion completion
                     && fields.size() - before >= MappedCompletion.FIRST_FORMS
                     && schema.levelOf(field.name()).isEmpty())
-                roomForForms = completion.indexFurtherForms(token, text, roomForForms, fields);
+                roomForForms = completion.indexFurtherForms(
+                        token, text, roomForForms, fields, input -> cutInputs.add(new CutInput(field.name(), input)));
             for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {
             meter.addSteps(STEPS_FOR_A_FAILURE + text.length());

@@ -237,8 +237,7 @@ final class Exchange {
             // Writes are refused item by item.
             if (route.role() == Role.ADMIN && !http.method().equals(HttpMethod.GET))
                 arrival.requireWithin(WriteRouter.MAX_WAIT);
-            if (!route.streamsBody())
-                memory.add(JsonSize.of(request.body()).treeBytes());
+            if (!route.streamsBody()) memory.add(JsonSize.of(request.body()).treeBytes());
             outcome = route.handler().handle(request);
             if (refreshes(route, request)) outcome = outcome.thenCompose(this::afterSweep);
         } catch (RuntimeException | StackOverflowError e) {

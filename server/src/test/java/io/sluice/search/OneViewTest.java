@@ -1,6 +1,5 @@
 package io.sluice.search;
 
-import io.sluice.write.Routing;
 import static io.sluice.Waiting.eventually;
 import static io.sluice.search.SearchRig.assertFails;
 import static io.sluice.search.SearchRig.ids;
@@ -16,6 +15,7 @@ import io.sluice.id.Token;
 import io.sluice.rest.RestResponse;
 import io.sluice.transport.UnreachableException;
 import io.sluice.write.Lineage;
+import io.sluice.write.Routing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

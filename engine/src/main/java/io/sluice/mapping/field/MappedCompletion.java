@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -34,10 +35,10 @@ import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
  */
 public final class MappedCompletion extends MappedOpaque {
     public static final int GRADES = 256;
-    /** As in OpenSearch. Lucene leaves out further ones. */
-    private static final int MAX_FORMS = ConcatenateGraphFilter.DEFAULT_MAX_GRAPH_EXPANSIONS;
+    /** As in OpenSearch, which leaves out further ones in silence. */
+    public static final int MAX_FORMS = ConcatenateGraphFilter.DEFAULT_MAX_GRAPH_EXPANSIONS;
 
-    /** Every input gets so many. Release 0.4.0 made no more, so further ones must never get a document refused. */
+    /** Every input gets so many. Release 0.4.0 made no more, so further ones must never stop a replay. */
     public static final int FIRST_FORMS = 256;
 
     /** For the further forms of one document. It holds all those of an input of the default length. */
@@ -128,21 +129,30 @@ public final class MappedCompletion extends MappedOpaque {
         }
     }
 
-    /** Adds the forms past each input's {@link #FIRST_FORMS} while there is room, and returns how many bytes of that are left. */
-    public int indexFurtherForms(JsonToken token, String text, int roomBytes, List<IndexableField> out) {
+    /**
+     * Adds the forms past each input's {@link #FIRST_FORMS} while there is room, and returns how many bytes of that are left.
+     *
+     * @param cut is given each input of which a form is left out
+     */
+    public int indexFurtherForms(
+            JsonToken token, String text, int roomBytes, List<IndexableField> out, Consumer<String> cut) {
         var room = new AtomicInteger(roomBytes);
         for (Input input : inputs(token, text)) {
-            if (room.get() <= 0) break;
             int besideForm = BYTES_FOR_A_FORM + new BytesRef(input.text).length;
             var seen = new AtomicInteger();
-            visitForms(analyzer, input.text, MAX_FORMS, Meter.current(), form -> {
+            visitForms(analyzer, input.text, MAX_FORMS + 1, Meter.current(), form -> {
                 if (seen.incrementAndGet() <= FIRST_FORMS) return true;
+                if (seen.get() > MAX_FORMS || room.get() <= 0) {
+                    cut.accept(input.text);
+                    return false;
+                }
                 try {
                     out.add(fieldOf(input, form));
-                } catch (IllegalArgumentException _) {
-                    // No term can hold this form, which is no reason to refuse the document.
+                } catch (IllegalArgumentException noTermHoldsIt) {
+                    cut.accept(input.text);
                 }
-                return room.addAndGet(-besideForm - form.length) > 0;
+                room.addAndGet(-besideForm - form.length);
+                return true;
             });
         }
         return room.get();
@@ -179,7 +189,11 @@ public final class MappedCompletion extends MappedOpaque {
     /** What the analyzed texts that complete it begin with. Synonyms give it several. */
     public List<BytesRef> formsOfPrefix(String prefix, Meter meter) {
         if (prefix.length() > MAX_INPUT_LENGTH) return List.of();
-        return meter.run(() -> forms(searchAnalyzer, prefix, MAX_FORMS, meter));
+        List<BytesRef> forms = meter.run(() -> forms(searchAnalyzer, prefix, MAX_FORMS + 1, meter));
+        if (forms.size() > MAX_FORMS)
+            throw SluiceException.illegalArgument("the analyzer of " + this + " makes over " + MAX_FORMS
+                    + " forms of the prefix. Shorten it, or give the field a plainer [search_analyzer]");
+        return forms;
     }
 
     private List<BytesRef> forms(Analyzer used, String text, int most, Meter meter) {

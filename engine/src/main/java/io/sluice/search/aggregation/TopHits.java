@@ -1,6 +1,5 @@
 package io.sluice.search.aggregation;
 
-import io.sluice.search.syntax.InnerTotals;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
@@ -12,6 +11,7 @@ import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
+import io.sluice.search.syntax.InnerTotals;
 import io.sluice.search.syntax.Options;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -159,7 +159,8 @@ final class TopHits implements Aggregation {
             else json.writeNumberField("max_score", best.maxScore());
             json.writeArrayFieldStart("hits");
             for (int i = request.from(); i < best.hits().size(); i++)
-                json.writeRawValue(new String(InnerTotals.shown(best.hits().get(i).json(), output.totalAsInt), StandardCharsets.UTF_8));
+                json.writeRawValue(new String(
+                        InnerTotals.shown(best.hits().get(i).json(), output.totalAsInt), StandardCharsets.UTF_8));
             json.writeEndArray();
             json.writeEndObject();
         }

@@ -1,12 +1,12 @@
 package io.sluice.search.lucene;
 
-import io.sluice.query.nested.AnyLevel;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Encoder;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.limit.PhraseMemory;
+import io.sluice.query.nested.AnyLevel;
 import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.aggregation.Scope;
 import io.sluice.search.aggregation.SegmentTerms;
@@ -176,9 +176,7 @@ public final class LuceneSearch {
 
         String render(int doc, float score) throws IOException {
             var hit = new Hit(scanner.rank, doc, score, List.of(), null, Hit.NOT_FETCHED);
-            return new String(
-                    fetch(hit, null, scanner.pulse).json(),
-                    StandardCharsets.UTF_8);
+            return new String(fetch(hit, null, scanner.pulse).json(), StandardCharsets.UTF_8);
         }
 
         boolean hasMatch(JsonNode query) throws IOException {

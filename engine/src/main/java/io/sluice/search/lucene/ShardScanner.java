@@ -1,6 +1,5 @@
 package io.sluice.search.lucene;
 
-import org.apache.lucene.index.ReaderUtil;
 import io.sluice.error.SluiceException;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.clause.KnownTerms;
@@ -26,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermStates;
 import org.apache.lucene.search.BulkScorer;

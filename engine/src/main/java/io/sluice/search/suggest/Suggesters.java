@@ -85,7 +85,8 @@ public final class Suggesters {
     }
 
     /** Reads that from the start of each node's part, and writes an answer's {@code suggest}, if the search has any. */
-    public void render(List<Decoder> parts, boolean typedKeys, boolean totalAsInt, LongConsumer memory, JsonGenerator json)
+    public void render(
+            List<Decoder> parts, boolean typedKeys, boolean totalAsInt, LongConsumer memory, JsonGenerator json)
             throws IOException {
         if (isEmpty()) return;
         json.writeObjectFieldStart("suggest");

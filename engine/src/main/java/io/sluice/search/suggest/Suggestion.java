@@ -1,15 +1,15 @@
 package io.sluice.search.suggest;
 
-import java.nio.charset.StandardCharsets;
-import io.sluice.search.syntax.InnerTotals;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.RawJson;
+import io.sluice.search.syntax.InnerTotals;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -70,7 +70,8 @@ record Suggestion(String text, int offset, int length, double cutoff, List<Propo
             if (hit != null) {
                 Map<String, RawJson> members =
                         new LinkedHashMap<>(Map.of("text", RawJson.of(Json.MAPPER.writeValueAsBytes(text))));
-                members.putAll(RawJson.of(InnerTotals.shown(hit.getBytes(StandardCharsets.UTF_8), totalAsInt)).members());
+                members.putAll(RawJson.of(InnerTotals.shown(hit.getBytes(StandardCharsets.UTF_8), totalAsInt))
+                        .members());
                 json.writeRawValue(RawJson.object(members).toString());
                 return;
             }

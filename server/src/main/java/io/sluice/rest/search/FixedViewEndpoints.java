@@ -1,6 +1,5 @@
 package io.sluice.rest.search;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.capacity.Cancellable;
@@ -68,7 +67,8 @@ final class FixedViewEndpoints {
                 Route.named("delete_pit", Role.READ)
                         .on("DELETE", "/_search/point_in_time")
                         .body()
-                        .to(request -> closePointsInTime(ViewIds.of(request, Kind.POINT_IN_TIME, "pit_id"), request.user())),
+                        .to(request ->
+                                closePointsInTime(ViewIds.of(request, Kind.POINT_IN_TIME, "pit_id"), request.user())),
                 Route.named("delete_all_pits", Role.READ)
                         .on("DELETE", "/_search/point_in_time/_all")
                         .to(request -> closePointsInTime(List.of(ViewIds.ALL), request.user())),

@@ -1,16 +1,16 @@
 package io.sluice.rest.search;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.write.Routing;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.view.FixedViews;
 import io.sluice.search.view.OpeningAliases;
+import io.sluice.write.Routing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a point in time in which an inner search looks.

@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -30,7 +29,6 @@ import java.util.function.Supplier;
 record LikedDocuments(
         Searches searches, SearchParameters parameters, SearchRequest outer, Consumer<Premises> premises) {
     private static final long GET_PATIENCE_MILLIS = 2_000;
-
 
     CompletableFuture<Optional<byte[]>> sourceOf(TermsLookup liked) {
         String index = indexOf(liked);
@@ -56,7 +54,6 @@ record LikedDocuments(
                 () -> firstSource(inner.within(new HeldPart(index, liked.routing(), false))));
     }
 
-
     private CompletableFuture<Optional<byte[]>> search(String index, TermsLookup liked) {
         ObjectNode body = bodyFor(liked);
         // Without a routing every shard is asked, since the document may have been given one.
@@ -69,11 +66,10 @@ record LikedDocuments(
                 .put("hidden_source", true)
                 .put("track_total_hits", false)
                 .put("timeout", parameters.timeout(outer).toMillis() + "ms")
-.set("query", Json.object().set("term", Json.object().put("_id", liked.id())));
+                .set("query", Json.object().set("term", Json.object().put("_id", liked.id())));
     }
 
-    private CompletableFuture<Optional<byte[]>> firstSource(
-            SearchParameters inner) {
+    private CompletableFuture<Optional<byte[]>> firstSource(SearchParameters inner) {
         return Cancellable.then(
                 searches.asAsked(inner, new SearchBody(inner.request().body()), false)
                         .answer(),

@@ -1,6 +1,5 @@
 package io.sluice.search.answer;
 
-import io.sluice.search.syntax.InnerTotals;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.binary.Decoder;
 import io.sluice.catalog.CatalogService;
@@ -17,6 +16,7 @@ import io.sluice.search.hit.Hit;
 import io.sluice.search.lucene.SearchLimits;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.request.SearchRequest;
+import io.sluice.search.syntax.InnerTotals;
 import io.sluice.search.syntax.JsonOutput;
 import io.sluice.shard.Freshness;
 import java.io.IOException;
@@ -124,7 +124,9 @@ public record Answer(
         if (!gathered.aggregations().isEmpty()) {
             List<Decoder> parts =
                     gathered.aggregations().stream().map(Decoder::new).toList();
-            request.refinements().suggesters().render(parts, style.typedKeys(), style.totalAsInt(), search.memory()::add, json);
+            request.refinements()
+                    .suggesters()
+                    .render(parts, style.typedKeys(), style.totalAsInt(), search.memory()::add, json);
             if (!search.task().body().aggregations().isEmpty()) writeAggregations(parts, json);
         }
         if (search.task().body().profiled())

@@ -173,9 +173,7 @@ final class OpenView {
 
     private byte[] render(Answer answer, long after) {
         Hit end = lastOf(answer.gathered());
-        byte[] body = asPage(answer, end == null ? after : after + 1)
-                .render()
-                .body();
+        byte[] body = asPage(answer, end == null ? after : after + 1).render().body();
         // An empty page leaves the scroll where it is, so its id stays good.
         if (end != null) moveOn(after, end);
         return body;

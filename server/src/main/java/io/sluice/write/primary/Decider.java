@@ -5,6 +5,7 @@ import io.sluice.index.document.Amendment;
 import io.sluice.index.document.Amendment.Edit;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.json.RawJson;
+import io.sluice.mapping.CutInput;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schema;
@@ -228,8 +229,10 @@ record Decider(
             if (e.status() != 400) throw e;
             return new Decision.Unfit(operation.id(), version, routing, source, e);
         }
+        if (copies == null)
+            CutInput.requireNoNew(parsed, schema, operation.id(), current == null ? null : current.source());
         return switch (parsed) {
-            case ParsedDocument.Fields(var fields) -> {
+            case ParsedDocument.Fields(var fields, var _) -> {
                 IndexedBy today = indexedBy(schema, source.length, fields);
                 if (held != null && edits != null && held.indexedBy().shape() == today.shape())
                     yield new Decision.Amend(held.place(), held.seqNo(), version, source, edits);

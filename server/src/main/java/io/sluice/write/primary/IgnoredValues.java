@@ -59,7 +59,8 @@ final class IgnoredValues {
         byte[] source = document.source();
         if (source == null) return OptionalLong.of(0);
         try {
-            return DocumentParser.parse(schema, document.id(), source) instanceof ParsedDocument.Fields(var fields)
+            return DocumentParser.parse(schema, document.id(), source)
+                            instanceof ParsedDocument.Fields(var fields, var _)
                     ? OptionalLong.of(schema.shapeOf(fields))
                     : OptionalLong.empty();
         } catch (SluiceException _) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -186,7 +187,7 @@ final class Replay {
         byte[] source = document.source();
         Schema schema = step.mapping.schema();
         ParsedDocument parsed = source == null
-                ? new ParsedDocument.Fields(List.of())
+                ? new ParsedDocument.Fields(List.of(), Set.of())
                 : DocumentParser.parse(schema, document.id(), source);
         if (!(parsed instanceof ParsedDocument.Fields fields)) {
             throw new CorruptDataException("the document at sequence number "

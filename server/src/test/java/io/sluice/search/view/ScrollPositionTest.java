@@ -1,7 +1,7 @@
 package io.sluice.search.view;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.search.hit.Hit;
 import java.util.List;

@@ -66,6 +66,31 @@ final class CopyRulesTest {
         }
     }
 
+    @Test
+    void aCompletionWithTooManyFormsIsRefusedOnlyAsNewInput(@TempDir Path folder) throws IOException {
+        try (ShardRig rig = targetOfTwoShards(folder)) {
+            rig.catalog.replaceSettings("""
+                    {"analysis": {"filter": {"both": {"type": "asciifolding", "preserve_original": true}},
+                      "analyzer": {"folded": {"tokenizer": "standard", "filter": ["both"]}}}}""");
+            rig.catalog.replaceMappings("""
+                    {"properties": {"hint": {"type": "completion", "analyzer": "folded"}}}""");
+            String hint = "'hint':'" + "áo ".repeat(14) + "'";
+            Operation old = Operations.index("old", "{" + hint + "}", WriteCondition.copied(3));
+            var addressing = Addressing.of(0, new CopyStep(7, Routing.shardOf(2, "old"), 1));
+            rig.send(new ShardRequest.Writes(BatchStamp.NONE, 2, addressing, List.of(old)), false)
+                    .join();
+            rig.catalog.update(catalog -> catalog.without(catalog.rebuild(7))).join();
+
+            assertThat(rig.write(
+                            Operations.index("new", "{'unmapped':1," + hint + "}"),
+                            Operations.update("old", "{" + hint.replace('o', 'u') + "}")))
+                    .containsExactly("failed 400", "failed 400");
+            assertThat(rig.catalog.index().mappings().toString()).doesNotContain("unmapped");
+            assertThat(rig.write(Operations.update("old", "{'colour':'red'}")).getFirst())
+                    .containsIgnoringCase("updated");
+        }
+    }
+
     private static ShardRig targetOfTwoShards(Path folder) throws IOException {
         ShardRig rig = new ShardRig(folder, "{}", 64 << 20);
         var source = new FakeCatalog(2, "{}").index().copy("old", "u0", 0);
