@@ -300,7 +300,7 @@ final class HistoryKeeper {
         if (closed.size() < stored.known().entries().size()) store(queued, history -> history.with(closed));
         if (!lacksStart()) stored.blankOther(queued);
         problem.show(
-                lacksStart() || stored.other().isBlank()
+                lacksStart() || stored.isOtherInOrder()
                         ? stored.known().loss()
                         : "the blob store refuses " + stored.other().key() + ", and the history goes on without it");
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's history in the bucket, as one tenure reads and replaces it. Its list has a <i>usual</i> place and a <i>spare</i> one, which
  * takes over while the store refuses the first, or while that may yet be put back. The one with the later term counts, and of equal terms
- * the spare. The other is made blank, so that the loss of either shows. For one fiber at a time.
+ * the spare. The other is made blank, so that the loss of either shows, unless release 0.4.0 may need a copy there. For one fiber at a time.
  */
 final class HistoryObject {
     /** Shorter than what makes the controller doubt a node's way to the store. */
@@ -95,8 +95,32 @@ final class HistoryObject {
             requireNoLaterTerm();
             Chronicle changed = change.apply(known);
             boolean inPlace = known.term() < term || known.equals((inSpare ? spare : usual).content());
-            if ((changed.equals(known) && inPlace) || write(requests, changed)) return;
+            if ((changed.equals(known) && inPlace) || write(requests, changed)) break;
         }
+        copyToUsual(requests);
+    }
+
+    /** Release 0.4.0 may have the next term. While the start is lacking, the usual place is where that may come back. */
+    private boolean needsCopyInUsual() {
+        return !maySpare() && sentToSpare && known.term() == term && !known.lacksStart();
+    }
+
+    private boolean hasCopyInUsual() {
+        Chronicle copy = usual.content();
+        return copy != null && copy.withRevision(known.revision()).equals(known);
+    }
+
+    private void copyToUsual(Requests requests) {
+        while (needsCopyInUsual() && !hasCopyInUsual()) {
+            requireNoLaterTerm();
+            HistoryPlace written = usual.isKnown() ? usual.write(fibers, requests, known) : null;
+            usual = written == null ? usual.read(fibers, requests) : written;
+        }
+    }
+
+    /** Whether the other place has the blank or the copy that it should. */
+    boolean isOtherInOrder() {
+        return needsCopyInUsual() ? hasCopyInUsual() : other().isBlank();
     }
 
     /** Stores the list again if it has been damaged or lost, which the next term could not. */
@@ -112,9 +136,10 @@ final class HistoryObject {
         return other();
     }
 
-    /** It does nothing if the store refuses, or before this term has stored a list. */
+    /** It does nothing if the store refuses, or before this term has stored a list. A place that needs a copy gets that instead. */
     void blankOther(Requests requests) {
-        if (known.term() < term || other().isBlank() || !readOther(requests).isKnown()) return;
+        copyToUsual(requests);
+        if (known.term() < term || isOtherInOrder() || !readOther(requests).isKnown()) return;
         briefly(
                 requests,
                 brief -> unlessRefused(brief, patient -> other().write(fibers, patient, Chronicle.NONE))
