@@ -10,4 +10,4 @@
 
 **Cost.** An id that is 4,095 pages old passes for the latest. If such a request arrives late, the client's own next one counts as a retry and gets the same page. A program that keeps repeated ids too can still outgrow the body.
 
-**Test.** `FixedViewTest.aLongScrollHasFewEnoughIdsToSendThemAll`.
+**Test.** `OfficialClientsIT.aScrollIsClearedByTheIdsOfVeryManyPages`, since [a later fix](old-scroll-id-passes-for-latest.md) replaced this one.
