@@ -19,7 +19,6 @@ import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.security.Role;
 import io.sluice.shard.WriteCounts;
 import io.sluice.snapshot.Branches;
-import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -211,7 +210,7 @@ public final class HistoryEndpoints {
     }
 
     private static RestResponse taskUnlessDropped(JobService.Started job, Overtaking overtaking) {
-        overtaking.onNamingTask(() -> resultWithin(WriteRouter.MAX_WAIT, job, Json.object()));
+        overtaking.onNamingTask(() -> job.ending().get().result());
         return task(job.label());
     }
 

@@ -63,7 +63,7 @@ public final class Overtaking {
      * The same for an answer that only names the task. After a pause of this node a client that waits looks like one that has left. Its
      * job may yet be dropped, so this blocks for the result, and throws that 503.
      */
-    void onNamingTask(Supplier<JsonNode> result) {
+    public void onNamingTask(Supplier<JsonNode> result) {
         onAnswer();
         if (!answered && result.get().at("/error/type").asText().equals(type)) throw dropped();
     }

@@ -171,8 +171,12 @@ public final class RebuildEndpoints {
                 order.encode(),
                 RebuildProgress.NONE.status(null),
                 (stored, run) -> job(stored, run).run(begun, overtaking));
-        Failures.await(begun.completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
-        overtaking.onAnswer();
+        Failures.await(begun.copy().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS));
+        overtaking.onNamingTask(() -> {
+            // A rebuild has no result before its switch, but can be dropped only until it has begun.
+            Failures.await(begun);
+            return Json.object();
+        });
         return job.label();
     }
 
