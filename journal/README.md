@@ -135,6 +135,8 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [What the fixes of 0.5.0 cost](cost-of-fixes.md): timings against 0.4.0.
 - [Thousands of new seeds](new-seeds.md): what the simulators found past their usual schedules.
 - [Successors of deleted tests](successors-of-deleted-tests.md): which test now covers each fault.
+- [Kinds of request and fault that found bugs](kinds-that-found-bugs.md): which generated test draws each.
+- [Stalls that stay](stalls-that-stay.md): why some have no safe fix.
 - [An independent check of 0.4.0](independent-check.md): features in combination, under faults.
 - [Judging a history](judging-histories.md): how `sluice check` decides.
 - [Widening the checks](widening-the-checks.md): faults that hours of checks had missed, and the write path in the simulator.
@@ -233,6 +235,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A small write compiled long synonyms on a network thread](bugs/write-compiles-on-network-thread.md)
 - [A write that waited on a cut link overwrote newer ones](bugs/write-held-on-a-link.md)
 - [Writes landed after a close, block or alias swap was acknowledged](bugs/writes-after-a-close.md)
+- [A stopping node did not say what had become of a write](bugs/stopping-node-hides-a-writes-fate.md)
+- [A first write spent all its time waiting for a replica](bugs/first-write-waits-for-a-replica.md)
 
 ### Jobs by query
 
@@ -273,6 +277,15 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A reindex that was only to create deleted documents](bugs/create-only-reindex-deleted.md)
 - [A reindex left out documents that were written as it began](bugs/reindex-skips-rewritten.md)
 - [A job's order outlived its node by an hour](bugs/order-without-record.md)
+- [A reindex reported copies that its alias did not show](bugs/reindex-follows-outdated-target.md)
+- [A reindex followed a switch from before its start](bugs/reindex-follows-old-switch.md)
+- [A reindex with a small `max_docs` crawled if its script named `_index`](bugs/max-docs-crawls-in-reindex.md)
+- [A job that lost a primary listed all its matches again](bugs/listing-starts-again.md)
+- [A job on a pattern was stopped by a split, or refused during a rebuild](bugs/many-aliases-stopped-pattern-job.md)
+- [A job with a megabyte of `params` seemed to hang](bugs/large-params-slow-a-job.md)
+- [A large deletion got a 503 just after a write on another connection](bugs/large-deletion-after-a-write.md)
+- [On a busy node, a large `_delete_by_query` took a newer document](bugs/deletion-waits-behind-tasks.md)
+- [A reindex of a half-filled target passed for whole](bugs/reindex-of-half-filled-target.md)
 
 ### The log, merges and failover
 
@@ -306,6 +319,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A write that failed everywhere kept a node's own failing log from being tried](bugs/stuck-write-hides-failing-log.md)
 - [Searches that waited for a token starved replication](bugs/token-waits-stall-node.md)
 - [A log's witnesses could all be lost with its writer's zone](bugs/witnesses-in-one-zone.md)
+- [An upload that got no answer gave its writer's other shards 429s for 20 s](bugs/unanswered-upload-holds-up-others.md)
+- [A failover just after a large merge chose the copy that had most to fetch](bugs/failover-just-after-a-merge.md)
+- [A witness that had missed the last notes hid one that was slow](bugs/witness-missed-last-notes.md)
 
 ### The blob store and its cap
 
@@ -333,6 +349,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Damage and local disks
 
+- [New replicas were placed on a node whose disk hung](bugs/replicas-placed-on-a-hung-disk.md)
 - [A damaged head turned all its writer's shards red](bugs/damaged-head-stops-shards.md)
 - [A primary whose disk hung kept its shard](bugs/hung-disk-keeps-primary.md)
 - [A node whose disk hung did not stop](bugs/hung-disk-blocks-stop.md)
@@ -387,6 +404,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### History
 
+- [Going back to 0.4.0 deleted a history that had been mended](bugs/way-back-deletes-mended-history.md)
+- [A write that a failover left in doubt was missing from the history's counts](bugs/history-misses-write-in-doubt.md)
+- [A rewind was accepted, and then dropped as given up](bugs/accepted-rewind-is-dropped.md)
 - [A clone that its client had given up came after its deletion](bugs/given-up-clone-comes-late.md)
 - [A rewind has to choose, where a clock went back](bugs/rewind-under-a-clock-that-went-back.md)
 - [A retention that went during a takeover stopped the shard's history for the term](bugs/cancelled-reading-stops-a-history.md)
@@ -396,9 +416,14 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A lost log slot cost all rewinds for up to ten minutes](bugs/lost-slot-costs-rewinds.md)
 - [A history that began under a fast clock refused every rewind](bugs/history-begins-tomorrow.md)
 - [One bad bit deleted a shard's whole history, and a refused list stopped its failover](bugs/damaged-history-is-deleted.md)
+- [A clone whose node had died came after its deletion](bugs/resumed-clone-comes-late.md)
 
 ### Rebuilds
 
+- [Only an admin's export noticed a half-filled target](bugs/writer-exports-half-filled-target.md)
+- [A rebuild filled its disk past the point at which it should wait](bugs/rebuild-overshoots-disk-guard.md)
+- [A left-out document counted as deleted after a delete with its version](bugs/left-out-after-a-delete.md)
+- [A bulk took an unrelated index for the rebuild of its own](bugs/first-rebuilds-look-related.md)
 - [A left-out document counted as deleted if its older copy had its version](bugs/left-out-same-version.md)
 - [A change to a rebuild's source overrode a setting that the request had given](bugs/source-overrides-asked-setting.md)
 - [A switch emptied an alias whose filter named its index](bugs/switch-changes-filter-on-index.md)
@@ -420,6 +445,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A target's history began after the switch had answered](bugs/history-begins-after-switch.md)
 - [A half-copied index answered as if it were whole](bugs/half-copied-index-answers.md)
 - [Deleting a rebuild's source left half an index to answer searches](bugs/deleted-source-leaves-half-index.md)
+- [A split whose target needed over 10 s tried for ever](bugs/slow-split-tries-for-ever.md)
 
 ### The catalog and aliases
 
@@ -449,9 +475,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A woken or cut-off node read by an old alias](bugs/woken-node-old-catalog.md)
 - [Settings copied from OpenSearch were refused, so elasticdump built the wrong index](bugs/copied-settings-refused.md)
 - [A node could go by a catalog that lacked an acknowledged change](bugs/change-missed-a-node.md)
+- [A refresh succeeded without a live node that it could not tell](bugs/refresh-gives-up-on-a-live-node.md)
+- [A process confirmed a change of the catalog for its namesake](bugs/namesake-confirms-a-change.md)
 
 ### Membership and the controller
 
+- [A change of the catalog missed a controller that had left its own layout](bugs/controller-left-its-own-layout.md)
 - [A leaked certificate kept its open connections](bugs/removed-authority-keeps-connections.md)
 - [A node stayed aside for 100 s among nodes that were as starved](bugs/aside-among-starved-nodes.md)
 - [A primary moved for an order that was never stored](bugs/move-before-stored-order.md)
@@ -511,6 +540,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A writer that ended while there was no controller stayed down](bugs/writer-ends-without-a-controller.md)
 - [A process that had lost its name could confirm a refresh](bugs/replaced-process-confirms-a-refresh.md)
 - [In an outage, searches could be refused before their proofs ended](bugs/vouching-ends-before-proofs.md)
+- [Two failing keys of the roll stopped every search, or a restarted node](bugs/two-roll-keys-stop-searches.md)
+- [A change of the roll could be missed if one key was lost while another failed](bugs/roll-under-two-faults.md)
+- [A node on a clone of a machine's memory served beside its original](bugs/memory-clone-passes-for-a-restart.md)
 
 ### Orders, drains and moves
 
@@ -592,6 +624,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Queries
 
+- [A completion's last forms were dropped in silence](bugs/completion-forms-cut-in-silence.md)
+- [`collate` dropped every phrase of a nested field](bugs/collate-misses-nested-objects.md)
 - [An alias's or a hybrid query's filter only thinned out the nearest](bugs/filter-thins-out-nearest.md)
 - [A query on `_index` was refused in a text query, an alias's filter and a job](bugs/index-field-refused.md)
 - [A nested sort's filter ignored the field's similarity](bugs/nested-sort-ignores-similarity.md)
@@ -624,6 +658,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Searching
 
+- [At feature level 1, a stale copy still answered a token after a switch](bugs/token-misses-switch-at-level-1.md)
+- [A point in time read a liked document live under another routing key](bugs/liked-document-under-another-key.md)
+- [Inner hits ignored the parameters that shape an answer](bugs/inner-hits-ignore-answer-parameters.md)
 - [A search of an index name with date math found nothing](bugs/date-math-name-finds-nothing.md)
 - [A hybrid search failed if two nodes in a row died between its rounds](bugs/hybrid-search-loses-two-nodes.md)
 - [A search got a 503 just after a wiped node's refresh](bugs/refresh-before-own-proof.md)
@@ -673,6 +710,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Scrolls, points in time and paging
 
+- [A scroll id of 4,095 pages ago passed for the latest](bugs/old-scroll-id-passes-for-latest.md)
 - [A point in time's pages repeated hits after an alias moved](bugs/point-in-time-follows-moved-alias.md)
 - [Scrolls and points in time outlived a close or a deletion](bugs/scroll-outlives-close.md)
 - [A point in time liked a live document](bugs/point-in-time-likes-live-document.md)
@@ -763,6 +801,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Commands
 
+- [An older export replaced what a load had stored](bugs/load-replaces-version-zero.md)
+- [A load created a deleted index again](bugs/load-recreates-old-index.md)
+- [A node that had not heard of a switch hid it from a load](bugs/load-misses-unheard-switch.md)
 - [`--no-keep-existing` stored version 0 as 1](bugs/load-raises-version-zero.md)
 - [A skipped line deleted the only document with its id](bugs/load-deletes-only-copy.md)
 - [A later export did not replace all of an earlier one](bugs/later-export-keeps-old-documents.md)
@@ -811,9 +852,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A new node upgraded the bucket beside running old ones](bugs/upgrade-beside-old-nodes.md)
 - [Two fixes changed what an old index's definition meant](bugs/upgrade-changes-readings.md)
 - [The upgrade from 0.1.0 wrote half a surrogate pair as a question mark](bugs/upgrade-spoils-half-a-pair.md)
+- [An alias's filter on `_index` was accepted while 0.4.0 could not run it](bugs/index-filter-at-level-1.md)
+- [A backup bucket showed feature level 1, though it had no way back](bugs/backup-bucket-shows-old-level.md)
 
 ### Tests and checks
 
 - [An expected failure stopped a build by chance](bugs/busy-cluster-test-varies.md)
 - [Checks were weaker than their promises](bugs/checks-weaker-than-promises.md)
 - [A test of idle cores failed now and then](bugs/idle-cores-test-races.md)
+- [One seed of the snapshots' simulator gave different runs](bugs/simulator-seed-runs-differ.md)

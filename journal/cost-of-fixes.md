@@ -1,15 +1,16 @@
 # What the fixes of 0.5.0 cost
 
-Each build took turns with 0.4.0 three times, on a machine of 32 cores that ran nothing else. Nodes had `--warm-up-rounds=0 --slow-start=0s`. By medians, a `knn` search costs 7 to 10% more CPU, and an acknowledgment's p99 is 16 ms longer. These runs are short and small, so they could miss a cost of a tenth.
+Each build took turns with 0.4.0 three times, on a machine of 32 cores that ran nothing else. Nodes had `--warm-up-rounds=0 --slow-start=0s`. By medians, a `knn` search costs 7 to 10% more CPU, an acknowledgment takes 4 ms longer, and the p99s of routed searches and of freshness are 0.4 and 42 ms longer. These runs are short and small, so they could miss a cost of a tenth.
 
-Four nodes with 2 GB each took `sluice bench --items 200000 --markers 30 --warm-up 30s --duration 20s`. The host withheld 44 s of CPU in the third run of 91b7205b.
+Four nodes with 2 GB each took `sluice bench --items 200000 --markers 30 --warm-up 30s --duration 20s`. The host withheld 12, 2 and 111 s of CPU from the runs of 0.4.0, and 27, 6 and 18 s from the others.
 
-| The standard traffic | 0.4.0 | 91b7205b |
+| The standard traffic | 0.4.0 | 7b318b77 |
 |---|---|---|
-| CPU s of the whole run, with its load and client | 748, 715, 684 | 676, 712, 719 |
-| Acknowledgment p99, ms | 196, 202, 197 | 197, 213, 213 |
-| Routed p99, ms | 6.5, 4.7, 5.0 | 5.0, 4.5, 18.8 |
-| Freshness p99, ms | 1084, 1072, 1070 | 1083, 1103, 1108 |
+| CPU s of the whole run, with its load and client | 762, 713, 769 | 770, 749, 775 |
+| Acknowledgment p50, ms | 93, 93, 99 | 98, 97, 95 |
+| Acknowledgment p99, ms | 199, 203, 245 | 198, 197, 199 |
+| Routed p99, ms | 4.6, 4.4, 5.4 | 5.0, 4.9, 6.4 |
+| Freshness p99, ms | 1059, 1037, 1091 | 1101, 1101, 1080 |
 
 One node with 4 GB took `sluice bench search-box --items 500000 --searches 400 --merge-wait 3s --cold 10s --warm-up 25s --duration 15s --checks 100`. The host withheld processors in the first run of ee60bd3a and the second of 0.4.0.
 
