@@ -251,7 +251,7 @@ class FanOutTest {
     void overloadIsA429AndIsNotMultiplied() {
         gate(QUERY, () -> CompletableFuture.failedFuture(SluiceException.rejected("too busy")), "a1", "a2");
         for (int i = 0; i < 1_000; i++)
-            assertFails(client.request("search", "preference=_shards:0", ""), 429, "too busy");
+            assertFails(client.request("search", "preference=_shards:0", ""), 429, " refused: too busy");
         assertThat(rig.nodes().stream()
                         .flatMap(node -> node.received.stream())
                         .filter(QUERY::equals)

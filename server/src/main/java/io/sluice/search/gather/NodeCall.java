@@ -175,7 +175,7 @@ final class NodeCall implements Peers.Listener {
         }
         List<Target> missed = missed(
                 status == 429 ? Why.BUSY : endedMeanwhile(failure) ? Why.ENDED : Why.REFUSED,
-                (status == 429 ? "is " : "failed: ")
+                (status == 429 ? "refused: " : "failed: ")
                         + (failure instanceof SluiceException ? failure.getMessage() : failure));
         // When every node is overloaded, trying each of them would multiply the load. But giving up wastes the
         // search's other calls, so it may borrow as many.
