@@ -1,5 +1,8 @@
 package io.sluice.rest;
 
+import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
+import java.util.Scanner;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -244,9 +247,21 @@ final class MemoryIT {
                 .ok();
         String node = CLUSTER.nodeNames().getFirst();
         assertThat(CLUSTER.get("/assortment/_count").ok().path("count").asInt()).isEqualTo(5);
-        for (int view = 0; view < 20; view++)
+        assertThat(CLUSTER.callOn(node, "POST", "/assortment/_msearch", "{\"routing\":\"1\"}\n{\"query\":{\"term\":{\"n\":1}}}\n".repeat(600))
+                        .ok()
+                        .path("responses"))
+                .as("searches whose own copies would take 900 MB, which is more than the heap")
+                .hasSize(600)
+                .allSatisfy(answer -> assertThat(answer.at("/hits/hits")).as("%s", answer.path("error")).hasSize(1));
+        long bytesBefore = liveByteArrayBytes(node);
+        for (int view = 0; view < 20; view++) {
             CLUSTER.callOn(node, "POST", "/assortment/_search/point_in_time?keep_alive=5m", "")
                     .ok();
+            CLUSTER.callOn(node, "POST", "/assortment/_search?scroll=5m&size=1", "").ok();
+        }
+        eventually(() -> assertThat(liveByteArrayBytes(node) - bytesBefore)
+                .as("the heap of views whose own copies would take 60 MB")
+                .isLessThan(20 << 20));
         eventually(() -> assertThat(CLUSTER.get("/_nodes/" + node + "/stats/breaker")
                         .ok()
                         .at("/nodes/" + node + "/breakers/scrolls.bodies/estimated_size_in_bytes")
@@ -254,7 +269,38 @@ final class MemoryIT {
                 .as("one filter of 1.5 million characters")
                 .isBetween(1_400_000L, 4_000_000L));
         CLUSTER.call("DELETE", "/_search/point_in_time/_all", "").ok();
+        CLUSTER.call("DELETE", "/_search/scroll/_all", "").ok();
         CLUSTER.call("DELETE", "/small/_alias/assortment", "").ok();
+    }
+
+    /** By the JVM's own count, after a collection. The node's accounts count equal filters once, whether they are shared or not. */
+    private static long liveByteArrayBytes(String node) {
+        long pid = CLUSTER.launcher().nodes().stream()
+                .filter(member -> member.name().equals(node))
+                .flatMap(member -> member.process().stream())
+                .findFirst()
+                .orElseThrow()
+                .pid();
+        ProcessBuilder jcmd = new ProcessBuilder(System.getProperty("java.home") + "/bin/jcmd", Long.toString(pid), "GC.class_histogram");
+        try (Scanner histogram = new Scanner(jcmd.start().inputReader())) {
+            return Long.parseLong(histogram.findAll("(\\d+) +\\[B ").findFirst().orElseThrow().group(1));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** That is 180,000 for each 512 MB of heap, and 5 MB hold fewer. */
+    @Test
+    void aBulkOfAQuarterOfAMillionDeletesIsTaken() {
+        CLUSTER.createIndex("emptied", "{\"settings\": {\"number_of_shards\": 8, \"number_of_replicas\": 0}}");
+        String deletes = IntStream.range(0, 270_000)
+                .mapToObj(id -> "{\"delete\":{\"_id\":\"" + id + "\"}}\n")
+                .collect(Collectors.joining());
+        TestCluster.Response answer = CLUSTER.call("POST", "/emptied/_bulk", deletes);
+        assertThat(answer.status()).isEqualTo(200);
+        assertThat(Pattern.compile("\"result\":\"not_found\"").matcher(answer.body()).results().count()).isEqualTo(270_000);
+        assertThat(answer.body().endsWith("\"status\":404}}]}")).isTrue();
+        CLUSTER.call("DELETE", "/emptied", "").ok();
     }
 
     @Test

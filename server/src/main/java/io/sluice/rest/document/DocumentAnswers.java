@@ -1,5 +1,8 @@
 package io.sluice.rest.document;
 
+import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
+import java.nio.ByteBuffer;
+import java.io.OutputStream;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
@@ -27,16 +30,43 @@ final class DocumentAnswers {
 
     static RestResponse object(MemoryClaim memory, @Nullable Token token, Fields fields) {
         ClaimedOutput bytes = new ClaimedOutput(memory, 1024);
-        int status;
+        int status = write(bytes, token, fields);
+        return RestResponse.json(status, bytes.finish());
+    }
+
+    /** As {@link #object}, in half the memory and twice the time: it writes the fields once just to learn their length. */
+    static RestResponse measuredObject(MemoryClaim memory, @Nullable Token token, Fields fields) {
+        ByteCount length = new ByteCount();
+        write(length, token, fields);
+        memory.add(length.bytes);
+        ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(length.bytes));
+        return RestResponse.json(write(new ByteBufferBackedOutputStream(bytes), token, fields), bytes.array());
+    }
+
+    private static final class ByteCount extends OutputStream {
+        private long bytes;
+
+        @Override
+        public void write(int value) {
+            bytes++;
+        }
+
+        @Override
+        public void write(byte[] values, int offset, int length) {
+            bytes += length;
+        }
+    }
+
+    private static int write(OutputStream bytes, @Nullable Token token, Fields fields) {
         try (JsonGenerator out = Json.MAPPER.createGenerator(bytes)) {
             out.writeStartObject();
-            status = fields.writeTo(out);
+            int status = fields.writeTo(out);
             if (token != null) out.writeStringField("token", token.toString());
             out.writeEndObject();
+            return status;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return RestResponse.json(status, bytes.finish());
     }
 
     /** The answer to a request for one document: its error if it has one, else the fields. */

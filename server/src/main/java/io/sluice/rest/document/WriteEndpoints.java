@@ -1,5 +1,6 @@
 package io.sluice.rest.document;
 
+import io.sluice.memory.MemoryClaim;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
@@ -89,26 +90,33 @@ final class WriteEndpoints {
     private CompletableFuture<RestResponse> bulk(RestRequest request) {
         long startNanos = System.nanoTime();
         SourceFilter filter = request.sourceFilter();
+        BulkClaim claim = new BulkClaim(request.memory());
         List<WriteRequest> writes = BulkParser.parse(request.requiredBody(), verb -> {
-            request.memory().add(DocumentRequest.MEMORY_BYTES);
+            claim.addItem();
             return fromUrl(verb, request, filter);
         });
         boolean forced = refresh(request) == Refresh.NOW;
-        return send(
-                writes,
-                request,
-                token -> DocumentAnswers.object(request.memory(), token, out -> {
-                            out.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-                            out.writeBooleanField("errors", writes.stream().anyMatch(write -> write.error() != null));
-                            out.writeArrayFieldStart("items");
-                            for (WriteRequest write : writes) writeItem(out, write, forced);
-                            out.writeEndArray();
-                            return 200;
-                        })
-                        .withItems(writes.stream()
-                                .map(WriteRequest::error)
-                                .mapToInt(error -> error == null ? 200 : error.status())
-                                .toArray()));
+        return send(writes, request, token -> bulkAnswer(writes, forced, startNanos, token, request.memory()));
+    }
+
+    private static RestResponse bulkAnswer(
+            List<WriteRequest> writes, boolean forcedRefresh, long startNanos, @Nullable Token token, MemoryClaim memory) {
+        long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        DocumentAnswers.Fields fields = out -> {
+            out.writeNumberField("took", tookMillis);
+            out.writeBooleanField("errors", writes.stream().anyMatch(write -> write.error() != null));
+            out.writeArrayFieldStart("items");
+            for (WriteRequest write : writes) writeItem(out, write, forcedRefresh);
+            out.writeEndArray();
+            return 200;
+        };
+        RestResponse answer = BulkClaim.coversAnswerTwice(writes.size())
+                ? DocumentAnswers.object(memory, token, fields)
+                : DocumentAnswers.measuredObject(memory, token, fields);
+        return answer.withItems(writes.stream()
+                .map(WriteRequest::error)
+                .mapToInt(error -> error == null ? 200 : error.status())
+                .toArray());
     }
 
     private static void writeItem(JsonGenerator out, WriteRequest write, boolean forcedRefresh) throws IOException {
@@ -142,7 +150,7 @@ final class WriteEndpoints {
         return dispatcher
                 .write(writes, refresh(request), hold, request.memory())
                 .thenApply(token -> {
-                    request.memory().spare((long) writes.size() * DocumentRequest.ANSWER_BYTES);
+                    request.memory().spare(BulkClaim.answerBytes(writes.size()));
                     try {
                         return answer.apply(presented == null ? null : presented.merge(token));
                     } catch (SluiceException e) {
