@@ -16,6 +16,7 @@ public final class FakeLink implements PrimaryLink {
     public volatile CompletableFuture<Void> stored = CompletableFuture.completedFuture(null);
     public volatile CompletableFuture<Void> visible = CompletableFuture.completedFuture(null);
     public volatile long admittedAtLastAppend;
+    public volatile long roomBytes = Long.MAX_VALUE;
     public volatile boolean full;
     public volatile CompletableFuture<Void> room = CompletableFuture.completedFuture(null);
     public volatile Function<List<IndexFile>, CompletableFuture<Void>> onMerge = _ -> CompletableFuture.allOf();
@@ -34,7 +35,7 @@ public final class FakeLink implements PrimaryLink {
     @Override
     public Admission admit(long bytes, boolean mayWait) {
         if (full && mayWait && !room.isDone()) return new Admission.Later(room);
-        if (full) throw SluiceException.rejected("the log is full");
+        if (full || admittedBytes.get() + bytes > roomBytes) throw SluiceException.rejected("the log is full");
         admittedBytes.addAndGet(bytes);
         return new Admission.Granted(() -> admittedBytes.addAndGet(-bytes));
     }

@@ -41,6 +41,9 @@ final class Batch {
     /** A rebuild should not fail on a document that a faster machine accepted. */
     private static final Duration TIME_TO_ANALYZE_A_COPY = Duration.ofSeconds(20);
 
+    /** Its id, its revision and its part of the receipt. */
+    private static final int LOGGED_BESIDE_A_SOURCE = 640;
+
     private static final Logger LOG = LoggerFactory.getLogger(Batch.class);
 
     private final List<Operation> operations;
@@ -57,12 +60,16 @@ final class Batch {
 
     private final List<Logged> written = new ArrayList<>();
     private final WriteMemory memory;
+    private final LogRoom room;
     private final int threads;
     private final IndexedAhead ahead;
     private final AtomicLong loadedBytes = new AtomicLong();
 
     /** How many of the operations are applied; see {@link IgnoredValues} and {@link #cutIfPassIsOver}. */
     private int length;
+
+    /** Of the writes that are decided; see {@link LogRoom}. */
+    private long growth;
 
     /** The operations at the positions in {@code failed} are known to fail, since their new fields were refused. Those for which {@code memory} has no room are refused. */
     Batch(
@@ -73,8 +80,10 @@ final class Batch {
             WriteLedger ledger,
             OriginalsMet originals,
             WriteMemory memory,
+ LogRoom room,
             int threads) {
         this.memory = memory;
+        this.room = room;
         this.threads = threads;
         this.ahead = new IndexedAhead(operations, documents);
         this.operations = operations;
@@ -147,6 +156,32 @@ final class Batch {
             if (prepared[i] != null) decided++;
         }
         return prepared.length;
+    }
+
+    /** After {@link #prepare}. */
+    long growthOfFirst(int count) {
+        long sum = 0;
+        for (int i = 0; i < Math.min(count, length); i++) sum += growthOf(i, prepared[i]);
+        return sum;
+    }
+
+    /** After {@link #prepare}: reserves what the decided writes will log, and returns to how many operations it should be cut. */
+    int reserveLog() {
+        for (int i = 0; i < length; i++) {
+            if (!tryReserve(i, prepared[i])) return i;
+        }
+        return prepared.length;
+    }
+
+    private boolean tryReserve(int position, @Nullable Decision decision) {
+        growth += growthOf(position, decision);
+        return room.tryCover(growth) || position < room.inseparable();
+    }
+
+    private long growthOf(int position, @Nullable Decision decision) {
+        return decision instanceof Decision.Write || decision instanceof Decision.NeedsMapping
+                ? Math.max(0, decision.sourceBytes() - operations.get(position).costBytes() + LOGGED_BESIDE_A_SOURCE)
+                : 0;
     }
 
     /** After {@link #prepare}: the operation's outcome, if it is sure to change nothing. */
@@ -256,6 +291,7 @@ final class Batch {
         for (int i = 0; i < length; i++) {
             Operation operation = operations.get(i);
             if (refusal == null) ahead.from(i, prepared, ledger.nextSeqNo() + written.size(), term, indexers);
+            boolean isLater = prepared[i] == null;
             boolean isLaterScript = isLaterScript(i);
             Decision decision = prepared[i] != null || refusal != null ? prepared[i] : decide(operation);
             prepared[i] = null;
@@ -263,6 +299,7 @@ final class Batch {
             if (isLaterScript && decision instanceof Decision.NeedsMapping) return;
             // It does so here too, behind the writes that have been waiting.
             if (i > 0 && refusal == null && WriteMemory.isForNextTurn(decision)) return;
+            if (isLater && refusal == null && !tryReserve(i, decision)) return;
             Outcome outcome = refusal != null
                     ? refusal
                     : switch (Objects.requireNonNull(decision)) {

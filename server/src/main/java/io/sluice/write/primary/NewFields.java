@@ -53,6 +53,11 @@ final class NewFields implements Mappings.Dependents {
         return refused;
     }
 
+    /** How many of the first writes it takes to include all whose fields are stored. */
+    int writesPastRefusal() {
+        return added.stream().mapToInt(position -> position + 1).max().orElse(0);
+    }
+
     /** Stores the fields, or if there are none, reads a newer catalog. It fails with a 429 only if it has stored nothing. */
     CompletableFuture<Void> learn(Map<Integer, Mappings.Need> needs, Addressing addressing, Deadline deadline) {
         if (rounds++ == MAX_ROUNDS) {

@@ -13,7 +13,6 @@ import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
-import io.sluice.shard.Admission;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.Snapshot;
@@ -184,7 +183,7 @@ final class PrimaryShard implements Primary {
         return state == State.ACTIVE;
     }
 
-    Turn write(ShardRequest.Writes request, boolean inDoubt, boolean mayWait, Map<Integer, SluiceException> failed)
+    Turn write(ShardRequest.Writes request, boolean inDoubt, boolean mayWait, Map<Integer, SluiceException> failed, int inseparable)
             throws IOException {
         if (!isActive()) return Turn.answered(new ShardReply.NotHere());
         JobStep step = request.step();
@@ -200,26 +199,30 @@ final class PrimaryShard implements Primary {
         if (ledger.receipts().isFinished(request.stamp())) {
             return Turn.answered(new ShardReply.Unknown("the batch came after its receipt was dropped"));
         }
-        Admission admission;
         try {
             // A delete makes no segment.
             if (!request.operations().stream().allMatch(operation -> operation.action() instanceof Operation.Delete))
                 writer.requireRoomForSegments(host.mappings().width());
-            admission = link.admit(request.costBytes(), mayWait);
         } catch (SluiceException stalled) {
             return new Turn.Answered(refuseUnlessDeposed(stalled));
         }
-        return switch (admission) {
-            case Admission.Later later -> new Turn.NeedsRoom(later.room());
-            case Admission.Granted granted -> {
-                try (granted) {
-                    yield writeAdmitted(request, inDoubt, failed);
-                }
-            }
-        };
+        try (LogRoom room = new LogRoom(link, request.costBytes(), mayWait, inseparable)) {
+            Turn without = reserve(room, 0);
+            return without != null ? without : writeAdmitted(request, inDoubt, failed, room);
+        }
     }
 
-    private Turn writeAdmitted(ShardRequest.Writes request, boolean inDoubt, Map<Integer, SluiceException> failed)
+    /** Null if the log has room. Otherwise the batch waits or is refused. */
+    private @Nullable Turn reserve(LogRoom room, long growth) {
+        try {
+            CompletableFuture<Void> later = room.reserveAnew(growth);
+            return later == null ? null : new Turn.NeedsRoom(later);
+        } catch (SluiceException stalled) {
+            return new Turn.Answered(refuseUnlessDeposed(stalled));
+        }
+    }
+
+    private Turn writeAdmitted(ShardRequest.Writes request, boolean inDoubt, Map<Integer, SluiceException> failed, LogRoom room)
             throws IOException {
         busyness.onWrites(request.costBytes());
         Catalog catalog = host.mappings().forWrites();
@@ -260,7 +263,7 @@ final class PrimaryShard implements Primary {
                     leftOut(request, failed, forbidden),
                     decider,
                     mapping.id(),
-                    lastSwitch.inSourceShard(host.shard()));
+                    lastSwitch.inSourceShard(host.shard()), room);
         } catch (IOException | RuntimeException e) {
             writer.failIfDamaged(e);
             throw e;
@@ -274,7 +277,7 @@ final class PrimaryShard implements Primary {
             Map<Integer, SluiceException> leftOut,
             Decider decider,
             Definition.Id definition,
-            long lastOriginal)
+            long lastOriginal, LogRoom room)
             throws IOException {
         for (List<Operation> operations = request.operations(); ; ) {
             try (MemoryClaim claim = host.budget().open()) {
@@ -290,12 +293,19 @@ final class PrimaryShard implements Primary {
                         ledger,
                         new OriginalsMet(lastOriginal, request.step()),
                         memory,
+ room,
                         host.memory().threadsFor(documents));
                 Map<Integer, Mappings.Need> additions =
                         batch.prepare(term, host.memory().decidersFor(documents));
                 int length = batch.fairLength();
                 JobStep step = request.step();
                 if (step != null) length = step.allowed(ledger.tallyOf(step), length, batch::foreseen);
+                if (length >= operations.size()) {
+                    long least = batch.growthOfFirst(room.inseparable());
+                    Turn without = room.tryCover(least) ? null : reserve(room, least);
+                    if (without != null) return without;
+                    length = batch.reserveLog();
+                }
                 if (length < operations.size()) {
                     operations = operations.subList(0, length);
                     continue;

@@ -159,7 +159,7 @@ final class ShardQueue {
         return inTurn(envelope, () -> {
             CompletableFuture<Void> ahead = reservationOf(writes);
             if (ahead != null) return ahead.thenCompose(_ -> write(envelope, writes));
-            return switch (attempt(envelope, writes, Map.of())) {
+            return switch (attempt(envelope, writes, Map.of(), 0)) {
                 case Turn.Answered answered -> answered.reply();
                 case Turn.NeedsMapping needed -> writeAfterMapping(envelope, writes, needed);
                 // It gives up its turn meanwhile, so that gets go on.
@@ -168,11 +168,11 @@ final class ShardQueue {
         });
     }
 
-    private Turn attempt(WriteEnvelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed)
+    private Turn attempt(WriteEnvelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed, int inseparable)
             throws IOException {
         // Its client may have written something newer since.
         if (isGivenUp(envelope)) return Turn.answered(new ShardReply.NotHere());
-        return primary.write(writes, envelope.inDoubt(), envelope.waitedMillis() < MAX_DELAY.toMillis(), failed);
+        return primary.write(writes, envelope.inDoubt(), envelope.waitedMillis() < MAX_DELAY.toMillis(), failed, inseparable);
     }
 
     private boolean isGivenUp(WriteEnvelope envelope) {
@@ -217,7 +217,7 @@ final class ShardQueue {
             WriteEnvelope envelope, ShardRequest.Writes writes, NewFields fields) {
         long sinceMillis = scheduler.millis();
         CompletableFuture<Turn> turn = new CompletableFuture<>();
-        submit(envelope, () -> complete(turn, () -> attempt(envelope, writes, fields.refused())));
+        submit(envelope, () -> complete(turn, () -> attempt(envelope, writes, fields.refused(), fields.writesPastRefusal())));
         return turn.thenCompose(outcome -> switch (outcome) {
             case Turn.Answered answered -> CompletableFuture.completedFuture(answered);
             case Turn.NeedsMapping more -> learnAndTryAgain(envelope, writes, fields, more);

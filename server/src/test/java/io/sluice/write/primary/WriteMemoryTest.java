@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.write.message.ShardReply;
 import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -188,13 +189,40 @@ class WriteMemoryTest {
                 .hasSizeGreaterThan(10);
     }
 
-    /** A known issue: it should reserve what it logs, or the log can pass its limit. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "abc", "aaa"})
+    void smallUpdatesOfLargeDocumentsReserveWhatTheyLog(String ids) {
+        assertThat(rig.write(smallUpdatesOfLargeDocuments(ids))).hasSize(ids.length());
+        assertThat(rig.link.admittedAtLastAppend).isGreaterThanOrEqualTo(rig.link.records.getLast().length);
+        assertThat(rig.link.admittedBytes).hasValue(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"abcd", "aaaa", "abab"})
+    void thoseThatTheLogHasNoRoomForAreLeftForTheNextTurn(String ids) {
+        Operation[] updates = smallUpdatesOfLargeDocuments(ids);
+        rig.link.roomBytes = 5 << 19;
+        assertThat(rig.write(updates)).hasSize(2).allMatch(outcome -> outcome.startsWith("UPDATED"));
+        assertThat(rig.link.records.getLast().length).isLessThan(5 << 19);
+        assertThat(rig.write(Arrays.copyOfRange(updates, 2, 4))).hasSize(2).allMatch(outcome -> outcome.startsWith("UPDATED"));
+    }
+
     @Test
-    void aSmallUpdateOfALargeDocumentReservesTooLittleOfTheLog() {
+    void oneThatTheLogHasNoRoomForIsNotApplied() {
+        Operation[] update = smallUpdatesOfLargeDocuments("a");
+        rig.link.roomBytes = 1 << 19;
+        assertThat(rig.send(rig.batch(update), false).join()).isInstanceOf(ShardReply.Refused.class);
+        assertThat(rig.get("a")).startsWith("v1 ");
+        assertThat(rig.link.admittedBytes).hasValue(0);
+    }
+
+    /** Each letter is the id of a document of a mebibyte. */
+    private Operation[] smallUpdatesOfLargeDocuments(String ids) {
         rig.catalog.replaceMappings("{\"dynamic\": false}");
-        rig.write(index("a", "{'blob':'" + noise(1 << 20) + "'}"));
-        rig.write(Operations.script("a", "ctx._source.blob += 'y'", "{}"));
-        assertThat(rig.link.admittedAtLastAppend).isLessThan(rig.link.records.getLast().length / 100);
+        ids.chars().distinct().forEach(id -> rig.write(index(Character.toString(id), "{'blob':'" + noise(1 << 20) + "'}")));
+        return ids.chars()
+                .mapToObj(id -> Operations.script(Character.toString(id), "ctx._source.blob += 'y'", "{}"))
+                .toArray(Operation[]::new);
     }
 
     @Test
