@@ -1,5 +1,7 @@
 package io.sluice.memory;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import io.sluice.error.SluiceException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -11,6 +13,9 @@ import java.util.concurrent.atomic.LongAdder;
 public final class Account {
     /** Claims up to this size do not look again for a race with another account, which can cost only so much for each thread. */
     private static final long SLIGHT_BYTES = 64 << 10;
+
+    /** A wait is rare, and a signal would cost every release. */
+    private static final long LOOK_AGAIN_NANOS = 5_000_000;
 
     private final MemoryLedger ledger;
     private final String name;
@@ -48,6 +53,21 @@ public final class Account {
     /** As {@link #roomBytes}, with the room that is kept for opening and taking over shards. */
     public long vitalRoomBytes() {
         return roomBelow(ledger.vitalLine(), ledger.heldBeside(this));
+    }
+
+    /**
+     * Whether it may hold so much, by {@link #vitalRoomBytes}. If only requests are in the way it blocks until they have ended, since
+     * no large new one is let in meanwhile. It cannot just take their room: they do fill it.
+     */
+    public boolean awaitVitalRoom(long bytes, Duration longestWait) {
+        long startNanos = System.nanoTime();
+        while (bytes > vitalRoomBytes()) {
+            if (bytes > roomBelow(ledger.vitalLine(), ledger.lastingBeside(this))
+                    || System.nanoTime() - startNanos >= longestWait.toNanos()
+                    || Thread.currentThread().isInterrupted()) return false;
+            LockSupport.parkNanos(LOOK_AGAIN_NANOS);
+        }
+        return true;
     }
 
     private long roomBelow(long line, long beside) {

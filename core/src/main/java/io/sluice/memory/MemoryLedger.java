@@ -30,6 +30,7 @@ public final class MemoryLedger {
     private static final int ORDINARY_SIXTEENTHS = 12;
     private static final int VITAL_SIXTEENTHS = 14;
     private static final int NAMED_IN_A_REFUSAL = 3;
+    private static final String REQUESTS = "requests";
 
     /**
      * One line of a report.
@@ -52,7 +53,7 @@ public final class MemoryLedger {
     public MemoryLedger(long heapBytes, Executor divider) {
         this.heapBytes = heapBytes;
         this.cacheRoom = new CacheRoom(heapBytes, this::roomForCaches, divider);
-        this.requests = new MemoryBudget(this, account("requests", requestBytesOf(heapBytes)));
+        this.requests = new MemoryBudget(this, account(REQUESTS, requestBytesOf(heapBytes)));
     }
 
     /** The most that requests together may hold of such a heap. */
@@ -176,6 +177,14 @@ public final class MemoryLedger {
             if (account != own) held += account.usedBytes();
         }
         return held;
+    }
+
+    /** What the others hold that will not go as requests end. */
+    long lastingBeside(Account own) {
+        return Arrays.stream(accounts)
+                .filter(other -> !other.equals(own) && !other.name().equals(REQUESTS))
+                .mapToLong(Account::usedBytes)
+                .sum();
     }
 
     long ordinaryLine() {

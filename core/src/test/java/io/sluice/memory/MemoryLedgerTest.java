@@ -1,5 +1,7 @@
 package io.sluice.memory;
 
+import java.util.concurrent.FutureTask;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,15 +58,23 @@ class MemoryLedgerTest {
         assertThat(segments.vitalRoomBytes()).isEqualTo(128 * MB);
     }
 
-    /** A known issue: the requests will end, so a copy should have their room and not fail to open. */
     @Test
-    void requestsUnderWayTakeFromTheRoomToOpenAShard() {
+    void aShardWaitsForTheRoomOfRequestsUnderWayButForNoOther() {
         segments.force(400 * MB);
+        FutureTask<Boolean> opens = new FutureTask<>(() -> segments.awaitVitalRoom(800 * MB, Duration.ofDays(1)));
         try (MemoryClaim claim = ledger.requests().open()) {
             claim.add(300 * MB);
-            assertThat(segments.vitalRoomBytes()).isEqualTo(596 * MB);
+            segments.force(400 * MB);
+            assertThat(segments.awaitVitalRoom(800 * MB, Duration.ofMillis(20))).isFalse();
+            Thread opener = Thread.ofPlatform().daemon().start(opens);
+            while (opener.isAlive() && opener.getState() != Thread.State.TIMED_WAITING) Thread.onSpinWait();
+            assertThat(opens).isNotDone();
         }
-        assertThat(segments.vitalRoomBytes()).isEqualTo(896 * MB);
+        assertThat(ledger.requests().open().tryAdd(20 * MB)).isFalse();
+        assertThat(opens).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
+
+        ledger.account("catalog").force(100 * MB);
+        assertThat(segments.awaitVitalRoom(800 * MB, Duration.ofDays(1))).isFalse();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.sluice.index;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Arrays;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -80,6 +82,24 @@ class CrowdedCopyTest extends ShardTestBase {
         assertThatThrownBy(() -> bucket.follow(copy, latest, wide)).hasMessageContaining("catalog 3 MB");
         ledger.account("catalog").set(0);
         bucket.follow(copy, latest, wide);
+        assertThat(Shards.documents(copy)).hasSize(2);
+    }
+
+    @Test
+    void aCopyWaitsForTheRoomThatRequestsUnderWayHold() throws IOException {
+        Snapshot wide = withWideSegments(2);
+        MemoryLedger ledger = new MemoryLedger(4 << 20);
+        ledger.account("catalog").force(2_400_000);
+        MemoryClaim crowd = ledger.requests().open();
+        crowd.force(1_000_000);
+        LuceneStorage copy = copyOn(node(ledger), "small");
+        CompletableFuture<Void> ended = CompletableFuture.runAsync(() -> {
+            eventually(() -> assertThat(Thread.getAllStackTraces().values().stream().flatMap(Arrays::stream))
+                    .anyMatch(frame -> frame.getMethodName().equals("awaitVitalRoom")));
+            crowd.close();
+        });
+        bucket.follow(copy, latest, wide);
+        ended.join();
         assertThat(Shards.documents(copy)).hasSize(2);
     }
 

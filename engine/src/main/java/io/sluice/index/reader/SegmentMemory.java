@@ -1,5 +1,6 @@
 package io.sluice.index.reader;
 
+import java.time.Duration;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.Account;
 import io.sluice.memory.MemoryLedger;
@@ -25,6 +26,9 @@ public final class SegmentMemory {
     private static final int BYTES_FOR_A_FIELD = 480;
     /** A shard that takes less is not what fills the heap, so its writes go on. */
     private static final int SLIGHT_BYTES = 64 << 10;
+
+    /** Most end far sooner. A client that is slow to read must not hold up a takeover that another copy could make. */
+    private static final Duration WAIT_FOR_REQUESTS = Duration.ofSeconds(5);
 
     private final long heapBytes;
     private final MemoryLedger ledger;
@@ -109,7 +113,7 @@ public final class SegmentMemory {
         }
 
         private void requireRoom(long used, long limit) {
-            if (used <= Math.min(limit, bytes.vitalRoomBytes())) return;
+            if (used <= limit && bytes.awaitVitalRoom(used, WAIT_FOR_REQUESTS)) return;
             bytes.countRefusal();
             String reason = described("no more are opened");
             throw new SluiceException(
