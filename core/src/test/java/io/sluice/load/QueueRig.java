@@ -26,6 +26,7 @@ final class QueueRig {
         private final double meanMillis;
         private final List<Long> took = new ArrayList<>();
         private int idleConnections;
+        private boolean once;
 
         private Client(JobKind kind, double meanMillis) {
             this.kind = kind;
@@ -40,6 +41,12 @@ final class QueueRig {
         Client on(int connections) {
             idleConnections = connections;
             return this;
+        }
+
+        /** Each sends one search, and all at the same time. */
+        Client crowdOf(int connections) {
+            once = true;
+            return on(connections);
         }
 
         int answered() {
@@ -94,7 +101,7 @@ final class QueueRig {
         }
 
         void freeConnection() {
-            if (client.perSecond == 0) client.idleConnections++;
+            if (client.perSecond == 0 && !client.once) client.idleConnections++;
         }
     }
 

@@ -64,6 +64,43 @@ class SearchSchedulerTest {
     }
 
     @Test
+    void aCrowdOfSlowSearchesIsRefusedSoonAndNotLeftToTimeOut() {
+        Client crowd = rig.client(ROUTED, 4_000).crowdOf(130);
+        rig.run(10);
+        assertThat(crowd.refused).isGreaterThan(65);
+        rig.run(20);
+        assertThat(rig.queue.queued(ROUTED)).isLessThanOrEqualTo(QueueRig.THREADS);
+    }
+
+    /** A known issue: one that costs a little more than most is set aside with the slow ones, and should not share their fate. */
+    @Test
+    void aFewOrdinarySearchesAreRefusedAlongWithACrowdOfSlowOnes() {
+        load(0.5, 0.3);
+        rig.run(5);
+        rig.client(ROUTED, 2_000).on(64);
+        rig.run(3);
+        rig.run(20);
+        assertThat(routed.refused + wide.refused).isBetween(1, (routed.answered() + wide.answered()) / 100);
+    }
+
+    @Test
+    void aCrowdThatCanBeAnsweredInTimeIs() {
+        Client crowd = rig.client(ROUTED, 250).crowdOf(130);
+        rig.run(30);
+        assertThat(crowd.answered()).isEqualTo(130);
+    }
+
+    @Test
+    void aPauseOfTheNodeMakesNoQueueHopeless() {
+        Client crowd = rig.client(ROUTED, 100).crowdOf(100);
+        rig.run(1);
+        rig.now += 25_000 * QueueRig.MILLI;
+        rig.run(10);
+        assertThat(crowd.refused).isZero();
+        assertThat(crowd.answered()).isGreaterThan(50);
+    }
+
+    @Test
     void slowSearchesAreNotStarved() {
         load(3, 0.3);
         Client slow = rig.client(ROUTED, 200).sending(2);
