@@ -11,7 +11,7 @@ mapping is compiled with the document's new fields.
 **Fix.** New fields are counted against the limit before anything is compiled. That also covers items that fit alone, but not together. A batch with any refusal that
 did take compiling is rehearsed in its shard's turn, and the catalog's change keeps such a refusal if the rehearsal repeats it.
 
-The count at first missed the members of a template's object: with 10,000 such items, another index waited 2.6 s. It still misses the targets of a template's `copy_to`, which `known-issues/new-fields-hold-up-other-indices.py` shows.
+The count at first missed the members of a template's object: with 10,000 such items, another index waited 2.6 s. It still misses the targets of a template's `copy_to`, which took [another fix](copied-fields-hold-catalog.md).
 
 **Not chosen.** Making these refusals final at once would fail good items: an earlier item can give the name a type that takes the value, or that has no subfield.
 

@@ -90,13 +90,14 @@ public final class DocumentParser {
         for (int round = 0; !pass.additions.isEmpty(); round++) {
             if (round > schema.rules().maxDepth())
                 throw SluiceException.mapping("the dynamic templates keep adding fields to this document");
-            extended.requireRoomFor(pass.additions);
-            addition.withObjectProperty("properties").setAll(pass.additions);
             try {
+                extended.requireRoomFor(pass.additions);
+                addition.withObjectProperty("properties").setAll(pass.additions);
                 extended = schema.mergeDynamic(addition);
                 pass = read(extended, id, source, false);
             } catch (SluiceException e) {
-                throw e.status() == 400 ? new CostlyRefusalException(e) : e;
+                // With no addition yet, nothing has been compiled.
+                throw e.status() == 400 && !addition.isEmpty() ? new CostlyRefusalException(e) : e;
             }
         }
         return new ParsedDocument.NeedsMapping(addition, extended, pass.cutInputs);

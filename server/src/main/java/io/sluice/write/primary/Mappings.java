@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One index's mapping as a primary uses and extends it. Thread-safe. */
 final class Mappings {
+    /** For each write that has added fields to a change of the catalog, so many may have it compile the mapping in vain. */
+    private static final int COSTLY_REFUSALS_FOR_AN_ADDITION = 4;
+
     private final CatalogService catalog;
     private final Schemas schemas;
     private final String indexUuid;
@@ -165,7 +168,8 @@ final class Mappings {
      * so that one which they make unfit adds none of its own, and those of later ones cannot let it in.
      *
      * <p>Writes that depend on one that fares otherwise than expected are left for the caller to decide again. So is everything
-     * after the first of them that is unsettled, since the first type wins.
+     * after the first of them that is unsettled, since the first type wins. And so is the rest of a batch whose refusals
+     * take much compiling, since every index of the node waits for this.
      */
     CompletableFuture<Extended> extend(
             Map<Integer, Mappings.Need> needs, Dependents dependents, Addressing addressing, Deadline deadline) {
@@ -199,9 +203,10 @@ final class Mappings {
         Set<ObjectNode> mapped = new HashSet<>();
         Set<String> misjudgedIds = new HashSet<>();
         int end = Integer.MAX_VALUE;
+        int costlyRefusals = 0;
         for (Map.Entry<Integer, Need> entry : needs.entrySet()) {
             int position = entry.getKey();
-            if (position >= end) break;
+            if (position >= end || costlyRefusals > COSTLY_REFUSALS_FOR_AN_ADDITION * outcome.added().size()) break;
             Decision.Unsettled write = entry.getValue().write();
             ObjectNode addition = write instanceof Decision.NeedsMapping needed ? needed.addition() : null;
             // Its values may be unfit all the same, which only matters here if another write builds on it.
@@ -210,6 +215,7 @@ final class Mappings {
             SluiceException foreseen = entry.getValue().costlyRefusal();
             GrowingSchema.Verdict verdict =
                     foreseen == null ? schema.offer(write) : new GrowingSchema.Verdict(false, foreseen);
+            if (foreseen == null && verdict.refusal() instanceof CostlyRefusalException) costlyRefusals++;
             if (verdict.addsFields()) outcome.added().add(position);
             if (verdict.refusal() != null) outcome.refused().put(position, verdict.refusal());
             else if (addition != null) mapped.add(addition);

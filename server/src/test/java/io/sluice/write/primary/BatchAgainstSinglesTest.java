@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import java.util.function.IntFunction;
 import static io.sluice.write.Operations.delete;
 import static io.sluice.write.Operations.external;
 import static io.sluice.write.Operations.index;
@@ -224,9 +225,20 @@ class BatchAgainstSinglesTest {
     @Test
     void refusedWritesDoNotEachCompileTheMappingWithinTheChangeOfTheCatalog() {
         useMappings(WORDS_AS_NUMBERS);
+        checkRefusalsCostTheCatalogLittle(900, n -> n == 0 ? "{'price':1}" : "{'size" + n + "':'n/a'}");
+    }
+
+    @Test
+    void norDoThoseWhoseCopiesFitTheFieldLimitAloneButNotTogether() {
+        useMappings("{'dynamic_templates':[{'t':{'match':'b*','mapping':{'type':'long','copy_to':['x{name}','y{name}']}}}]}");
+        checkRefusalsCostTheCatalogLittle(996, n -> "{'b" + n + "':1}");
+    }
+
+    /** Of 101 sources, only the first is to be taken. */
+    private void checkRefusalsCostTheCatalogLittle(int fieldsBefore, IntFunction<String> source) {
         together.write(index(
                 "wide",
-                IntStream.range(0, 900).mapToObj(n -> "'a" + n + "':1").collect(Collectors.joining(",", "{", "}"))));
+                IntStream.range(0, fieldsBefore).mapToObj(n -> "'a" + n + "':1").collect(Collectors.joining(",", "{", "}"))));
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         AtomicLong allocated = new AtomicLong();
         together.catalog.rival = catalog -> {
@@ -239,7 +251,7 @@ class BatchAgainstSinglesTest {
             return telling.get();
         };
         Operation[] batch = IntStream.range(0, 101)
-                .mapToObj(n -> index("d" + n, n == 0 ? "{'price':1}" : "{'size" + n + "':'n/a'}"))
+                .mapToObj(n -> index("d" + n, source.apply(n)))
                 .toArray(Operation[]::new);
         assertThat(together.write(batch)).filteredOn("failed 400"::equals).hasSize(100);
         assertThat(allocated.get()).isBetween(1L, 30L << 20);
