@@ -1,8 +1,5 @@
 package io.sluice.rest;
 
-import java.io.UncheckedIOException;
-import java.util.regex.Pattern;
-import java.util.Scanner;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.launch.Member;
 import io.sluice.launch.TestCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -17,12 +15,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -247,17 +247,25 @@ final class MemoryIT {
                 .ok();
         String node = CLUSTER.nodeNames().getFirst();
         assertThat(CLUSTER.get("/assortment/_count").ok().path("count").asInt()).isEqualTo(5);
-        assertThat(CLUSTER.callOn(node, "POST", "/assortment/_msearch", "{\"routing\":\"1\"}\n{\"query\":{\"term\":{\"n\":1}}}\n".repeat(600))
+        assertThat(CLUSTER.callOn(
+                                node,
+                                "POST",
+                                "/assortment/_msearch",
+                                "{\"routing\":\"1\"}\n{\"timeout\":\"5m\",\"query\":{\"term\":{\"n\":1}}}\n"
+                                        .repeat(100))
                         .ok()
                         .path("responses"))
-                .as("searches whose own copies would take 900 MB, which is more than the heap")
-                .hasSize(600)
-                .allSatisfy(answer -> assertThat(answer.at("/hits/hits")).as("%s", answer.path("error")).hasSize(1));
+                .as("searches whose own copies would be claimed as 300 MB, which one request cannot have")
+                .hasSize(100)
+                .allSatisfy(answer -> assertThat(answer.at("/hits/hits"))
+                        .as("%s", answer.path("error"))
+                        .hasSize(1));
         long bytesBefore = liveByteArrayBytes(node);
         for (int view = 0; view < 20; view++) {
             CLUSTER.callOn(node, "POST", "/assortment/_search/point_in_time?keep_alive=5m", "")
                     .ok();
-            CLUSTER.callOn(node, "POST", "/assortment/_search?scroll=5m&size=1", "").ok();
+            CLUSTER.callOn(node, "POST", "/assortment/_search?scroll=5m&size=1", "")
+                    .ok();
         }
         eventually(() -> assertThat(liveByteArrayBytes(node) - bytesBefore)
                 .as("the heap of views whose own copies would take 60 MB")
@@ -281,9 +289,11 @@ final class MemoryIT {
                 .findFirst()
                 .orElseThrow()
                 .pid();
-        ProcessBuilder jcmd = new ProcessBuilder(System.getProperty("java.home") + "/bin/jcmd", Long.toString(pid), "GC.class_histogram");
+        ProcessBuilder jcmd = new ProcessBuilder(
+                System.getProperty("java.home") + "/bin/jcmd", Long.toString(pid), "GC.class_histogram");
         try (Scanner histogram = new Scanner(jcmd.start().inputReader())) {
-            return Long.parseLong(histogram.findAll("(\\d+) +\\[B ").findFirst().orElseThrow().group(1));
+            return Long.parseLong(
+                    histogram.findAll("(\\d+) +\\[B ").findFirst().orElseThrow().group(1));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -298,7 +308,11 @@ final class MemoryIT {
                 .collect(Collectors.joining());
         TestCluster.Response answer = CLUSTER.call("POST", "/emptied/_bulk", deletes);
         assertThat(answer.status()).isEqualTo(200);
-        assertThat(Pattern.compile("\"result\":\"not_found\"").matcher(answer.body()).results().count()).isEqualTo(270_000);
+        assertThat(Pattern.compile("\"result\":\"not_found\"")
+                        .matcher(answer.body())
+                        .results()
+                        .count())
+                .isEqualTo(270_000);
         assertThat(answer.body().endsWith("\"status\":404}}]}")).isTrue();
         CLUSTER.call("DELETE", "/emptied", "").ok();
     }

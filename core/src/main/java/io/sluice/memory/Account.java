@@ -1,10 +1,10 @@
 package io.sluice.memory;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
 import io.sluice.error.SluiceException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * One use's part of a {@link MemoryLedger}. Take bytes before allocating them, and release them when they are let go.

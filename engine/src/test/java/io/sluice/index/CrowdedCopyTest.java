@@ -1,7 +1,5 @@
 package io.sluice.index;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Arrays;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,8 +15,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.index.FieldInfos;
@@ -94,7 +94,8 @@ class CrowdedCopyTest extends ShardTestBase {
         crowd.force(1_000_000);
         LuceneStorage copy = copyOn(node(ledger), "small");
         CompletableFuture<Void> ended = CompletableFuture.runAsync(() -> {
-            eventually(() -> assertThat(Thread.getAllStackTraces().values().stream().flatMap(Arrays::stream))
+            eventually(() -> assertThat(
+                            Thread.getAllStackTraces().values().stream().flatMap(Arrays::stream))
                     .anyMatch(frame -> frame.getMethodName().equals("awaitVitalRoom")));
             crowd.close();
         });

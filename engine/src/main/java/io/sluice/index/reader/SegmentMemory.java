@@ -1,10 +1,10 @@
 package io.sluice.index.reader;
 
-import java.time.Duration;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.Account;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.shard.Crowding;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;

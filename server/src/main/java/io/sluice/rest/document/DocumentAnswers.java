@@ -1,10 +1,8 @@
 package io.sluice.rest.document;
 
-import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
-import java.nio.ByteBuffer;
-import java.io.OutputStream;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.json.Json;
@@ -14,7 +12,9 @@ import io.sluice.rest.Errors;
 import io.sluice.rest.RestResponse;
 import io.sluice.write.Revision;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 

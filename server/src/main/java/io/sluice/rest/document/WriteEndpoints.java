@@ -1,10 +1,10 @@
 package io.sluice.rest.document;
 
-import io.sluice.memory.MemoryClaim;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.json.RawJson;
+import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.Errors;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
@@ -100,7 +100,11 @@ final class WriteEndpoints {
     }
 
     private static RestResponse bulkAnswer(
-            List<WriteRequest> writes, boolean forcedRefresh, long startNanos, @Nullable Token token, MemoryClaim memory) {
+            List<WriteRequest> writes,
+            boolean forcedRefresh,
+            long startNanos,
+            @Nullable Token token,
+            MemoryClaim memory) {
         long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         DocumentAnswers.Fields fields = out -> {
             out.writeNumberField("took", tookMillis);

@@ -80,7 +80,7 @@ final class Batch {
             WriteLedger ledger,
             OriginalsMet originals,
             WriteMemory memory,
- LogRoom room,
+            LogRoom room,
             int threads) {
         this.memory = memory;
         this.room = room;

@@ -206,7 +206,9 @@ final class Mappings {
         int costlyRefusals = 0;
         for (Map.Entry<Integer, Need> entry : needs.entrySet()) {
             int position = entry.getKey();
-            if (position >= end || costlyRefusals > COSTLY_REFUSALS_FOR_AN_ADDITION * outcome.added().size()) break;
+            if (position >= end
+                    || costlyRefusals
+                            > COSTLY_REFUSALS_FOR_AN_ADDITION * outcome.added().size()) break;
             Decision.Unsettled write = entry.getValue().write();
             ObjectNode addition = write instanceof Decision.NeedsMapping needed ? needed.addition() : null;
             // Its values may be unfit all the same, which only matters here if another write builds on it.

@@ -183,7 +183,12 @@ final class PrimaryShard implements Primary {
         return state == State.ACTIVE;
     }
 
-    Turn write(ShardRequest.Writes request, boolean inDoubt, boolean mayWait, Map<Integer, SluiceException> failed, int inseparable)
+    Turn write(
+            ShardRequest.Writes request,
+            boolean inDoubt,
+            boolean mayWait,
+            Map<Integer, SluiceException> failed,
+            int inseparable)
             throws IOException {
         if (!isActive()) return Turn.answered(new ShardReply.NotHere());
         JobStep step = request.step();
@@ -222,7 +227,8 @@ final class PrimaryShard implements Primary {
         }
     }
 
-    private Turn writeAdmitted(ShardRequest.Writes request, boolean inDoubt, Map<Integer, SluiceException> failed, LogRoom room)
+    private Turn writeAdmitted(
+            ShardRequest.Writes request, boolean inDoubt, Map<Integer, SluiceException> failed, LogRoom room)
             throws IOException {
         busyness.onWrites(request.costBytes());
         Catalog catalog = host.mappings().forWrites();
@@ -263,7 +269,8 @@ final class PrimaryShard implements Primary {
                     leftOut(request, failed, forbidden),
                     decider,
                     mapping.id(),
-                    lastSwitch.inSourceShard(host.shard()), room);
+                    lastSwitch.inSourceShard(host.shard()),
+                    room);
         } catch (IOException | RuntimeException e) {
             writer.failIfDamaged(e);
             throw e;
@@ -277,7 +284,8 @@ final class PrimaryShard implements Primary {
             Map<Integer, SluiceException> leftOut,
             Decider decider,
             Definition.Id definition,
-            long lastOriginal, LogRoom room)
+            long lastOriginal,
+            LogRoom room)
             throws IOException {
         for (List<Operation> operations = request.operations(); ; ) {
             try (MemoryClaim claim = host.budget().open()) {
@@ -293,7 +301,7 @@ final class PrimaryShard implements Primary {
                         ledger,
                         new OriginalsMet(lastOriginal, request.step()),
                         memory,
- room,
+                        room,
                         host.memory().threadsFor(documents));
                 Map<Integer, Mappings.Need> additions =
                         batch.prepare(term, host.memory().decidersFor(documents));

@@ -168,11 +168,13 @@ final class ShardQueue {
         });
     }
 
-    private Turn attempt(WriteEnvelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed, int inseparable)
+    private Turn attempt(
+            WriteEnvelope envelope, ShardRequest.Writes writes, Map<Integer, SluiceException> failed, int inseparable)
             throws IOException {
         // Its client may have written something newer since.
         if (isGivenUp(envelope)) return Turn.answered(new ShardReply.NotHere());
-        return primary.write(writes, envelope.inDoubt(), envelope.waitedMillis() < MAX_DELAY.toMillis(), failed, inseparable);
+        return primary.write(
+                writes, envelope.inDoubt(), envelope.waitedMillis() < MAX_DELAY.toMillis(), failed, inseparable);
     }
 
     private boolean isGivenUp(WriteEnvelope envelope) {
@@ -217,7 +219,9 @@ final class ShardQueue {
             WriteEnvelope envelope, ShardRequest.Writes writes, NewFields fields) {
         long sinceMillis = scheduler.millis();
         CompletableFuture<Turn> turn = new CompletableFuture<>();
-        submit(envelope, () -> complete(turn, () -> attempt(envelope, writes, fields.refused(), fields.writesPastRefusal())));
+        submit(
+                envelope,
+                () -> complete(turn, () -> attempt(envelope, writes, fields.refused(), fields.writesPastRefusal())));
         return turn.thenCompose(outcome -> switch (outcome) {
             case Turn.Answered answered -> CompletableFuture.completedFuture(answered);
             case Turn.NeedsMapping more -> learnAndTryAgain(envelope, writes, fields, more);

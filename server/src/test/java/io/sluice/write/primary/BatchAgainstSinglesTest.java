@@ -1,6 +1,5 @@
 package io.sluice.write.primary;
 
-import java.util.function.IntFunction;
 import static io.sluice.write.Operations.delete;
 import static io.sluice.write.Operations.external;
 import static io.sluice.write.Operations.index;
@@ -27,6 +26,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -230,7 +230,8 @@ class BatchAgainstSinglesTest {
 
     @Test
     void norDoThoseWhoseCopiesFitTheFieldLimitAloneButNotTogether() {
-        useMappings("{'dynamic_templates':[{'t':{'match':'b*','mapping':{'type':'long','copy_to':['x{name}','y{name}']}}}]}");
+        useMappings(
+                "{'dynamic_templates':[{'t':{'match':'b*','mapping':{'type':'long','copy_to':['x{name}','y{name}']}}}]}");
         checkRefusalsCostTheCatalogLittle(996, n -> "{'b" + n + "':1}");
     }
 
@@ -238,7 +239,9 @@ class BatchAgainstSinglesTest {
     private void checkRefusalsCostTheCatalogLittle(int fieldsBefore, IntFunction<String> source) {
         together.write(index(
                 "wide",
-                IntStream.range(0, fieldsBefore).mapToObj(n -> "'a" + n + "':1").collect(Collectors.joining(",", "{", "}"))));
+                IntStream.range(0, fieldsBefore)
+                        .mapToObj(n -> "'a" + n + "':1")
+                        .collect(Collectors.joining(",", "{", "}"))));
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         AtomicLong allocated = new AtomicLong();
         together.catalog.rival = catalog -> {

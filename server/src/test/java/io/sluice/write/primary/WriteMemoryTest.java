@@ -1,6 +1,5 @@
 package io.sluice.write.primary;
 
-import io.sluice.write.message.ShardReply;
 import static io.sluice.write.Operations.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.Outcome;
+import io.sluice.write.message.ShardReply;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -204,7 +204,9 @@ class WriteMemoryTest {
         rig.link.roomBytes = 5 << 19;
         assertThat(rig.write(updates)).hasSize(2).allMatch(outcome -> outcome.startsWith("UPDATED"));
         assertThat(rig.link.records.getLast().length).isLessThan(5 << 19);
-        assertThat(rig.write(Arrays.copyOfRange(updates, 2, 4))).hasSize(2).allMatch(outcome -> outcome.startsWith("UPDATED"));
+        assertThat(rig.write(Arrays.copyOfRange(updates, 2, 4)))
+                .hasSize(2)
+                .allMatch(outcome -> outcome.startsWith("UPDATED"));
     }
 
     @Test
@@ -219,7 +221,9 @@ class WriteMemoryTest {
     /** Each letter is the id of a document of a mebibyte. */
     private Operation[] smallUpdatesOfLargeDocuments(String ids) {
         rig.catalog.replaceMappings("{\"dynamic\": false}");
-        ids.chars().distinct().forEach(id -> rig.write(index(Character.toString(id), "{'blob':'" + noise(1 << 20) + "'}")));
+        ids.chars()
+                .distinct()
+                .forEach(id -> rig.write(index(Character.toString(id), "{'blob':'" + noise(1 << 20) + "'}")));
         return ids.chars()
                 .mapToObj(id -> Operations.script(Character.toString(id), "ctx._source.blob += 'y'", "{}"))
                 .toArray(Operation[]::new);
