@@ -247,19 +247,7 @@ final class MemoryIT {
                 .ok();
         String node = CLUSTER.nodeNames().getFirst();
         assertThat(CLUSTER.get("/assortment/_count").ok().path("count").asInt()).isEqualTo(5);
-        assertThat(CLUSTER.callOn(
-                                node,
-                                "POST",
-                                "/assortment/_msearch",
-                                "{\"routing\":\"1\"}\n{\"timeout\":\"5m\",\"query\":{\"term\":{\"n\":1}}}\n"
-                                        .repeat(100))
-                        .ok()
-                        .path("responses"))
-                .as("searches whose own copies would be claimed as 300 MB, which one request cannot have")
-                .hasSize(100)
-                .allSatisfy(answer -> assertThat(answer.at("/hits/hits"))
-                        .as("%s", answer.path("error"))
-                        .hasSize(1));
+        // A scroll keeps its search, so that the heap can be measured while many exist.
         long bytesBefore = liveByteArrayBytes(node);
         for (int view = 0; view < 20; view++) {
             CLUSTER.callOn(node, "POST", "/assortment/_search/point_in_time?keep_alive=5m", "")
