@@ -71,6 +71,7 @@ final class JobAtSwitches implements AutoCloseable {
     private final Set<String> lastPlaces = new TreeSet<>();
 
     private CompletableFuture<JsonNode> answer = new CompletableFuture<>();
+    private boolean hasTask;
     private boolean hasWritten;
     private boolean mayStop;
 
@@ -101,6 +102,7 @@ final class JobAtSwitches implements AutoCloseable {
 
     /** One that has a task waits after a third of its matches, until {@link #unthrottle}. */
     void start(String names, boolean hasTask) {
+        this.hasTask = hasTask;
         runners.add(new SteppedRunner(shop, store, steps));
         Map<String, String> params = new HashMap<>();
         if (hasTask) params.putAll(Map.of("wait_for_completion", "false", "requests_per_second", "0.001"));
@@ -157,6 +159,8 @@ final class JobAtSwitches implements AutoCloseable {
         if (!awaitStep()) return false;
         SteppedRunner.Step step = steps.remove();
         if (paused.containsKey(step.runner())) return paused.get(step.runner()).add(step);
+        // A job's thread may outrun its request's. Its list comes before any write, and tests need its task by then.
+        if (hasTask && step.isAboutAList()) answer.join();
         if (step.writesDocuments() && step.runner().equals(runners.getLast())) lastPlaces.clear();
         hasWritten |= step.writesDocuments();
         lastPlaces.add(present());

@@ -38,8 +38,13 @@ final class SteppedRunner implements AutoCloseable {
      * One call. Taking it returns once it has had its effect.
      *
      * @param requests those that it brings to primaries
+     * @param key the object that it asks the bucket about, or empty
      */
-    record Step(SteppedRunner runner, List<ShardRequest> requests, Runnable take) {
+    record Step(SteppedRunner runner, List<ShardRequest> requests, String key, Runnable take) {
+        boolean isAboutAList() {
+            return key.startsWith("jobs/parts/");
+        }
+
         boolean writesDocuments() {
             return requests.stream()
                     .anyMatch(request -> request instanceof ShardRequest.Writes writes
@@ -81,16 +86,17 @@ final class SteppedRunner implements AutoCloseable {
                             ? new Decoder((byte[]) arguments[2])
                                     .list(in -> WriteEnvelope.readFrom(in).request())
                             : List.of();
-                    return offer(requests, () -> (CompletableFuture<?>) method.invoke(real, arguments));
+                    String key = type == BlobStore.class && arguments != null && arguments[0] instanceof String text ? text : "";
+                    return offer(requests, key, () -> (CompletableFuture<?>) method.invoke(real, arguments));
                 }));
     }
 
-    private CompletableFuture<Object> offer(List<ShardRequest> requests, Callable<CompletableFuture<?>> call) {
+    private CompletableFuture<Object> offer(List<ShardRequest> requests, String key, Callable<CompletableFuture<?>> call) {
         CompletableFuture<Object> reply = new CompletableFuture<>();
         var _ = killed.thenRun(
                 () -> reply.completeExceptionally(new BlobException(BlobException.Kind.THROTTLED, "killed", null)));
         if (killed.isDone()) return reply;
-        steps.add(new Step(this, requests, () -> {
+        steps.add(new Step(this, requests, key, () -> {
             try {
                 if (!killed.isDone() || !requests.isEmpty())
                     reply.complete(call.call().join());
