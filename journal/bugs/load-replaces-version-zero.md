@@ -10,4 +10,4 @@
 
 **Cost.** One `_mget` for each batch with such refusals. A second load with `--keep-existing` skips what the first stored, where it used to replace it.
 
-**Test.** `LoadIT.anExportYieldsToWhatALoadStoredWithoutVersions`, and `PrimaryModelTest`.
+**Test.** `LoadIT.anExportYieldsToWhatALoadStoredWithoutVersions`, and `DeleteMarkersTest.anInitialVersionPassesAMarkerOfVersionZeroButNoDocument`.

@@ -86,12 +86,15 @@ final class SteppedRunner implements AutoCloseable {
                             ? new Decoder((byte[]) arguments[2])
                                     .list(in -> WriteEnvelope.readFrom(in).request())
                             : List.of();
-                    String key = type == BlobStore.class && arguments != null && arguments[0] instanceof String text ? text : "";
+                    String key = type == BlobStore.class && arguments != null && arguments[0] instanceof String text
+                            ? text
+                            : "";
                     return offer(requests, key, () -> (CompletableFuture<?>) method.invoke(real, arguments));
                 }));
     }
 
-    private CompletableFuture<Object> offer(List<ShardRequest> requests, String key, Callable<CompletableFuture<?>> call) {
+    private CompletableFuture<Object> offer(
+            List<ShardRequest> requests, String key, Callable<CompletableFuture<?>> call) {
         CompletableFuture<Object> reply = new CompletableFuture<>();
         var _ = killed.thenRun(
                 () -> reply.completeExceptionally(new BlobException(BlobException.Kind.THROTTLED, "killed", null)));

@@ -265,7 +265,9 @@ class DuringRebuildIT {
         assertThat(mappingOf("half-1")).isEqualTo(mappingOf("half-2"));
 
         for (String indices : new String[] {"half-1,half-2", "half-*,half-2", "half-2*"})
-            assertThat(call("POST", "/" + indices + "/_delete_by_query?q=*", "").status()).as(indices).isEqualTo(403);
+            assertThat(call("POST", "/" + indices + "/_delete_by_query?q=*", "").status())
+                    .as(indices)
+                    .isEqualTo(403);
         CLUSTER.get("/half/_doc/1").ok();
 
         String snapshot = "/_snapshot/bucket/meanwhile?wait_for_completion=true";
@@ -274,8 +276,12 @@ class DuringRebuildIT {
                     .contains("still being filled");
         assertThat(call("PUT", snapshot, "{'indices':'half-*'}").ok().findValue("indices"))
                 .hasToString("[\"half-1\"]");
-        assertThat(call("POST", "/half-*/_delete_by_query?q=*", "").ok().path("deleted").asInt())
-                .as("a pattern that matches the source passes over the target").isEqualTo(2);
+        assertThat(call("POST", "/half-*/_delete_by_query?q=*", "")
+                        .ok()
+                        .path("deleted")
+                        .asInt())
+                .as("a pattern that matches the source passes over the target")
+                .isEqualTo(2);
     }
 
     @Test

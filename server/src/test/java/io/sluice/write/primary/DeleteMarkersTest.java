@@ -9,6 +9,7 @@ import io.sluice.catalog.Rebuild;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.shard.Snapshot;
 import io.sluice.write.Operation;
+import io.sluice.write.WriteCondition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,6 +64,17 @@ class DeleteMarkersTest {
         assertThat(rig.primary.changed()).isTrue();
         assertThat(rig.publish().files()).isEmpty();
         assertThat(rig.write(index("item-1", "{}", external(5))).getFirst()).startsWith("CREATED v5");
+    }
+
+    @Test
+    void anInitialVersionPassesAMarkerOfVersionZeroButNoDocument() {
+        var lowest = new WriteCondition(WriteCondition.Kind.EXTERNAL_GTE, 0, 0);
+        var initial = new WriteCondition(WriteCondition.Kind.EXTERNAL_INITIAL, 5, 0);
+        rig.write(index("live", "{}", lowest), delete("withdrawn", lowest), delete("deleted", external(1)));
+        for (String id : List.of("live", "deleted"))
+            assertThat(rig.write(index(id, "{}", initial))).as(id).containsExactly("conflict");
+        for (String id : List.of("withdrawn", "new"))
+            assertThat(rig.write(index(id, "{}", initial)).getFirst()).as(id).startsWith("CREATED v5");
     }
 
     @Test
