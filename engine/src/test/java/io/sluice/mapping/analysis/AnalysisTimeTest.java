@@ -127,6 +127,13 @@ final class AnalysisTimeTest {
     }
 
     @Test
+    void aQueryIsStoppedWithinOneTextOfOpenTags() {
+        Schema schema = Slow.OPEN_TAGS.schema();
+        JsonNode query = json("{'match': {'t': '" + Slow.OPEN_TAGS.text(1) + "'}}");
+        looksUntilRefused(() -> QueryCompiler.compile(schema, query, 0));
+    }
+
+    @Test
     void aTextWithoutSpacesIsNotTakenOnTrust() {
         assertThat(forNewDocument(50_000).trusts("oak desks ".repeat(5_000))).isTrue();
         assertThat(forNewDocument(1_000_000).trusts("_".repeat(50_000))).isFalse();
