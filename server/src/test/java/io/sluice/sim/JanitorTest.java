@@ -18,10 +18,34 @@ final class JanitorTest {
 
     @Test
     void writersThatLeftOnlyAHeadAndASealAreNotRead() {
-        for (int number = 0; number < 2_000; number++) deadWriter("gone-" + number);
-        deadWriter("last-1");
+        for (int number = 0; number < 2_000; number++) deadWriter("gone-" + number, 0, 0);
+        deadWriter("last-1", 0, 0);
         String pack = Keys.pack("last-1", 0);
         bucket.put(pack, new byte[100], BlobStore.Condition.NONE);
+
+        // At the node's share of 30 requests a second, reading every head would take over a minute.
+        assertSweptSoon(pack);
+        assertThat(bucket.objects()).hasSize(2 * 2_001);
+    }
+
+    @Test
+    void aSealThatASlowTakeoverLeftInARemovedLogIsDeleted() {
+        deadWriter("gone-1", 346, 338, 346);
+
+        assertSweptSoon(Keys.log("gone-1", 338));
+        assertThat(bucket.objects()).containsOnlyKeys(Keys.head("gone-1"), Keys.log("gone-1", 346));
+    }
+
+    /** The empty head that replaces a damaged one ends the log at its first free slot, which the writer is long past. */
+    @Test
+    void theSealThatStopsTheWriterStaysWhateverTheHeadSays() {
+        deadWriter("gone-1", 0, 0, 338, 346);
+
+        assertSweptSoon(Keys.log("gone-1", 338));
+        assertThat(bucket.objects()).containsKeys(Keys.log("gone-1", 0), Keys.log("gone-1", 346));
+    }
+
+    private void assertSweptSoon(String key) {
         List<SimNode> nodes = new ArrayList<>();
         SimNode.Run run = new SimNode(
                         world,
@@ -32,16 +56,12 @@ final class JanitorTest {
                         new Promises(world, bucket, nodes, List.of()),
                         _ -> false)
                 .run();
-
-        // At the node's share of 30 requests a second, reading every head would take over a minute.
         run.fibers.start(() -> new Janitor(run.context).sweep(_ -> true));
-        assertThat(world.runUntil(() -> !bucket.objects().containsKey(pack), 5_000))
-                .isTrue();
-        assertThat(bucket.objects()).hasSize(2 * 2_001);
+        assertThat(world.runUntil(() -> !bucket.objects().containsKey(key), 5_000)).isTrue();
     }
 
-    private void deadWriter(String writer) {
-        bucket.put(Keys.head(writer), Head.empty(writer).seal(0).encode(), BlobStore.Condition.NONE);
-        bucket.put(Keys.log(writer, 0), LogSlot.SEAL.encode(), BlobStore.Condition.NONE);
+    private void deadWriter(String writer, long logEnd, long... seals) {
+        bucket.put(Keys.head(writer), Head.empty(writer).seal(logEnd).encode(), BlobStore.Condition.NONE);
+        for (long slot : seals) bucket.put(Keys.log(writer, slot), LogSlot.SEAL.encode(), BlobStore.Condition.NONE);
     }
 }

@@ -103,14 +103,7 @@ public final class Janitor {
     }
 
     private void sweepWriters() {
-        SortedMap<String, List<String>> keysByWriter = new TreeMap<>();
-        for (BlobStore.Entry object : requests.entries(Keys.WRITERS)) {
-            Keys.WriterKey parsed = Keys.parseWriterKey(object.key());
-            if (parsed != null && !isPermanent(parsed, object.length()))
-                keysByWriter
-                        .computeIfAbsent(parsed.writer(), _ -> new ArrayList<>())
-                        .add(object.key());
-        }
+        SortedMap<String, List<String>> keysByWriter = listRemovable();
         finished.keySet().retainAll(keysByWriter.keySet());
         Set<String> notRunning = notRunning(keysByWriter.keySet().stream()
                 .filter(writer -> !finished.containsKey(writer))
@@ -127,9 +120,22 @@ public final class Janitor {
         deletions.delete(garbage);
     }
 
-    /** Every writer that ever ran has left these, so the listing alone must tell them from what is worth a look. */
-    private static boolean isPermanent(Keys.WriterKey key, long length) {
-        return key.kind() == Keys.Kind.HEAD || (key.kind() == Keys.Kind.LOG && length == SEAL_BYTES);
+    /**
+     * Every writer that ever ran has left a head and a seal, so the listing alone must tell them from what is worth a look. Only its
+     * last seal is sure to stay: a slow takeover may have put another in a slot that cleanup had freed.
+     */
+    private SortedMap<String, List<String>> listRemovable() {
+        SortedMap<String, List<String>> keysByWriter = new TreeMap<>();
+        Map<String, Long> lastSeals = new HashMap<>();
+        for (BlobStore.Entry object : requests.entries(Keys.WRITERS)) {
+            Keys.WriterKey key = Keys.parseWriterKey(object.key());
+            if (key == null || key.kind() == Keys.Kind.HEAD) continue;
+            keysByWriter.computeIfAbsent(key.writer(), _ -> new ArrayList<>()).add(object.key());
+            if (key.kind() == Keys.Kind.LOG && object.length() == SEAL_BYTES) lastSeals.merge(key.writer(), key.number(), Math::max);
+        }
+        lastSeals.forEach((writer, slot) -> Objects.requireNonNull(keysByWriter.get(writer)).remove(Keys.log(writer, slot)));
+        keysByWriter.values().removeIf(List::isEmpty);
+        return keysByWriter;
     }
 
     private Set<String> notRunning(List<String> writers) {
