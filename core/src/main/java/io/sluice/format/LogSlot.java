@@ -9,6 +9,7 @@ import io.sluice.id.ShardId;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * One object of a writer's log: records of any of its shards, or the seal that ends the log. The records are compressed
@@ -22,6 +23,8 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
 
     private static final String LOST = "the store has lost this log slot";
     private static final int FIRST_FORMAT_WITH_STORED_BELOW = 3;
+
+private static final long ANY_PLACE = 0;
 
     public static final LogSlot SEAL = new LogSlot(true, List.of());
 
@@ -98,12 +101,27 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
         return number + 1 - MAX_IN_FLIGHT;
     }
 
+    /** As a seal or a chapter, which is the same under any key. */
     public byte[] encode() {
+        return encode(ANY_PLACE);
+    }
+
+    /** Under any other key it then reads as damaged, so that a wrong backup cannot pass for a lost slot. */
+    public byte[] encodeFor(String key) {
+        return encode(placeOf(key));
+    }
+
+    private static long placeOf(String key) {
+        return Integer.toUnsignedLong(key.hashCode()) + 1;
+    }
+
+    private byte[] encode(long place) {
         byte[] plain = new Encoder().list(items, Item::writeTo).toBytes();
         byte[] packed = plain.length < LEAST_PACKED_BYTES ? plain : Zstd.compress(plain, levelFor(plain));
         return Envelope.LOG.wrap(out -> {
             out.flag(seal);
             if (!seal) out.number(storedBelow);
+if (!seal && out.atLevelTwo()) out.number(place);
             if (packed.length < plain.length) out.number(plain.length).bytes(packed);
             else out.number(0).raw(plain, 0, plain.length);
             if (!items.isEmpty()) SlotShards.append(items, out);
@@ -120,17 +138,32 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
     }
 
     public static LogSlot decode(byte[] bytes) {
+return decode(bytes, ANY_PLACE);
+}
+
+/** Decodes what was read from a log under that key. */
+public static Function<byte[], LogSlot> decoderAt(String key) {
+return bytes -> decode(bytes, placeOf(key));
+}
+
+private static LogSlot decode(byte[] bytes, long foundAt) {
         if (Arrays.equals(bytes, lost())) throw new CorruptDataException(LOST);
         Decoder in = Envelope.LOG.unwrap(bytes);
         boolean seal = in.flag();
         long storedBelow = readStoredBelow(seal, in);
+long place = readPlace(seal, in);
+if (place != foundAt && place != ANY_PLACE && foundAt != ANY_PLACE) throw new CorruptDataException("it was written under another key");
         int plainLength = in.format() == 1 ? 0 : in.count();
         Decoder records =
                 plainLength == 0 ? in : new Decoder(Frames.unpack(plainLength, in.bytes(), "a log slot's records"));
         return new LogSlot(seal, records.list(Item::readFrom), storedBelow);
     }
 
-    private static long readStoredBelow(boolean seal, Decoder in) {
+    private static long readPlace(boolean seal, Decoder in) {
+return seal || !in.atLevelTwo() ? ANY_PLACE : in.number();
+}
+
+private static long readStoredBelow(boolean seal, Decoder in) {
         return seal || in.format() < FIRST_FORMAT_WITH_STORED_BELOW ? 0 : in.number();
     }
 
@@ -153,7 +186,9 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
     /** The memory that a slot of that length takes when it is decoded, by its first thirty bytes. They are not checked yet. */
     public static int plainLength(byte[] start, int length) {
         Decoder in = Envelope.LOG.peek(start);
-        readStoredBelow(in.flag(), in);
+        boolean seal = in.flag();
+readStoredBelow(seal, in);
+readPlace(seal, in);
         return in.format() == 1 ? length : Math.max(length, in.count());
     }
 }

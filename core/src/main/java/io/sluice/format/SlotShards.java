@@ -1,5 +1,6 @@
 package io.sluice.format;
 
+import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import java.nio.ByteBuffer;
@@ -29,7 +30,7 @@ public final class SlotShards {
     /** False only if this part of a damaged slot is whole, and lacks the shard. */
     public static boolean mayInclude(byte[] slot, ShardId shard) {
         int countAt = slot.length - END_BYTES;
-        if (countAt < 0) return true;
+        if (countAt < 0 || isOfAnotherKey(slot)) return true;
         ByteBuffer bytes = ByteBuffer.wrap(slot);
         int count = bytes.getInt(countAt);
         if (count <= 0 || count > countAt / Integer.BYTES) return true;
@@ -39,7 +40,17 @@ public final class SlotShards {
                 || IntStream.range(0, count).anyMatch(i -> bytes.getInt(start + i * Integer.BYTES) == hash(shard));
     }
 
-    private static int hash(ShardId shard) {
+    /** An object that is unfit and yet whole was put in the slot's place, and says nothing of what was there. */
+private static boolean isOfAnotherKey(byte[] slot) {
+try {
+var _ = Envelope.LOG.unwrap(slot);
+return true;
+} catch (CorruptDataException _) {
+return false;
+}
+}
+
+private static int hash(ShardId shard) {
         return 31 * shard.indexUuid().hashCode() + shard.number();
     }
 

@@ -176,8 +176,9 @@ final class ShardCheck {
     /** No later term has published yet, so the log still holds acknowledged writes. */
     private void checkLog(Owner.LogRange log) {
         for (long slot = log.from(); slot < log.to(); slot++) {
-            findings.referenced.add(Keys.log(log.writer(), slot));
-            findings.noteDefinitionsOf(bucket.require(Keys.log(log.writer(), slot), LogSlot::decode));
+            String key = Keys.log(log.writer(), slot);
+findings.referenced.add(key);
+            findings.noteDefinitionsOf(bucket.require(key, LogSlot.decoderAt(key)));
         }
     }
 }

@@ -48,7 +48,7 @@ record WriterCheck(BucketReader bucket, Findings findings, String writer, long l
         for (long slot = head.logStart(); slot <= Math.max(lastListed, head.logStart()); slot++) {
             String key = Keys.log(writer, slot);
             findings.referenced.add(key);
-            LogSlot content = bucket.find(key, LogSlot::decode);
+            LogSlot content = bucket.find(key, LogSlot.decoderAt(key));
             if (content == null) {
                 if (slot < lastListed) judgeGap(slot, problems);
                 return;
@@ -68,7 +68,7 @@ record WriterCheck(BucketReader bucket, Findings findings, String writer, long l
                 .mapToObj(slot -> Keys.log(writer, slot))
                 .forEach(key -> {
                     findings.referenced.add(key);
-                    bucket.require(key, LogSlot::decode);
+                    bucket.require(key, LogSlot.decoderAt(key));
                 });
     }
 

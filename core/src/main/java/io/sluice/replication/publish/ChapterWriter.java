@@ -84,7 +84,7 @@ final class ChapterWriter {
 
     /** Empty if the slot is lost. A record with no stamp is older than the history's first waypoint. */
     private Optional<List<LogSlot.Item>> read(String key, long ofTerm) {
-        Rereading<LogSlot> read = Rereading.of(node.fibers(), requests, key, LogSlot::decode);
+        Rereading<LogSlot> read = Rereading.of(node.fibers(), requests, key, LogSlot.decoderAt(key));
         LogSlot slot = read.value();
         if (slot != null && !slot.seal())
             return Optional.of(slot.items().stream()

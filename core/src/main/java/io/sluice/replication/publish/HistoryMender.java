@@ -159,7 +159,7 @@ final class HistoryMender {
     /** None if the chapter or slot is damaged or missing. */
     private List<LogSlot.Item> recordsOf(String key) {
         LogSlot read =
-                Rereading.of(node.fibers(), requests, key, LogSlot::decode).value();
+                Rereading.of(node.fibers(), requests, key, LogSlot.decoderAt(key)).value();
         return read == null ? List.of() : read.items();
     }
 

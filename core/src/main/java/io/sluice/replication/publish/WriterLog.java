@@ -366,8 +366,10 @@ final class WriterLog {
     }
 
     private boolean upload(Slot slot) {
-        byte[] bytes = node.fibers().call(new LogSlot(false, slot.items, storedSlots)::encode);
-        return writes.write(Keys.log(writer, slot.number), bytes, BlobStore.Condition.ABSENT)
+String key = Keys.log(writer, slot.number);
+LogSlot content = new LogSlot(false, slot.items, storedSlots);
+        byte[] bytes = node.fibers().call(() -> content.encodeFor(key));
+        return writes.write(key, bytes, BlobStore.Condition.ABSENT)
                 instanceof Requests.Outcome.Won;
     }
 }

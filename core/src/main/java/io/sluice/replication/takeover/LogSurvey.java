@@ -79,7 +79,7 @@ final class LogSurvey {
             int plainLength = LogSlot.plainLength(start.bytes(), length);
             if (!start.isWhole() || keptBytes + plainLength > memoryBytes)
                 return new SealedLog.Slot(key, length, plainLength, null);
-            LogSlot content = LogSlot.decode(start.bytes());
+            LogSlot content = LogSlot.decoderAt(key).apply(start.bytes());
             keptBytes += plainLength;
             return new SealedLog.Slot(key, length, plainLength, content);
         } catch (CorruptDataException _) {

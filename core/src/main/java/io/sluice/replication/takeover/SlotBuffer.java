@@ -101,7 +101,7 @@ final class SlotBuffer {
         // A takeover that came very late may have put a seal where the slot was.
         if (stored == null || stored.length() != slot.length()) throw SealedLog.gone(slot.key());
         try {
-            LogSlot content = fibers.call(() -> LogSlot.decode(stored.bytes()));
+            LogSlot content = fibers.call(() -> LogSlot.decoderAt(slot.key()).apply(stored.bytes()));
             if (content.seal()) throw SealedLog.gone(slot.key());
             return content;
         } catch (CorruptDataException e) {

@@ -114,6 +114,31 @@ final class LostSlotTest {
     }
 
     @Test
+    void theBackupOfAnotherSlotMendsNothing() {
+        writeLog(6, slot -> slot);
+        Owner.LogRange range = seal().range();
+        String key = Keys.log(DEAD, 5);
+        LogSlot ofAnotherShard = new LogSlot(false, List.of(new LogSlot.Item(new ShardId("v", 0), 1, new byte[1])), 5);
+
+        for (byte[] wrong : List.of(store.bytes(Keys.log(DEAD, 4)), ofAnotherShard.encodeFor(Keys.log("b-0123456789abcdef", 5)))) {
+            store.set(key, wrong);
+            assertThatThrownBy(() -> replay(seal())).hasMessageContaining(key + " is damaged (it was written under another key");
+            assertThatThrownBy(() -> replay(survey(range, true))).hasMessageContaining(key + " is damaged");
+        }
+        store.set(key, LogSlot.SEAL.encode());
+        assertThatThrownBy(() -> survey(range, true)).hasMessageContaining(key);
+    }
+
+    /** A known issue: the replay should fail. All seals are alike, and no owner record has this log's end yet. */
+    @Test
+    void aSealThatIsCopiedOverASlotEndsTheLogThere() {
+        writeLog(6, slot -> slot);
+        store.set(Keys.log(DEAD, 5), LogSlot.SEAL.encode());
+
+        assertThat(replay(seal(6))).hasSize(5);
+    }
+
+    @Test
     void aWitnessShowsThatTheLastSlotsAreLost() {
         writeLog(4, slot -> slot);
         SealedLog log = seal(6);
@@ -150,7 +175,7 @@ final class LostSlotTest {
         store.set(Keys.head(DEAD), SEALED.encode());
         List<LogSlot.Item> items = List.of(new LogSlot.Item(SHARD, 1, new byte[1]));
         for (int slot = 0; slot < slots; slot++)
-            store.set(Keys.log(DEAD, slot), new LogSlot(false, items, storedBelow.applyAsLong(slot)).encode());
+            store.set(Keys.log(DEAD, slot), new LogSlot(false, items, storedBelow.applyAsLong(slot)).encodeFor(Keys.log(DEAD, slot)));
     }
 
     /** Of a checkpoint in term 1. */
