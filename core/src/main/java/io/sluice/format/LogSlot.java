@@ -24,7 +24,7 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
     private static final String LOST = "the store has lost this log slot";
     private static final int FIRST_FORMAT_WITH_STORED_BELOW = 3;
 
-private static final long ANY_PLACE = 0;
+    private static final long ANY_PLACE = 0;
 
     public static final LogSlot SEAL = new LogSlot(true, List.of());
 
@@ -121,7 +121,7 @@ private static final long ANY_PLACE = 0;
         return Envelope.LOG.wrap(out -> {
             out.flag(seal);
             if (!seal) out.number(storedBelow);
-if (!seal && out.atLevelTwo()) out.number(place);
+            if (!seal && out.atLevelTwo()) out.number(place);
             if (packed.length < plain.length) out.number(plain.length).bytes(packed);
             else out.number(0).raw(plain, 0, plain.length);
             if (!items.isEmpty()) SlotShards.append(items, out);
@@ -138,21 +138,22 @@ if (!seal && out.atLevelTwo()) out.number(place);
     }
 
     public static LogSlot decode(byte[] bytes) {
-return decode(bytes, ANY_PLACE);
-}
+        return decode(bytes, ANY_PLACE);
+    }
 
-/** Decodes what was read from a log under that key. */
-public static Function<byte[], LogSlot> decoderAt(String key) {
-return bytes -> decode(bytes, placeOf(key));
-}
+    /** Decodes what was read from a log under that key. */
+    public static Function<byte[], LogSlot> decoderAt(String key) {
+        return bytes -> decode(bytes, placeOf(key));
+    }
 
-private static LogSlot decode(byte[] bytes, long foundAt) {
+    private static LogSlot decode(byte[] bytes, long foundAt) {
         if (Arrays.equals(bytes, lost())) throw new CorruptDataException(LOST);
         Decoder in = Envelope.LOG.unwrap(bytes);
         boolean seal = in.flag();
         long storedBelow = readStoredBelow(seal, in);
-long place = readPlace(seal, in);
-if (place != foundAt && place != ANY_PLACE && foundAt != ANY_PLACE) throw new CorruptDataException("it was written under another key");
+        long place = readPlace(seal, in);
+        if (place != foundAt && place != ANY_PLACE && foundAt != ANY_PLACE)
+            throw new CorruptDataException("it was written under another key");
         int plainLength = in.format() == 1 ? 0 : in.count();
         Decoder records =
                 plainLength == 0 ? in : new Decoder(Frames.unpack(plainLength, in.bytes(), "a log slot's records"));
@@ -160,10 +161,10 @@ if (place != foundAt && place != ANY_PLACE && foundAt != ANY_PLACE) throw new Co
     }
 
     private static long readPlace(boolean seal, Decoder in) {
-return seal || !in.atLevelTwo() ? ANY_PLACE : in.number();
-}
+        return seal || !in.atLevelTwo() ? ANY_PLACE : in.number();
+    }
 
-private static long readStoredBelow(boolean seal, Decoder in) {
+    private static long readStoredBelow(boolean seal, Decoder in) {
         return seal || in.format() < FIRST_FORMAT_WITH_STORED_BELOW ? 0 : in.number();
     }
 
@@ -187,8 +188,8 @@ private static long readStoredBelow(boolean seal, Decoder in) {
     public static int plainLength(byte[] start, int length) {
         Decoder in = Envelope.LOG.peek(start);
         boolean seal = in.flag();
-readStoredBelow(seal, in);
-readPlace(seal, in);
+        readStoredBelow(seal, in);
+        readPlace(seal, in);
         return in.format() == 1 ? length : Math.max(length, in.count());
     }
 }

@@ -41,16 +41,16 @@ public final class SlotShards {
     }
 
     /** An object that is unfit and yet whole was put in the slot's place, and says nothing of what was there. */
-private static boolean isOfAnotherKey(byte[] slot) {
-try {
-var _ = Envelope.LOG.unwrap(slot);
-return true;
-} catch (CorruptDataException _) {
-return false;
-}
-}
+    private static boolean isOfAnotherKey(byte[] slot) {
+        try {
+            var _ = Envelope.LOG.unwrap(slot);
+            return true;
+        } catch (CorruptDataException _) {
+            return false;
+        }
+    }
 
-private static int hash(ShardId shard) {
+    private static int hash(ShardId shard) {
         return 31 * shard.indexUuid().hashCode() + shard.number();
     }
 

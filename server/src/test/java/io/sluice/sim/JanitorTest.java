@@ -57,7 +57,8 @@ final class JanitorTest {
                         _ -> false)
                 .run();
         run.fibers.start(() -> new Janitor(run.context).sweep(_ -> true));
-        assertThat(world.runUntil(() -> !bucket.objects().containsKey(key), 5_000)).isTrue();
+        assertThat(world.runUntil(() -> !bucket.objects().containsKey(key), 5_000))
+                .isTrue();
     }
 
     private void deadWriter(String writer, long logEnd, long... seals) {

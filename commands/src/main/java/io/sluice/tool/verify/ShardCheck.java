@@ -177,7 +177,7 @@ final class ShardCheck {
     private void checkLog(Owner.LogRange log) {
         for (long slot = log.from(); slot < log.to(); slot++) {
             String key = Keys.log(log.writer(), slot);
-findings.referenced.add(key);
+            findings.referenced.add(key);
             findings.noteDefinitionsOf(bucket.require(key, LogSlot.decoderAt(key)));
         }
     }

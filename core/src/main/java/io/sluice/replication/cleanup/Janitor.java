@@ -131,9 +131,11 @@ public final class Janitor {
             Keys.WriterKey key = Keys.parseWriterKey(object.key());
             if (key == null || key.kind() == Keys.Kind.HEAD) continue;
             keysByWriter.computeIfAbsent(key.writer(), _ -> new ArrayList<>()).add(object.key());
-            if (key.kind() == Keys.Kind.LOG && object.length() == SEAL_BYTES) lastSeals.merge(key.writer(), key.number(), Math::max);
+            if (key.kind() == Keys.Kind.LOG && object.length() == SEAL_BYTES)
+                lastSeals.merge(key.writer(), key.number(), Math::max);
         }
-        lastSeals.forEach((writer, slot) -> Objects.requireNonNull(keysByWriter.get(writer)).remove(Keys.log(writer, slot)));
+        lastSeals.forEach((writer, slot) ->
+                Objects.requireNonNull(keysByWriter.get(writer)).remove(Keys.log(writer, slot)));
         keysByWriter.values().removeIf(List::isEmpty);
         return keysByWriter;
     }
@@ -163,16 +165,12 @@ public final class Janitor {
         }
         if (!head.value().sealed()) {
             // It died holding no shard, so no takeover will seal it. A mistake here only costs it a new id.
-            if (!suspects.contains(writer) || !unneeded(head.value(), succession)) return;
+            if (!suspects.contains(writer) || !succession.isUnneeded(head.value())) return;
             head = seals.sealHead(head);
         }
         // Judged on the sealed head, since the writer may have taken a shard just before the seal.
-        if (head.value().logEnd() != Head.LOG_OPEN || unneeded(head.value(), succession))
+        if (succession.isUnneeded(head.value()))
             finished.put(writer, seals.recordLogEnd(head).logEnd());
-    }
-
-    private static boolean unneeded(Head head, Succession succession) {
-        return head.entries().stream().allMatch(entry -> succession.isOver(entry.shard(), entry.term()));
     }
 
     private void sweepDeletedShards(Predicate<ShardId> inCatalog) {

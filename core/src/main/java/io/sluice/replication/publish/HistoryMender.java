@@ -158,8 +158,8 @@ final class HistoryMender {
 
     /** None if the chapter or slot is damaged or missing. */
     private List<LogSlot.Item> recordsOf(String key) {
-        LogSlot read =
-                Rereading.of(node.fibers(), requests, key, LogSlot.decoderAt(key)).value();
+        LogSlot read = Rereading.of(node.fibers(), requests, key, LogSlot.decoderAt(key))
+                .value();
         return read == null ? List.of() : read.items();
     }
 

@@ -326,12 +326,9 @@ final class WriterLog {
 
     private void send(Slot slot) {
         try {
-            slot.stored =
-                    slot.items.isEmpty() ? !Stored.head(reads, writer).value().sealed() : upload(slot);
+            slot.stored = slot.items.isEmpty() ? isHeadUnsealed() : upload(slot);
         } catch (CancellationException _) {
             return;
-        } catch (CorruptDataException _) {
-            // A head that is missing or damaged proves nothing, and cannot be replaced on its condition either.
         }
         if (!slot.stored) onSealed.accept(slot.items.isEmpty() ? "head" : "log");
         while (!uploading.isEmpty() && uploading.getFirst().stored) {
@@ -355,7 +352,7 @@ final class WriterLog {
                 slotStored.await(Fibers.FOREVER);
                 continue;
             }
-            receipts.await(awaitingReceipts.getFirst().nextNumber(), onHeadNeeded);
+            receipts.await(awaitingReceipts.getFirst().nextNumber(), onHeadNeeded, this::endIfSealed);
             Slot done = awaitingReceipts.removeFirst();
             synchronized (this) {
                 if (ended) return;
@@ -365,11 +362,23 @@ final class WriterLog {
         }
     }
 
+    private void endIfSealed() {
+        if (!isHeadUnsealed()) onSealed.accept("head");
+    }
+
+    private boolean isHeadUnsealed() {
+        try {
+            return !Stored.head(reads, writer).value().sealed();
+        } catch (CorruptDataException _) {
+            // A head that is missing or damaged proves nothing, and cannot be replaced on its condition either.
+            return false;
+        }
+    }
+
     private boolean upload(Slot slot) {
-String key = Keys.log(writer, slot.number);
-LogSlot content = new LogSlot(false, slot.items, storedSlots);
+        String key = Keys.log(writer, slot.number);
+        LogSlot content = new LogSlot(false, slot.items, storedSlots);
         byte[] bytes = node.fibers().call(() -> content.encodeFor(key));
-        return writes.write(key, bytes, BlobStore.Condition.ABSENT)
-                instanceof Requests.Outcome.Won;
+        return writes.write(key, bytes, BlobStore.Condition.ABSENT) instanceof Requests.Outcome.Won;
     }
 }

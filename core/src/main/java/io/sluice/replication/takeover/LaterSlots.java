@@ -59,10 +59,11 @@ final class LaterSlots {
 
     private long provenBy(long slot) {
         String key = Keys.log(writer, slot);
-BlobStore.Blob stored = requests.get(key);
+        BlobStore.Blob stored = requests.get(key);
         if (stored == null) return 0;
         try {
-            return fibers.call(() -> LogSlot.decoderAt(key).apply(stored.bytes())).provesStoredBelow(slot);
+            return fibers.call(() -> LogSlot.decoderAt(key).apply(stored.bytes()))
+                    .provesStoredBelow(slot);
         } catch (CorruptDataException _) {
             return LogSlot.provenByNumber(slot);
         }

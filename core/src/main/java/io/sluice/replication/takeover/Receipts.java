@@ -4,7 +4,10 @@ import io.sluice.binary.Formats;
 import io.sluice.format.Head;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A writer's side of its {@link Witnesses}. A witness cannot know that it has missed a note. So a slot is acknowledged only once each
  * node that was ever told of the log has confirmed it, or the head no longer calls that node reliable. If that leaves none, the head
- * counts the slot itself. So a takeover needs only one reliable witness. {@code model/receipts.pml} checks this. For fibers only.
+ * counts the slot itself. So a takeover needs only one reliable witness. {@code model/receipts.pml} checks this.
+ *
+ * <p>The store may also lose a seal, and then take a slot in its place. But the takeover has asked a witness, whose token has changed
+ * for that reason, and a new token makes the writer look at its head. {@code model/lost-seal.pml} checks that. For fibers only.
  */
 public final class Receipts {
     /** After this the head is written, so that a write waits for the store and not for a node. */
@@ -40,11 +46,23 @@ public final class Receipts {
 
     private long told;
 
+    private final Map<String, Long> tokens = new HashMap<>();
+    private long ownToken;
+
+    /** Counts the reasons to suspect a seal: all, those before the last head was sent, and those that an unsealed head has refuted. */
+    private long alarms;
+
+    private long alarmsAtHead;
+    private long alarmsRefuted;
+
     /** Whoever has confirmed fewer slots is doubted in the next head. */
     private long due;
 
     /** How many slots are waiting to count as acknowledged, or 0. */
     private long awaited;
+
+    /** So many slots had been stored when the head was last read. */
+    private long storedBeforeRead;
 
     private boolean ended;
 
@@ -52,6 +70,7 @@ public final class Receipts {
         this.fibers = fibers;
         this.witnesses = witnesses;
         this.writer = writer;
+        this.ownToken = witnesses.token();
         this.changes = new Changes(fibers);
     }
 
@@ -59,11 +78,15 @@ public final class Receipts {
     public void tell(long slots) {
         told = slots;
         witnesses.hear(writer, slots);
+        if (ownToken != witnesses.token()) alarms++;
+        ownToken = witnesses.token();
         List<String> chosen = witnesses.chosen();
         chosen.forEach(witness -> confirmed.putIfAbsent(witness, 0L));
         for (String witness : confirmed.keySet()) {
             if (isExcused(witness) && !chosen.contains(witness)) continue;
-            var _ = witnesses.send(witness, writer, slots).thenRunAsync(() -> onReceipt(witness, slots), fibers::start);
+            var _ = witnesses
+                    .send(witness, writer, slots)
+                    .thenAcceptAsync(token -> onReceipt(witness, slots, token), fibers::start);
         }
     }
 
@@ -72,24 +95,39 @@ public final class Receipts {
     }
 
     boolean lacksOne() {
-        return witnesses.chosen().stream().anyMatch(witness -> !hasConfirmed(witness, told));
+        return !chosenHaveConfirmed(told);
     }
 
-    private void onReceipt(String witness, long slots) {
+    private void onReceipt(String witness, long slots, long token) {
+        if (!Objects.equals(tokens.put(witness, token), token)) alarms++;
         confirmed.merge(witness, slots, Math::max);
         changes.announce();
     }
 
-    /** Returns once so many slots may be acknowledged, or the writer has ended. Only one fiber calls it. */
-    public void await(long slots, Runnable onHeadNeeded) {
-        // At feature level 1 no head could end the wait.
+    /**
+     * Returns once so many slots may be acknowledged, or the writer has ended. Only one fiber calls it.
+     *
+     * @param endIfSealed reads the head
+     */
+    public void await(long slots, Runnable onHeadNeeded, Runnable endIfSealed) {
         if (slots > due && Formats.atLevelTwo()) awaited = slots;
+        // At feature level 1 no head can excuse a witness, so a read of it stands in for each missing receipt.
+        else if (slots > Math.max(due, storedBeforeRead)
+                && !changes.await(() -> ended || chosenHaveConfirmed(slots), PATIENCE_MILLIS)) alarms++;
         while (!isWaitOver()) {
             if (needHead()) onHeadNeeded.run();
             if (!changes.await(this::isWaitOver, PATIENCE_MILLIS)) due = slots;
         }
         due = slots;
         awaited = 0;
+        if (ended || alarms == alarmsRefuted) return;
+        alarmsRefuted = alarms;
+        storedBeforeRead = told;
+        endIfSealed.run();
+    }
+
+    private boolean chosenHaveConfirmed(long slots) {
+        return witnesses.chosen().stream().allMatch(witness -> hasConfirmed(witness, slots));
     }
 
     private boolean isWaitOver() {
@@ -121,6 +159,7 @@ public final class Receipts {
 
     /** What the head that is about to be sent must say. */
     public Head.@Nullable Testimony propose() {
+        alarmsAtHead = alarms;
         List<String> reliable = confirmed.keySet().stream()
                 .filter(witness ->
                         hasConfirmed(witness, due) && witnesses.chosen().contains(witness))
@@ -136,6 +175,7 @@ public final class Receipts {
 
     public void onHeadStored() {
         stored = sent;
+        alarmsRefuted = Math.max(alarmsRefuted, alarmsAtHead);
         changes.announce();
     }
 

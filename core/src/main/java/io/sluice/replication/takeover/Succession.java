@@ -42,6 +42,12 @@ public final class Succession {
                 && isOver(shard, stored.value().term() - 1);
     }
 
+    /** Whether no shard that this head names can need its writer's packs or log again. */
+    public boolean isUnneeded(Head head) {
+        return head.logEnd() != Head.LOG_OPEN
+                || head.entries().stream().allMatch(entry -> isOver(entry.shard(), entry.term()));
+    }
+
     private boolean settledAfter(ShardId shard, long term) {
         return settledTerms.getOrDefault(shard, term) > term;
     }

@@ -200,11 +200,10 @@ public final class Takeover {
                 writer,
                 _ -> fibers.supply(() -> {
                     try {
-                        Stored<Head> read = Objects.requireNonNull(seen);
-                        CompletableFuture<Long> witnessed =
-                                fibers.supply(() -> witnessedSlots.applyAsLong(read.value()));
+
                         bucket.testConditions();
-                        Head head = seals.sealHead(read).value();
+                        Head head = seals.sealHead(Objects.requireNonNull(seen)).value();
+                        CompletableFuture<Long> witnessed = fibers.supply(() -> witnessedSlots.applyAsLong(head));
                         return new Deposed(head, seals.sealLog(head, surveyBytes, witnessed));
                     } finally {
                         deposing.remove(writer);

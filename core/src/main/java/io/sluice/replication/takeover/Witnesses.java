@@ -1,12 +1,10 @@
 package io.sluice.replication.takeover;
 
-import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Stamp;
 import io.sluice.error.Failures;
-import io.sluice.format.Envelope;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.replication.message.Messages;
@@ -14,7 +12,6 @@ import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
 import io.sluice.transport.UnreachableException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,15 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps outside the bucket how long each log has been. A bucket that has lost a log's last slots is just as a crash could have
@@ -38,31 +31,31 @@ import org.slf4j.LoggerFactory;
  * What they say is a lower bound, and {@link Receipts} has when it is exact. For fibers only.
  */
 public final class Witnesses {
-    private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
 
     private static final int TOLD = 2;
 
     /** Others may have joined or returned since, and come first now. */
     private static final int ASKED = TOLD + 2;
 
-    private static final int REMEMBERED_WRITERS = 32;
-
     private static final long PATIENCE_MILLIS = 500;
+
+    /** The others hold the time of the start. */
+    private static final int TOKEN_BITS_FOR_QUESTIONS = 20;
 
     /** A witness that is silent for this long counts as gone, or one cut link would hold up a failover for good. */
     private static final long LONGEST_WAIT_MILLIS = 8_000;
 
     private final NodeContext node;
-    private final Signal changed;
-
-    /** The writer that was heard of last comes last. */
-    private final SequencedMap<String, Long> storedSlots = new LinkedHashMap<>();
+    private final LogLengths lengths;
 
     /** When it last heard from each. It may have missed a writer's last notes if it has started or been away since. */
     private final Map<String, Long> heardAt = new HashMap<>();
 
     private final Signal laidOut;
     private @Nullable Receipts ownWriter;
+
+    /** Goes with each receipt. It changes when a takeover asks, and with each run, which cannot know what the last was asked. */
+    private long token;
 
     private record Answer(String witness, long slots, boolean hasFollowed) {
         static Answer none(String witness) {
@@ -85,20 +78,21 @@ public final class Witnesses {
 
     public Witnesses(NodeContext node) {
         this.node = node;
-        this.changed = new Signal(node.fibers());
+        this.lengths = new LogLengths(node, heardAt::remove);
+        this.token = node.fibers().wallMillis() << TOKEN_BITS_FOR_QUESTIONS;
         this.laidOut = new Signal(node.fibers());
     }
 
     /** Returns once it knows what earlier runs of this node noted. */
     public void start() {
-        load();
+        lengths.start();
         node.transport()
                 .register(
                         Messages.SLOTS_STORED,
                         (_, request) -> node.fibers().supply(() -> {
                             Decoder in = new Decoder(request);
                             hear(in.string(), in.number());
-                            return Messages.EMPTY;
+                            return new Encoder().fixedLong(token).toBytes();
                         }));
         node.transport()
                 .register(
@@ -108,7 +102,6 @@ public final class Witnesses {
                                         ownAnswer(new Decoder(request).string()).toBytes()));
         node.cluster().onChange(_ -> laidOut.raise());
         node.fibers().start(this::followLayouts);
-        node.fibers().start(this::keepOnDisk);
     }
 
     /** A witness that is new or has returned would otherwise know nothing until the next write. */
@@ -137,13 +130,20 @@ public final class Witnesses {
         return chosen;
     }
 
-    CompletableFuture<?> send(String witness, String writer, long slots) {
-        Encoder message = new Encoder();
-        writeNote(Map.entry(writer, slots), message);
-        return node.transport().call(witness, Messages.SLOTS_STORED, message.toBytes(), Messages.TIMEOUT);
+    long token() {
+        return token;
     }
 
-    /** The most slots that any witness knows the writer to have stored. Its head has just been read. */
+    /** Gives the token of the receipt. A node of release 0.4.0 has none. */
+    CompletableFuture<Long> send(String witness, String writer, long slots) {
+        Encoder message = new Encoder();
+        LogLengths.writeNote(Map.entry(writer, slots), message);
+        return node.transport()
+                .call(witness, Messages.SLOTS_STORED, message.toBytes(), Messages.TIMEOUT)
+                .thenApply(reply -> reply.length == 0 ? 0 : new Decoder(reply).fixedLong());
+    }
+
+    /** The most slots that any witness knows the writer to have stored. Its head is sealed, and their next receipts make it look. */
     public long ask(Head head) {
         String writer = head.writer();
         String home = Keys.nodeOf(writer);
@@ -185,9 +185,10 @@ public final class Witnesses {
     }
 
     private Answer ownAnswer(String writer) {
+        token++;
         Long at = heardAt.get(writer);
         boolean hasFollowed = at != null && node.now() - at <= node.cluster().presentForMillis();
-        return new Answer(node.name(), storedSlots.getOrDefault(writer, 0L), hasFollowed);
+        return new Answer(node.name(), lengths.of(writer), hasFollowed);
     }
 
     private List<Answer> askAll(List<String> witnesses, String writer, long deadline, Predicate<String> isAwaited) {
@@ -235,44 +236,6 @@ public final class Witnesses {
 
     void hear(String writer, long slots) {
         heardAt.put(writer, node.now());
-        note(writer, slots);
-    }
-
-    private long note(String writer, long slots) {
-        long most = Math.max(slots, storedSlots.getOrDefault(writer, 0L));
-        storedSlots.putLast(writer, most);
-        if (storedSlots.size() > REMEMBERED_WRITERS)
-            heardAt.remove(Objects.requireNonNull(storedSlots.pollFirstEntry()).getKey());
-        changed.raise();
-        return most;
-    }
-
-    private long readNote(Decoder in) {
-        return note(in.string(), in.number());
-    }
-
-    private static void writeNote(Map.Entry<String, Long> note, Encoder out) {
-        out.string(note.getKey()).number(note.getValue());
-    }
-
-    private void load() {
-        try {
-            byte[] saved = node.fibers().call(node.host()::loadLogLengths);
-            if (saved.length > 0) Envelope.LOG_LENGTHS.unwrap(saved).list(this::readNote);
-        } catch (UncheckedIOException | CorruptDataException e) {
-            LOG.warn("cannot read how long the logs were: {}", e.getMessage());
-        }
-    }
-
-    private void keepOnDisk() {
-        while (true) {
-            changed.await(Fibers.FOREVER);
-            byte[] notes = Envelope.LOG_LENGTHS.wrap(out -> out.list(storedSlots.entrySet(), Witnesses::writeNote));
-            try {
-                node.fibers().perform(() -> node.host().saveLogLengths(notes));
-            } catch (UncheckedIOException e) {
-                LOG.debug("cannot note how long the logs are", e);
-            }
-        }
+        lengths.hear(writer, slots);
     }
 }

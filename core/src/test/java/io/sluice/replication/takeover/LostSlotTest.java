@@ -120,9 +120,11 @@ final class LostSlotTest {
         String key = Keys.log(DEAD, 5);
         LogSlot ofAnotherShard = new LogSlot(false, List.of(new LogSlot.Item(new ShardId("v", 0), 1, new byte[1])), 5);
 
-        for (byte[] wrong : List.of(store.bytes(Keys.log(DEAD, 4)), ofAnotherShard.encodeFor(Keys.log("b-0123456789abcdef", 5)))) {
+        for (byte[] wrong :
+                List.of(store.bytes(Keys.log(DEAD, 4)), ofAnotherShard.encodeFor(Keys.log("b-0123456789abcdef", 5)))) {
             store.set(key, wrong);
-            assertThatThrownBy(() -> replay(seal())).hasMessageContaining(key + " is damaged (it was written under another key");
+            assertThatThrownBy(() -> replay(seal()))
+                    .hasMessageContaining(key + " is damaged (it was written under another key");
             assertThatThrownBy(() -> replay(survey(range, true))).hasMessageContaining(key + " is damaged");
         }
         store.set(key, LogSlot.SEAL.encode());
@@ -175,7 +177,9 @@ final class LostSlotTest {
         store.set(Keys.head(DEAD), SEALED.encode());
         List<LogSlot.Item> items = List.of(new LogSlot.Item(SHARD, 1, new byte[1]));
         for (int slot = 0; slot < slots; slot++)
-            store.set(Keys.log(DEAD, slot), new LogSlot(false, items, storedBelow.applyAsLong(slot)).encodeFor(Keys.log(DEAD, slot)));
+            store.set(
+                    Keys.log(DEAD, slot),
+                    new LogSlot(false, items, storedBelow.applyAsLong(slot)).encodeFor(Keys.log(DEAD, slot)));
     }
 
     /** Of a checkpoint in term 1. */

@@ -1,0 +1,17 @@
+# A deposed primary acknowledged a write in the place of a lost seal
+
+**Found by** an independent test of the core.
+
+**How it showed.** A writer was paused and failed over, and the store lost its log's seal. It woke and answered 201 to a write that the new primary never had.
+
+**Cause.** A slot that won its `If-None-Match` was the whole proof that the log was open.
+
+**Fix.** A takeover asks a reliable witness before it seals the log, and a writer [waits for every reliable witness](witness-missed-last-notes.md), so the two meet there. A receipt has a token, which changes when the witness is asked or restarts. On a new token the writer reads its head before it acknowledges. At feature level 1 it also does so after 50 ms without a receipt.
+
+**What failed.** A read of the head beside each PUT proves nothing, since the PUT may land later. A read after it would do, at a second round trip to the store for every write. And the takeover used to ask while it sealed the head: the model shows that the writer can then look too early.
+
+**What remains.** No witness of the writer answers the takeover, as when the writer knew of no other node, or those that do run release 0.4.0.
+
+**Cost.** Eight bytes in a receipt. After a takeover, each writer that shares a witness with it reads its head once before its next acknowledgment. A wait for a silent witness begins after the head's seal and no longer overlaps it. At feature level 1 a write now waits for receipts too, and for 50 ms and a read while a witness is silent.
+
+**Test.** `model/lost-seal.pml` and `LogEndTest`, where `aWriterThatKnowsOfNoOtherNodeMissesALostSeal` shows what remains.
