@@ -1,10 +1,8 @@
 package io.sluice.load;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +12,6 @@ final class Flow {
     private static final long PATIENCE_NANOS = 1_000_000_000;
     /** And a queue that has stopped growing for this long. */
     private static final long DRAINING_NANOS = 5_000_000_000L;
-
-    /** A hopeless job is kept this long. Its client may send it again at once, and each time it is first tried as a quick one. */
-    private static final long BACK_OFF_NANOS = 3_000_000_000L;
 
     private static final int CAPACITY = 4_096;
     private static final int MAX_HALVINGS = 3;
@@ -37,7 +32,6 @@ final class Flow {
     /** How many name it as their flow. */
     int jobs;
 
-    private final QueuePace pace = new QueuePace();
     private double recentStarts;
     /** Of the same stretch as the starts, the time in which some job waited. */
     private double recentNanos;
@@ -65,9 +59,7 @@ final class Flow {
         if (fresh.isEmpty()) {
             movedAt = now;
             lastShortAt = now;
-            pace.forget();
         }
-        job.joinedAtNanos = pace.clockNanos();
         fresh.add(job);
     }
 
@@ -76,7 +68,6 @@ final class Flow {
         fresh.remove(job);
         if (!starts) return;
         recentStarts++;
-        pace.onStart();
         movedAt = now;
     }
 
@@ -100,8 +91,7 @@ final class Flow {
     }
 
     /** Call it once in each of the queue's periods. */
-    void review(double guessNanos, long periodNanos, long now) {
-        pace.onWaited(periodNanos);
+    void review(double guessNanos, long now) {
         boolean grew = fresh.size() > longest;
         longest = Math.max(longest, fresh.size());
         if (!isLong(guessNanos, now)) {
@@ -125,23 +115,6 @@ final class Flow {
 
     boolean isLong(double guessNanos, long now) {
         return !fresh.isEmpty() && waitNanos(guessNanos, now) > key.kind().targetNanos;
-    }
-
-    /**
-     * The jobs that would time out in the queue, even if {@code imminentStarts} were to start at once.
-     *
-     * @param spared so many stay in any case
-     */
-    List<QueuedJob> hopeless(int spared, int imminentStarts) {
-        List<QueuedJob> hopeless = new ArrayList<>();
-        int ahead = 0;
-        for (QueuedJob job : fresh) {
-            long waitedNanos = pace.clockNanos() - job.joinedAtNanos;
-            if (waitedNanos < BACK_OFF_NANOS) break;
-            if (ahead >= spared && pace.isTooSlowFor(waitedNanos, ahead + 1, imminentStarts)) hopeless.add(job);
-            else ahead++;
-        }
-        return hopeless;
     }
 
     boolean isFull() {

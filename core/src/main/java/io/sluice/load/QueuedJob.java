@@ -22,9 +22,6 @@ public abstract class QueuedJob {
     /** How often it has outrun what was allowed it. */
     int doublings;
 
-    /** By its flow's {@link QueuePace}. */
-    long joinedAtNanos;
-
     boolean startedOver;
     long allowedNanos;
     /** By the clock, in its turns. */

@@ -29,11 +29,7 @@ final class SlowSeats {
     }
 
     private int limit() {
-        return shortOfMemory.getAsBoolean() ? threads : usualLimit(threads);
-    }
-
-    static int usualLimit(int threads) {
-        return 2 * threads + SPARE_SEATS;
+        return shortOfMemory.getAsBoolean() ? threads : 2 * threads + SPARE_SEATS;
     }
 
     private boolean areTaken() {

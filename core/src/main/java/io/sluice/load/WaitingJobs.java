@@ -142,33 +142,22 @@ final class WaitingJobs {
         job.flow().jobs--;
     }
 
-    /** A queue that is short enough to be let in can still be minutes long, if its jobs are slow. */
-    private void refuseHopeless(Flow flow, long now) {
-        if (flow.key.kind() == JobKind.FOLLOW_UP) return;
-        for (QueuedJob job : flow.hopeless(threads, SlowSeats.usualLimit(threads)))
-            refuse(job, "too busy: this search would time out behind the slow ones that wait", now);
-    }
-
-    private void refuse(QueuedJob waiting, String reason, long now) {
-        waiting.onRefused(reason);
-        remove(waiting, false, now);
-        countRefusal(waiting.flow());
-    }
-
     /** Call it often. When a burst proves to be a gross overload, it refuses the oldest jobs, which would be answered far too late. */
     void reviewIfDue(long now) {
         if (now - reviewedAt < PERIOD_NANOS) return;
         flows.values().removeIf(flow -> flow.isUnused(now));
-        // A pause of the node says nothing of how fast its queues move.
-        long periodNanos = Math.min(now - reviewedAt, 2 * PERIOD_NANOS);
         boolean calm = true;
         boolean anySheds = false;
         for (Flow flow : flows.values()) {
             boolean shedAlready = flow.sheds(now);
-            flow.review(guessFor(flow), periodNanos, now);
+            flow.review(guessFor(flow), now);
             boolean swamped = !shedAlready && meterOf(flow.key.kind()).isSwamped();
-            while (swamped && overflows(flow, now)) refuse(flow.fresh.getFirst(), reasonFor(flow, now), now);
-            refuseHopeless(flow, now);
+            while (swamped && overflows(flow, now)) {
+                QueuedJob oldest = flow.fresh.getFirst();
+                oldest.onRefused(reasonFor(flow, now));
+                remove(oldest, false, now);
+                countRefusal(flow);
+            }
             anySheds |= flow.sheds(now);
             calm &= flow.key.level() > 0 || !(flow.sheds(now) || flow.isLong(guessFor(flow), now));
         }

@@ -53,6 +53,10 @@ final class QueueRig {
             return took.size();
         }
 
+        long longestMillis() {
+            return took.stream().mapToLong(nanos -> nanos).max().orElseThrow() / MILLI;
+        }
+
         long millis(int percentile) {
             return took.stream().sorted().toList().get(took.size() * percentile / 100) / MILLI;
         }
