@@ -12,6 +12,6 @@
 
 **What was dropped.** A reader that the source's primaries keep open would be lost in the failover that makes a job late.
 
-**Cost.** One marker and one sequence number for each document of a replaced index that is written again. Such an index keeps all its markers on disk for a day. A job that takes longer than that to go over counts conflicts as before. The numbers are part of format version 5.
+**Cost.** One marker for each document of a replaced index that is written again. Such an index keeps all its markers on disk for a day. A job that takes longer than that to go over counts conflicts as before. The numbers are part of format version 5.
 
 **Test.** `JobAtSwitchesTest`, whose second set of seeds writes to the old indices before every step, and `OriginalsMetTest`.

@@ -280,7 +280,7 @@ final class Batch {
 
     void apply(long term) throws IOException {
         applyOperations(term);
-        written.addAll(originals.markersAfter(written, ledger.nextSeqNo() + written.size()));
+        written.addAll(originals.markersAfter(written));
     }
 
     /** After one operation is refused for overload so are the rest, or they would overtake the client's retry of it. */

@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.write.ReplacedOriginal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class ChangeTail {
     void add(List<Logged> writes, CompletableFuture<Void> stored) {
         logged = stored;
         for (Logged write : writes) {
+if (write.leavesMarker() && ReplacedOriginal.isName(write.document().id())) continue;
             Key key = new Key(write.document().id(), write.leavesMarker());
             seqNos.putLast(key, write.document().revision().seqNo());
             if (seqNos.size() > MOST_IDS) startsAfter = seqNos.pollFirstEntry().getValue();

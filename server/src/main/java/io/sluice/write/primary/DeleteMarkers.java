@@ -1,5 +1,6 @@
 package io.sluice.write.primary;
 
+import io.sluice.write.ReplacedOriginal;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.index.writer.MarkerFiles;
@@ -91,7 +92,7 @@ final class DeleteMarkers {
 
     /** All from after that sequence number up to some later one, in no order, and at most a file's worth. Empty if there are none. */
     List<ChangeScan.Mark> after(long seqNo) {
-        // Each file has later numbers than the one before, so any of its markers tells where it stands.
+        // No file has earlier numbers than the one before, so any of its markers tells where it stands.
         int start = Math.max(0, tables.size() - 1);
         while (start > 0 && !startsBy(tables.get(start).inOrder(), seqNo)) start--;
         List<ChangeScan.Mark> found = new ArrayList<>();
@@ -101,7 +102,7 @@ final class DeleteMarkers {
                     : recent.values().iterator();
             markers.forEachRemaining(marker -> {
                 long own = marker.revision().seqNo();
-                if (own > seqNo) found.add(new ChangeScan.Mark(marker.id(), own, unlessExpired(marker)));
+                if (own > seqNo && !ReplacedOriginal.isName(marker.id())) found.add(new ChangeScan.Mark(marker.id(), own, unlessExpired(marker)));
             });
         }
         return found;
