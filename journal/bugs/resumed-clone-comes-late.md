@@ -10,6 +10,6 @@
 
 **What remains.** A job whose own record is still on its way to the store is not listed.
 
-**Cost.** Each deletion of an index takes a listing and a read for each running job, and gets a 503 if those fail. A deletion that gets a 404 also ends a clone to that name. A runner of release 0.4.0 ignores the note.
+**Cost.** Each deletion of an index takes a listing and a read for each running job, and [may get a 503](unreadable-job-blocks-deletion.md) if those fail. A deletion that gets a 404 also ends a clone to that name. A runner of release 0.4.0 ignores the note.
 
 **Test.** `HistoryIT.aDeletionStopsAJobThatHasYetToCreateItsTarget`, `AwaitedTargetsTest`.

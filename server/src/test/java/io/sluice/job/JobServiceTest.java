@@ -1,5 +1,8 @@
 package io.sluice.job;
 
+import io.sluice.blob.BlobException;
+import java.util.Optional;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -337,4 +340,15 @@ class JobServiceTest {
         });
         assertThat(resultOf(id)).hasToString("{\"runs\":16}");
     }
+
+@Test
+void aRecordThatCannotBeReadHidesOnlyItsOwnLabel() {
+CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
+JobRecord.Label readable = start(first, (_, _) -> paused.join()).label();
+long unreadable = start(first, (_, _) -> paused.join()).label().id();
+store.fault = (_, key) -> key.equals("jobs/records/" + unreadable) ? BlobException.Kind.REFUSED : null;
+
+assertThat(second.unfinishedLabels()).isEqualTo(Map.of(readable.id(), Optional.of(readable), unreadable, Optional.empty()));
+paused.complete(Json.object());
+}
 }

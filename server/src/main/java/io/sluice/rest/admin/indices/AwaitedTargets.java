@@ -1,5 +1,6 @@
 package io.sluice.rest.admin.indices;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.CreatedIndices;
@@ -30,21 +31,29 @@ public record AwaitedTargets(JobService jobs, CatalogEditor editor) {
     }
 
     /** By job. */
-    private Map<Long, String> targetsAmong(IndexExpression names) {
-        Map<Long, String> targets = new TreeMap<>();
-        try {
-            for (JobRecord job : jobs.unfinished()) {
-                if (!ACTIONS.contains(job.label().action())) continue;
-                String target = RebuildOrder.targetIn(job.label().description());
-                if (wouldReach(names, target)) targets.put(job.label().id(), target);
-            }
+private Map<Long, List<String>> targetsAmong(IndexExpression names) {
+Map<Long, List<String>> targets = new TreeMap<>();
+try {
+jobs.unfinishedLabels().forEach((job, label) -> targets.put(job, targetsOf(label.orElse(null), names)));
+targets.values().removeIf(List::isEmpty);
         } catch (CancellationException _) {
             throw SwitchedSources.jobsUnknown();
         }
         return targets;
     }
 
-    static boolean wouldReach(IndexExpression names, String index) {
+    /** A job whose label cannot be read may create any index, so it is denied all those named. A pattern's cannot be listed. */
+static List<String> targetsOf(JobRecord.@Nullable Label job, IndexExpression names) {
+if (job == null) {
+if (names.parts().stream().anyMatch(Wildcards::isPattern)) throw SwitchedSources.jobsUnknown();
+return names.parts();
+}
+if (!ACTIONS.contains(job.action())) return List.of();
+String target = RebuildOrder.targetIn(job.description());
+return wouldReach(names, target) ? List.of(target) : List.of();
+}
+
+static boolean wouldReach(IndexExpression names, String index) {
         boolean reached = false;
         boolean wildcardSeen = false;
         for (String part : names.parts()) {
@@ -59,15 +68,16 @@ public record AwaitedTargets(JobService jobs, CatalogEditor editor) {
 
     /** A deletion that is refused stops no job, unless its refusal says that its only index is gone. */
     static Catalog forestalled(
-            Catalog catalog, Map<Long, String> targets, IndexExpression names, UnaryOperator<Catalog> deletion) {
+            Catalog catalog, Map<Long, List<String>> targets, IndexExpression names, UnaryOperator<Catalog> deletion) {
         try {
             var _ = deletion.apply(catalog);
         } catch (SluiceException refusal) {
             if (refusal.status() != 404 || names.parts().size() > 1) throw refusal;
         }
         Catalog next = catalog;
-        for (Map.Entry<Long, String> target : targets.entrySet())
-            next = CreatedIndices.forestall(next, target.getKey(), target.getValue());
+        for (Map.Entry<Long, List<String>> job : targets.entrySet()) {
+for (String target : job.getValue()) next = CreatedIndices.forestall(next, job.getKey(), target);
+}
         return next;
     }
 }

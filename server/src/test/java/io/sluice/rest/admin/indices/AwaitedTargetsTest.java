@@ -38,9 +38,15 @@ final class AwaitedTargetsTest {
     private static Catalog afterDeleting(String... parts) {
         IndexExpression names = IndexExpression.of(List.of(parts));
         return AwaitedTargets.forestalled(
-                new Catalog("cluster", 1, new TreeMap<>(), List.of()), Map.of(7L, "copy"), names, catalog -> {
+                new Catalog("cluster", 1, new TreeMap<>(), List.of()), Map.of(7L, List.of("copy")), names, catalog -> {
                     var _ = names.concreteIndices(catalog);
                     return catalog;
                 });
     }
+
+@Test
+void aJobThatCannotBeReadHoldsUpOnlyADeletionByPattern() {
+assertThat(AwaitedTargets.targetsOf(null, IndexExpression.of(List.of("a", "b")))).containsExactly("a", "b");
+assertThatThrownBy(() -> AwaitedTargets.targetsOf(null, IndexExpression.of(List.of("a", "b*")))).hasMessageContaining("nothing was deleted");
+}
 }

@@ -1,0 +1,15 @@
+# One job's unreadable record stopped every deletion of an index
+
+**Found by** an independent test of [an earlier fix](resumed-clone-comes-late.md).
+
+**How it showed.** While the store failed to give the record of an update by query, deleting an unrelated index got a 503.
+
+**Cause.** A deletion reads each running job's record, to learn whether that job will create an index of its name.
+
+**Fix.** If it cannot, it notes in the catalog that the job may create none of the names that it deletes. That harms no other job. Passing over the job would let a clone come after its deletion again.
+
+**What remains.** A deletion by pattern still gets the 503, since the job may create a match. So does that of a switched rebuild's source, which the job may need.
+
+**Cost.** Such a deletion waits 5 s for the record, and writes the catalog twice.
+
+**Test.** `JobServiceTest.aRecordThatCannotBeReadHidesOnlyItsOwnLabel`, `AwaitedTargetsTest`.
