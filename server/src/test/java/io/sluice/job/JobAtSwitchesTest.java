@@ -1,5 +1,7 @@
 package io.sluice.job;
 
+import io.sluice.error.SluiceException;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -305,4 +307,15 @@ final class JobAtSwitchesTest {
                     .hasMessageContainingAll("a cause to stop", "alias_changed_exception");
         }
     }
+
+@ParameterizedTest
+@CsvSource({"UPDATE, items-*", "DELETION, items-*", "DELETION, 'items-1,items*'"})
+void aJobThatWouldLeaveTheTargetBehindIsRefusedDuringARebuild(Kind kind, String names) throws Exception {
+try (var job = new JobAtSwitches(folder, 2, kind)) {
+job.shop.beginRebuild(3);
+job.start(names, false);
+assertThatThrownBy(job::finishAndJudge).rootCause().hasMessageContaining("[items-2]").isInstanceOfSatisfying(SluiceException.class, e -> assertThat(e.status()).isEqualTo(403));
+assertThat(IntStream.range(0, JobAtSwitches.DOCUMENTS)).allMatch(job::isUntreated);
+}
+}
 }

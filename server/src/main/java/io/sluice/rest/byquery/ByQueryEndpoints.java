@@ -201,7 +201,9 @@ public final class ByQueryEndpoints {
             List<MatchSource> sources = sourcesOf(targets, before, order, memory);
             Catalog catalog = means.resolver().cached();
             if (order.copy() == null) {
-                targets.forEach(target -> target.requireWritableIn(catalog));
+                // The names may have passed over a target that has since stopped following.
+if (targets.stream().map(target -> target.index().uuid()).anyMatch(uuid -> before.rebuildFrom(uuid) != null && catalog.rebuildFrom(uuid) == null)) continue;
+for (IndexTarget target : targets) Whereabouts.requireWayToTarget(target.requireWritableIn(catalog).index(), order, catalog);
             } else {
                 targets.forEach(target -> Rebuild.requireFilled(target.index(), catalog));
                 Copying.requireFit(order.copy().index(), catalog, sources);
