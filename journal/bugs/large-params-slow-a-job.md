@@ -6,7 +6,7 @@
 
 **Cause.** Each write carried the script, and each run parsed its parameters, since a script may change them.
 
-**Fix.** A batch carries a job's script once. `Rewriter` parses large parameters once for a batch, or for a reindex's round, into values that refuse changes. A script that fails on those runs again with its own copy, so no document sees another's changes. A request whose script would come to over 32 MB in one bulk runs as a stored job.
+**Fix.** A batch carries a job's script once. `Rewriter` parses large parameters once for a batch, or for a reindex's round, into values that refuse changes. A script that fails on those runs again with its own copy, so no document sees another's changes. This [needed two more fixes](large-params-side-effects.md).
 
 **What remains.** They are parsed for each document if the script changes them or has a `catch`, and sent for each at feature level 1.
 

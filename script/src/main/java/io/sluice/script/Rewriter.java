@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rewriter {
     private static final int LEAST_SHARED_LENGTH = 1 << 10;
+
+    private static final Pattern CATCH = Pattern.compile("\\bcatch\\b");
 
     /** How often parameters are held while they are parsed, as a tree and as maps. */
     private static final int COPIES_OF_PARAMS = 2;
@@ -40,9 +43,14 @@ public final class Rewriter {
         Rewriter rewriter = new Rewriter(script);
         // A script that caught the refusal of a change would go on differently.
         if (script.params().length() >= LEAST_SHARED_LENGTH
-                && !script.source().contains("catch")
+                && !CATCH.matcher(script.source()).find()
                 && hasRoom.test(rewriter.paramsBytes)) rewriter.shared = JsonValues.params(script, true);
         return rewriter;
+    }
+
+    /** Whether the next document is spared the parsing. */
+    public boolean sharesParams() {
+        return shared != null;
     }
 
     public Script script() {

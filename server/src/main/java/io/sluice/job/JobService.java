@@ -56,7 +56,7 @@ public final class JobService implements AutoCloseable {
     private static final Transport.Action LOOK = new Transport.Action("jobs.look", Transport.Lane.CONTROL);
 
     private static final int MAX_STARTED = 500;
-private static final int READS_AT_ONCE = 16;
+    private static final int READS_AT_ONCE = 16;
     private static final long TEND_MILLIS = 2_000;
     private static final long IDLE_TEND_MILLIS = 20_000;
     private static final Duration SWEEP = Duration.ofHours(1);
@@ -277,24 +277,29 @@ private static final int READS_AT_ONCE = 16;
     }
 
     /** As {@link #unfinished}, by id. A label is empty if the store does not give its record in time. */
-public Map<Long, Optional<JobRecord.Label>> unfinishedLabels() {
-return mayBeUnfinished().distinct().gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::labelIfUnfinished))
-.flatMap(Optional::stream).collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-}
+    public Map<Long, Optional<JobRecord.Label>> unfinishedLabels() {
+        return mayBeUnfinished()
+                .distinct()
+                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::labelIfUnfinished))
+                .flatMap(Optional::stream)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
 
-private Optional<Map.Entry<Long, Optional<JobRecord.Label>>> labelIfUnfinished(long id) {
-try {
-return findIfWhole(id).filter(job -> job.ending() == null).map(job -> Map.entry(id, Optional.of(job.label())));
-} catch (CancellationException _) {
-return Optional.of(Map.entry(id, Optional.empty()));
-}
-}
+    private Optional<Map.Entry<Long, Optional<JobRecord.Label>>> labelIfUnfinished(long id) {
+        try {
+            return findIfWhole(id)
+                    .filter(job -> job.ending() == null)
+                    .map(job -> Map.entry(id, Optional.of(job.label())));
+        } catch (CancellationException _) {
+            return Optional.of(Map.entry(id, Optional.empty()));
+        }
+    }
 
-private Stream<Long> mayBeUnfinished() {
-return Stream.concat(within(READ_PATIENCE).withOrders().stream(), running.keySet().stream());
-}
+    private Stream<Long> mayBeUnfinished() {
+        return Stream.concat(within(READ_PATIENCE).withOrders().stream(), running.keySet().stream());
+    }
 
-/** Ended or not, by this node's clock. */
+    /** Ended or not, by this node's clock. */
     public List<JobRecord> startedWithin(Duration age) {
         long firstId = (System.currentTimeMillis() - age.toMillis()) * JobRecord.Label.IDS_PER_MILLI;
         return wholeRecords(within(READ_PATIENCE).withRecords().stream().filter(id -> id >= firstId))

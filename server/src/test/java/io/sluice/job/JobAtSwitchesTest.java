@@ -1,12 +1,11 @@
 package io.sluice.job;
 
-import io.sluice.error.SluiceException;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.binary.AtFeatureLevel;
 import io.sluice.binary.Formats;
+import io.sluice.error.SluiceException;
 import io.sluice.job.JobAtSwitches.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -308,14 +308,18 @@ final class JobAtSwitchesTest {
         }
     }
 
-@ParameterizedTest
-@CsvSource({"UPDATE, items-*", "DELETION, items-*", "DELETION, 'items-1,items*'"})
-void aJobThatWouldLeaveTheTargetBehindIsRefusedDuringARebuild(Kind kind, String names) throws Exception {
-try (var job = new JobAtSwitches(folder, 2, kind)) {
-job.shop.beginRebuild(3);
-job.start(names, false);
-assertThatThrownBy(job::finishAndJudge).rootCause().hasMessageContaining("[items-2]").isInstanceOfSatisfying(SluiceException.class, e -> assertThat(e.status()).isEqualTo(403));
-assertThat(IntStream.range(0, JobAtSwitches.DOCUMENTS)).allMatch(job::isUntreated);
-}
-}
+    @ParameterizedTest
+    @CsvSource({"UPDATE, items-*", "DELETION, items-*", "DELETION, 'items-1,items*'"})
+    void aJobThatWouldLeaveTheTargetBehindIsRefusedDuringARebuild(Kind kind, String names) throws Exception {
+        try (var job = new JobAtSwitches(folder, 2, kind)) {
+            job.shop.beginRebuild(3);
+            job.start(names, false);
+            assertThatThrownBy(job::finishAndJudge)
+                    .rootCause()
+                    .hasMessageContaining("[items-2]")
+                    .isInstanceOfSatisfying(
+                            SluiceException.class, e -> assertThat(e.status()).isEqualTo(403));
+            assertThat(IntStream.range(0, JobAtSwitches.DOCUMENTS)).allMatch(job::isUntreated);
+        }
+    }
 }

@@ -1,12 +1,10 @@
 package io.sluice.job;
 
-import io.sluice.blob.BlobException;
-import java.util.Optional;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.catalog.Catalog;
@@ -27,6 +25,8 @@ import io.sluice.write.FakeCatalog;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -341,14 +341,15 @@ class JobServiceTest {
         assertThat(resultOf(id)).hasToString("{\"runs\":16}");
     }
 
-@Test
-void aRecordThatCannotBeReadHidesOnlyItsOwnLabel() {
-CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
-JobRecord.Label readable = start(first, (_, _) -> paused.join()).label();
-long unreadable = start(first, (_, _) -> paused.join()).label().id();
-store.fault = (_, key) -> key.equals("jobs/records/" + unreadable) ? BlobException.Kind.REFUSED : null;
+    @Test
+    void aRecordThatCannotBeReadHidesOnlyItsOwnLabel() {
+        CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
+        JobRecord.Label readable = start(first, (_, _) -> paused.join()).label();
+        long unreadable = start(first, (_, _) -> paused.join()).label().id();
+        store.fault = (_, key) -> key.equals("jobs/records/" + unreadable) ? BlobException.Kind.REFUSED : null;
 
-assertThat(second.unfinishedLabels()).isEqualTo(Map.of(readable.id(), Optional.of(readable), unreadable, Optional.empty()));
-paused.complete(Json.object());
-}
+        assertThat(second.unfinishedLabels())
+                .isEqualTo(Map.of(readable.id(), Optional.of(readable), unreadable, Optional.empty()));
+        paused.complete(Json.object());
+    }
 }

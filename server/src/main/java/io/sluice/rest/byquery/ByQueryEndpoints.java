@@ -39,9 +39,6 @@ public final class ByQueryEndpoints {
     /** Each has a thread, for as long as its client waits. */
     private static final int MAX_REQUESTS = 500;
 
-    /** A bulk counts its script for each item. */
-    private static final long MAX_SCRIPT_BYTES_IN_A_BULK = 32 << 20;
-
     private final JobMeans means;
     private final JobService jobs;
     private final Semaphore room = new Semaphore(MAX_REQUESTS);
@@ -127,9 +124,6 @@ public final class ByQueryEndpoints {
             request.memory().add(source.chosen() == null ? 0 : source.chosen().memoryBytes());
         long needed = Math.min(choice.listing().total(), order.mostMatches());
         boolean isShort = waits
-                && (order.copy() != null
-                        || order.script() == null
-                        || needed * order.script().length() <= MAX_SCRIPT_BYTES_IN_A_BULK)
                 && needed <= Math.min(QueryJob.FEW_MATCHES, order.maxDocs())
                 && (rate == JobRecord.Wishes.UNLIMITED || needed <= order.batchSize());
         ObjectNode result = isShort ? new ShortJob(means, order, hold).run(choice.sources(), choice.listing()) : null;
@@ -202,8 +196,13 @@ public final class ByQueryEndpoints {
             Catalog catalog = means.resolver().cached();
             if (order.copy() == null) {
                 // The names may have passed over a target that has since stopped following.
-if (targets.stream().map(target -> target.index().uuid()).anyMatch(uuid -> before.rebuildFrom(uuid) != null && catalog.rebuildFrom(uuid) == null)) continue;
-for (IndexTarget target : targets) Whereabouts.requireWayToTarget(target.requireWritableIn(catalog).index(), order, catalog);
+                if (targets.stream()
+                        .map(target -> target.index().uuid())
+                        .anyMatch(uuid -> before.rebuildFrom(uuid) != null && catalog.rebuildFrom(uuid) == null))
+                    continue;
+                for (IndexTarget target : targets)
+                    Whereabouts.requireWayToTarget(
+                            target.requireWritableIn(catalog).index(), order, catalog);
             } else {
                 targets.forEach(target -> Rebuild.requireFilled(target.index(), catalog));
                 Copying.requireFit(order.copy().index(), catalog, sources);

@@ -277,7 +277,7 @@ final class QueryJob {
             memory.holdUntil(flight.sent());
 
             roundSize = Math.clamp(
-                    roundBytes() * matches.size() / Math.max(1, round.costBytes(TalliedWrites::costInAStep)),
+                    roundBytes() * matches.size() / Math.max(1, round.costBytes()),
                     1,
                     Math.min(4 * roundSize, MatchListing.PART_MATCHES));
         }
@@ -288,7 +288,7 @@ final class QueryJob {
     private @Nullable WriteRound prepare(List<ListedMatch> matches, long from, MemoryClaim memory) {
         try {
             WriteRound round = treatment.prepare(matches, from);
-            memory.add(round.costBytes(TalliedWrites::costInAStep));
+            memory.add(round.costBytes());
             if (order.copy() == null && order.script() != null)
                 memory.add(round.shards() * order.script().length());
             return round;

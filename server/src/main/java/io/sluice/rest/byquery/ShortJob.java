@@ -10,7 +10,6 @@ import io.sluice.rest.byquery.Treatment.PlacedWrite;
 import io.sluice.rest.byquery.Treatment.WriteRound;
 import io.sluice.write.JobCounts;
 import io.sluice.write.MatchPage;
-import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.ReplacedOriginal;
 import io.sluice.write.message.Addressing;
@@ -61,7 +60,9 @@ final class ShortJob {
                 if (matches.size() < progress.total)
                     places.requireListedWhole(means.resolver().cached());
                 round = prepare(places, matches);
-                long bytes = round.costBytes(Operation::costBytes);
+                long bytes = round.readBytes()
+                        + WriteRouter.costBytes(
+                                round.writes().stream().map(PlacedWrite::item).toList());
                 memory.add(bytes);
                 // The router counts them from here on.
                 memory.release(bytes);

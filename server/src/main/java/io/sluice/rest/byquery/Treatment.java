@@ -1,11 +1,9 @@
 package io.sluice.rest.byquery;
 
 import io.sluice.write.JobCounts;
-import io.sluice.write.Operation;
 import io.sluice.write.message.Addressing;
 import io.sluice.write.route.WriteRouter.Item;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /** What a job does to its matches. One thread at a time calls it, and may wait in it. */
 interface Treatment {
@@ -28,11 +26,11 @@ interface Treatment {
             return writes.stream().map(write -> write.item().shard()).distinct().count();
         }
 
-        long costBytes(ToLongFunction<Operation> each) {
+        long costBytes() {
             return readBytes
                     + writes.stream()
                             .map(write -> write.item().operation())
-                            .mapToLong(each)
+                            .mapToLong(TalliedWrites::costInAStep)
                             .sum();
         }
     }

@@ -1,8 +1,8 @@
 package io.sluice.rest.byquery;
 
-import io.sluice.catalog.Rebuild;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
 import io.sluice.rest.IndexTarget;
 import io.sluice.source.Wildcards;
@@ -150,16 +150,17 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
     }
 
     /** Throws a 403 if the names also reach the target of that index's rebuild, but the job would not go over to it at the switch. */
-static void requireWayToTarget(IndexMetadata index, QueryOrder order, Catalog catalog) {
-Rebuild rebuild = catalog.rebuildFrom(index.uuid());
-if (rebuild == null) return;
-if (!order.indices().parts().contains(index.name()) && namedAliasesOf(index, order).findAny().isPresent()) return;
-for (IndexMetadata reached : order.indices().indices(catalog)) {
-if (reached.uuid().equals(rebuild.target())) throw Rebuild.takesNoWrites(reached);
-}
-}
+    static void requireWayToTarget(IndexMetadata index, QueryOrder order, Catalog catalog) {
+        Rebuild rebuild = catalog.rebuildFrom(index.uuid());
+        if (rebuild == null) return;
+        if (!order.indices().parts().contains(index.name())
+                && namedAliasesOf(index, order).findAny().isPresent()) return;
+        for (IndexMetadata reached : order.indices().indices(catalog)) {
+            if (reached.uuid().equals(rebuild.target())) throw Rebuild.takesNoWrites(reached);
+        }
+    }
 
-/** Those that the job's names match, even if they match the index itself too. */
+    /** Those that the job's names match, even if they match the index itself too. */
     Stream<String> namedAliasesOf(IndexMetadata index) {
         return namedAliasesOf(index, order);
     }

@@ -29,7 +29,7 @@ final class ChangeTail {
     void add(List<Logged> writes, CompletableFuture<Void> stored) {
         logged = stored;
         for (Logged write : writes) {
-if (write.leavesMarker() && ReplacedOriginal.isName(write.document().id())) continue;
+            if (write.leavesMarker() && ReplacedOriginal.isName(write.document().id())) continue;
             Key key = new Key(write.document().id(), write.leavesMarker());
             seqNos.putLast(key, write.document().revision().seqNo());
             if (seqNos.size() > MOST_IDS) startsAfter = seqNos.pollFirstEntry().getValue();

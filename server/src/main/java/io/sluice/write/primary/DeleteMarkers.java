@@ -1,10 +1,10 @@
 package io.sluice.write.primary;
 
-import io.sluice.write.ReplacedOriginal;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.index.writer.MarkerFiles;
 import io.sluice.write.Document;
+import io.sluice.write.ReplacedOriginal;
 import io.sluice.write.Revision;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -102,7 +102,8 @@ final class DeleteMarkers {
                     : recent.values().iterator();
             markers.forEachRemaining(marker -> {
                 long own = marker.revision().seqNo();
-                if (own > seqNo && !ReplacedOriginal.isName(marker.id())) found.add(new ChangeScan.Mark(marker.id(), own, unlessExpired(marker)));
+                if (own > seqNo && !ReplacedOriginal.isName(marker.id()))
+                    found.add(new ChangeScan.Mark(marker.id(), own, unlessExpired(marker)));
             });
         }
         return found;

@@ -34,13 +34,15 @@ final class OriginalsMet {
     }
 
     /** The markers that follow those writes in their log record. They share the last one's sequence number, so clients see no gap. */
-List<Logged> markersAfter(List<Logged> written) {
+    List<Logged> markersAfter(List<Logged> written) {
         if (byId.isEmpty()) return List.of();
         List<Logged> markers = new ArrayList<>();
         for (Logged write : written) {
             String id = write.document().id();
             ReplacedOriginal original = byId.remove(id);
-            if (original != null) markers.add(Logged.whole(original.asMarker(id, written.getLast().document().revision().seqNo())));
+            if (original != null)
+                markers.add(Logged.whole(original.asMarker(
+                        id, written.getLast().document().revision().seqNo())));
         }
         return markers;
     }

@@ -27,8 +27,12 @@ final class ScriptAccount {
     /** For work that steps misjudge or leave out, such as compiling a script and parsing its parameters. */
     private static final long MAX_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A job's batch has its parameters only once, so its size does not bound how much parsing it brings. */
+    private static final long MAX_PARSED_CHARACTERS = 16 << 20;
+
     private final MemoryClaim memory;
     private final AtomicLong steps;
+    private final AtomicLong parsedForJob;
     private final BusyTime time;
 
     /** All of a job's batch has one script. */
@@ -41,17 +45,25 @@ final class ScriptAccount {
     }
 
     ScriptAccount(MemoryClaim memory, LongSupplier clock) {
-        this(memory, new AtomicLong(), new BusyTime(clock), new AtomicReference<>(), memory::refusalOf);
+        this(
+                memory,
+                new AtomicLong(),
+                new AtomicLong(),
+                new BusyTime(clock),
+                new AtomicReference<>(),
+                memory::refusalOf);
     }
 
     private ScriptAccount(
             MemoryClaim memory,
             AtomicLong steps,
+            AtomicLong parsedForJob,
             BusyTime time,
             AtomicReference<@Nullable Rewriter> ofJob,
             LongFunction<SluiceException> refusal) {
         this.memory = memory;
         this.steps = steps;
+        this.parsedForJob = parsedForJob;
         this.time = time;
         this.ofJob = ofJob;
         this.refusal = refusal;
@@ -59,7 +71,11 @@ final class ScriptAccount {
 
     /** The same account, for a write that holds other memory too, and so has its own error for a script that needs so many bytes. */
     ScriptAccount refusingWith(LongFunction<SluiceException> ofTheWrite) {
-        return new ScriptAccount(memory, steps, time, ofJob, ofTheWrite);
+        return new ScriptAccount(memory, steps, parsedForJob, time, ofJob, ofTheWrite);
+    }
+
+    boolean hasParsedEnough() {
+        return parsedForJob.get() > MAX_PARSED_CHARACTERS;
     }
 
     private Rewriter rewriterOf(Operation.Scripted scripted) {
@@ -102,8 +118,11 @@ final class ScriptAccount {
         Run run = new Run(scripted.nowMillis(), claim);
         time.onStart();
         try {
-            Rewrite rewrite = rewriterOf(scripted).rewrite(ctx, source, run, scripted.seed(), claim);
+            Rewriter rewriter = rewriterOf(scripted);
+            Rewrite rewrite = rewriter.rewrite(ctx, source, run, scripted.seed(), claim);
             if (scripted.byQuery()) {
+                if (!rewriter.sharesParams())
+                    parsedForJob.addAndGet(scripted.script().params().length());
                 rewrite.requireKnownContext();
                 ctx.forEach((name, value) -> {
                     if (!name.equals("op")

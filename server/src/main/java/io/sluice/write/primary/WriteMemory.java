@@ -65,7 +65,8 @@ final class WriteMemory {
                     + " This item was not applied; send it again"));
         }
         time.onProgress();
-        if (time.nanos() > passEndNanos) return failed(SluiceException.rejected(TURN_IS_OVER));
+        if (time.nanos() > passEndNanos || scripts.hasParsedEnough())
+            return failed(SluiceException.rejected(TURN_IS_OVER));
         Bill bill = new Bill(operation, old);
         Meter meter = Meter.forNewDocument(
                 shared,

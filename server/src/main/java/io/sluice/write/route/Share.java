@@ -141,8 +141,9 @@ final class Share {
         List<Operation> batch = new ArrayList<>();
         long bytes = 0;
         for (int i = answered; i < positions.size() && bytes < MAX_BATCH_BYTES; i++) {
-            batch.add(items.get(positions.get(i)).operation());
-            bytes += batch.getLast().costBytes();
+            Operation next = items.get(positions.get(i)).operation();
+            bytes += next.costBytesAfter(batch.isEmpty() ? null : batch.getLast());
+            batch.add(next);
         }
         return batch;
     }

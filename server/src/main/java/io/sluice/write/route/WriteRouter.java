@@ -25,6 +25,7 @@ import io.sluice.write.message.ShardRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,13 +104,19 @@ public final class WriteRouter implements AutoCloseable {
         return execute(items, List.of(), refresh, new Hold(hold, Deadline.after(Moment.now(clock), MAX_WAIT)));
     }
 
+    /** What they take on their way. A job's script counts once for each shard. */
+    public static long costBytes(List<Item> items) {
+        Map<ShardId, Operation> previous = new HashMap<>();
+        long bytes = 0;
+        for (Item item : items) bytes += item.operation().costBytesAfter(previous.put(item.shard(), item.operation()));
+        return bytes;
+    }
+
     /** For writes to documents of one index that were chosen through its aliases. They are misdirected once one has changed. */
     public CompletableFuture<Results> execute(
             List<Item> items, List<Addressing.View> views, Refresh refresh, Hold hold) {
         try (MemoryClaim memory = budget.open()) {
-            if (memory.tryAdd(items.stream()
-                    .mapToLong(item -> item.operation().costBytes())
-                    .sum())) return execute(items, views, refresh, hold, memory);
+            if (memory.tryAdd(costBytes(items))) return execute(items, views, refresh, hold, memory);
             rejected.add(items.size());
             return CompletableFuture.failedFuture(memory.refusal());
         }

@@ -86,17 +86,19 @@ class OriginalsMetTest {
         }
     }
 
-@Test
-void theNotesTakeNoSequenceNumbersAndAreNoChangesToCopy() throws IOException {
-try (var rig = switchedSource()) {
-rig.write(index("0", "{}"), delete("1", WriteCondition.NONE));
-assertThat(rig.primary.maxSeqNo()).isEqualTo(rig.lastOriginal + 2);
-rig.failOver();
-rig.write(update("2", "{'n':1}"));
+    @Test
+    void theNotesTakeNoSequenceNumbersAndAreNoChangesToCopy() throws IOException {
+        try (var rig = switchedSource()) {
+            rig.write(index("0", "{}"), delete("1", WriteCondition.NONE));
+            assertThat(rig.primary.maxSeqNo()).isEqualTo(rig.lastOriginal + 2);
+            rig.failOver();
+            rig.write(update("2", "{'n':1}"));
 
-assertThat(rig.primary.maxSeqNo()).isEqualTo(rig.lastOriginal + 3);
-assertThat(replacedIn(rig)).containsExactly(0L, 1L, 2L);
-assertThat(((PrimaryShard) rig.primary).markers().after(-1)).extracting(ChangeScan.Mark::id).containsExactly("1");
-}
-}
+            assertThat(rig.primary.maxSeqNo()).isEqualTo(rig.lastOriginal + 3);
+            assertThat(replacedIn(rig)).containsExactly(0L, 1L, 2L);
+            assertThat(((PrimaryShard) rig.primary).markers().after(-1))
+                    .extracting(ChangeScan.Mark::id)
+                    .containsExactly("1");
+        }
+    }
 }

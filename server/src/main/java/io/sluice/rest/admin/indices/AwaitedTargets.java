@@ -1,6 +1,5 @@
 package io.sluice.rest.admin.indices;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.CreatedIndices;
@@ -15,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Lets a deletion reach the indices that clones, rewinds and rebuilds have yet to create. Those jobs outlive their nodes and clients. */
 public record AwaitedTargets(JobService jobs, CatalogEditor editor) {
@@ -31,11 +31,11 @@ public record AwaitedTargets(JobService jobs, CatalogEditor editor) {
     }
 
     /** By job. */
-private Map<Long, List<String>> targetsAmong(IndexExpression names) {
-Map<Long, List<String>> targets = new TreeMap<>();
-try {
-jobs.unfinishedLabels().forEach((job, label) -> targets.put(job, targetsOf(label.orElse(null), names)));
-targets.values().removeIf(List::isEmpty);
+    private Map<Long, List<String>> targetsAmong(IndexExpression names) {
+        Map<Long, List<String>> targets = new TreeMap<>();
+        try {
+            jobs.unfinishedLabels().forEach((job, label) -> targets.put(job, targetsOf(label.orElse(null), names)));
+            targets.values().removeIf(List::isEmpty);
         } catch (CancellationException _) {
             throw SwitchedSources.jobsUnknown();
         }
@@ -43,17 +43,17 @@ targets.values().removeIf(List::isEmpty);
     }
 
     /** A job whose label cannot be read may create any index, so it is denied all those named. A pattern's cannot be listed. */
-static List<String> targetsOf(JobRecord.@Nullable Label job, IndexExpression names) {
-if (job == null) {
-if (names.parts().stream().anyMatch(Wildcards::isPattern)) throw SwitchedSources.jobsUnknown();
-return names.parts();
-}
-if (!ACTIONS.contains(job.action())) return List.of();
-String target = RebuildOrder.targetIn(job.description());
-return wouldReach(names, target) ? List.of(target) : List.of();
-}
+    static List<String> targetsOf(JobRecord.@Nullable Label job, IndexExpression names) {
+        if (job == null) {
+            if (names.parts().stream().anyMatch(Wildcards::isPattern)) throw SwitchedSources.jobsUnknown();
+            return names.parts();
+        }
+        if (!ACTIONS.contains(job.action())) return List.of();
+        String target = RebuildOrder.targetIn(job.description());
+        return wouldReach(names, target) ? List.of(target) : List.of();
+    }
 
-static boolean wouldReach(IndexExpression names, String index) {
+    static boolean wouldReach(IndexExpression names, String index) {
         boolean reached = false;
         boolean wildcardSeen = false;
         for (String part : names.parts()) {
@@ -76,8 +76,8 @@ static boolean wouldReach(IndexExpression names, String index) {
         }
         Catalog next = catalog;
         for (Map.Entry<Long, List<String>> job : targets.entrySet()) {
-for (String target : job.getValue()) next = CreatedIndices.forestall(next, job.getKey(), target);
-}
+            for (String target : job.getValue()) next = CreatedIndices.forestall(next, job.getKey(), target);
+        }
         return next;
     }
 }

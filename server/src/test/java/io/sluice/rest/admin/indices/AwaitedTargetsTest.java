@@ -44,9 +44,11 @@ final class AwaitedTargetsTest {
                 });
     }
 
-@Test
-void aJobThatCannotBeReadHoldsUpOnlyADeletionByPattern() {
-assertThat(AwaitedTargets.targetsOf(null, IndexExpression.of(List.of("a", "b")))).containsExactly("a", "b");
-assertThatThrownBy(() -> AwaitedTargets.targetsOf(null, IndexExpression.of(List.of("a", "b*")))).hasMessageContaining("nothing was deleted");
-}
+    @Test
+    void aJobThatCannotBeReadHoldsUpOnlyADeletionByPattern() {
+        assertThat(AwaitedTargets.targetsOf(null, IndexExpression.of(List.of("a", "b"))))
+                .containsExactly("a", "b");
+        assertThatThrownBy(() -> AwaitedTargets.targetsOf(null, IndexExpression.of(List.of("a", "b*"))))
+                .hasMessageContaining("nothing was deleted");
+    }
 }
