@@ -10,6 +10,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -18,6 +19,7 @@ import traceback
 import urllib.parse
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
 
 SLUICE = os.path.abspath(os.environ.get("SLUICE", "bin/sluice"))
 PORT = int(os.environ.get("PORT", "9600"))
@@ -188,6 +190,19 @@ class Cluster:
         time.sleep(1)
         return answer
 
+    @contextmanager
+    def given_up(self, method, path, body, node=None):
+        """Sends a request. After the block it hangs up, and waits until the node has too."""
+        address = urllib.parse.urlsplit(self.url(node)).netloc
+        with closing(http.client.HTTPConnection(address, timeout=60)) as client:
+            client.request(
+                method, path, json.dumps(body), {"Content-Type": "application/json"}
+            )
+            yield
+            with suppress(ConnectionResetError):
+                client.sock.shutdown(socket.SHUT_WR)
+                client.sock.recv(1)
+
     def ok(self, method, path, body=None, **options):
         """A call that the case needs to succeed. Returns the body."""
         status, answer = self.call(method, path, body, **options)
@@ -203,6 +218,10 @@ class Cluster:
         status, answer = call("PUT", self.store_url() + "/_admin/faults", rules)
         if not 200 <= status < 300:
             raise RuntimeError(f"the store refused {rules}: {answer}")
+
+    def held(self):
+        """The writes that the store has parked."""
+        return call("GET", self.store_url() + "/_admin/stats")[1]["held"]
 
     def green(self, seconds=120, node=None):
         def is_green():

@@ -8,6 +8,8 @@
 
 **Fix.** In that doubt the answer waits for the job's result, and a dropped job gives its 503, which clients send again. That type, `request_given_up_exception`, was missing from the manual's list, and so from the judge's.
 
+**What remains.** A rewind that is sent again gets the task of the first request, which can still be dropped: `known-issues/repeated-rewind-is-dropped.py`.
+
 **Cost.** Such an answer waits until the target exists, for a rebuild even beyond its `timeout`. With a limit on that wait, a slow job could still be dropped after its 200.
 
 **Test.** `OvertakingTest.aClientIsNotGivenTheTaskOfAJobThatWasDroppedAsGivenUp`. On real nodes, four rewinds of four that followed a pause of 3 s got a doomed task before, and the 503 now.

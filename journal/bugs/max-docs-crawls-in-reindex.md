@@ -10,4 +10,4 @@
 
 **Cost.** One more round for each destination that is met in that way.
 
-**Test.** `JobsIT.aSmallMaxDocsPassesQuicklyOverWhatNeedsNoWrite`.
+**Test.** `LargeJobsTest.aSmallMaxDocsPassesOverConflictsInFewBatches`, `JobsIT.aSmallMaxDocsPassesQuicklyOverWhatNeedsNoWrite`.

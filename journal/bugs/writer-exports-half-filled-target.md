@@ -10,4 +10,4 @@
 
 **Cost.** A target that follows its source can no longer be exported, just as it cannot be cloned. A node of release 0.4.0 shows no such sign.
 
-**Test.** `LoadIT.aTargetThatIsStillBeingFilledIsNotExported`.
+**Test.** `OfficialClientsIT.aUserWhoCannotSeeARebuildDoesNotExportItsTarget`, `LoadIT.aTargetThatIsStillBeingFilledIsNotExported`.

@@ -7,14 +7,20 @@ import io.sluice.json.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** One finished run of {@code bin/sluice} on the test's own classes. Its two streams are in {@code output}. */
 public record Script(int exitCode, String output) {
     public static Script run(String... arguments) {
+        return run(Map.of(), arguments);
+    }
+
+    public static Script run(Map<String, String> environment, String... arguments) {
         ProcessBuilder builder = new ProcessBuilder(
                 Stream.concat(Stream.of("bin/sluice"), Stream.of(arguments)).toList());
         builder.environment().put("SLUICE_CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().putAll(environment);
         try {
             Process process = builder.redirectErrorStream(true).start();
             String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

@@ -1,10 +1,12 @@
 package io.sluice.rest;
 
+import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
+import io.sluice.launch.Script;
 import io.sluice.launch.TestCluster;
 import io.sluice.security.Role;
 import io.sluice.security.Security;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
@@ -360,6 +363,38 @@ class OfficialClientsIT {
                 .readTree(call("GET", "/_search/point_in_time/_all", user).body())
                 .path("pits")
                 .size();
+    }
+
+    @Test
+    void aUserWhoCannotSeeARebuildDoesNotExportItsTarget(@TempDir Path folder) throws Exception {
+        client.reindex(copy -> copy.source(from -> from.index(INDEX)).dest(to -> to.index("filled-1")));
+        String task = asAdmin("POST", "/filled-1/_rebuild/filled-2?requests_per_second=0.001")
+                .path("task")
+                .asText();
+        try {
+            assertThat(asAdmin("GET", "/_tasks?detailed").toString()).contains("[filled-2]");
+            assertThat(call("GET", "/_tasks?detailed", Role.WRITE).body()).doesNotContain("[filled-2]");
+            Path file = folder.resolve("export");
+            Script export = Script.run(
+                    Map.of("SLUICE_PASSWORD", security.password("write")),
+                    "export",
+                    "filled-2",
+                    file.toString(),
+                    "--url=" + CLUSTER.url(),
+                    "--user=write",
+                    "--ca=" + security.authorityFile());
+            assertThat(export.failure()).contains("[filled-2] is still being filled");
+            assertThat(file).doesNotExist();
+        } finally {
+            asAdmin("POST", "/_tasks/" + task + "/_cancel");
+            eventually(() -> asAdmin("GET", "/_tasks/" + task + "?wait_for_completion=true"));
+            asAdmin("DELETE", "/filled-1,filled-2?ignore_unavailable=true");
+        }
+    }
+
+    private static JsonNode asAdmin(String method, String path) throws Exception {
+        HttpResponse<String> answer = call(method, path, Role.ADMIN);
+        return new TestCluster.Response(answer.statusCode(), answer.body()).ok();
     }
 
     @Test

@@ -188,14 +188,10 @@ final class HistoryIT {
     @Test
     void aTargetThatWasGivenUpDoesNotComeAfterItsDeletion() throws IOException {
         CLUSTER.createIndex("wanted", "{}");
-        URI asked = URI.create(CLUSTER.url("node-1"));
         for (String verb : List.of("clone", "rebuild")) {
             CLUSTER.storeFaults(
                     json("{'clients': ['node-1'], 'methods': ['PUT'], 'keyPattern': '^catalog', 'hold': true}"));
-            try (Socket client = new Socket(asked.getHost(), asked.getPort())) {
-                String request = "POST /wanted/_" + verb + "/unwanted HTTP/1.1\r\nHost: " + asked.getAuthority()
-                        + "\r\nContent-Length: 0\r\n\r\n";
-                client.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+            try (Socket client = postToFirstNode("/wanted/_" + verb + "/unwanted")) {
                 eventually(() -> assertThat(tasks()).contains("[unwanted]"));
                 client.shutdownOutput();
                 assertThat(client.getInputStream().read())
@@ -209,6 +205,41 @@ final class HistoryIT {
             eventually(() -> assertThat(tasks()).doesNotContain("[unwanted]"));
             assertThat(CLUSTER.get("/unwanted").status()).as(verb).isEqualTo(404);
         }
+    }
+
+    private static Socket postToFirstNode(String path) throws IOException {
+        URI asked = URI.create(CLUSTER.url("node-1"));
+        Socket client = new Socket(asked.getHost(), asked.getPort());
+        String request =
+                "POST " + path + " HTTP/1.1\r\nHost: " + asked.getAuthority() + "\r\nContent-Length: 0\r\n\r\n";
+        client.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        return client;
+    }
+
+    /** The store holds the other node's takeover of the job until after the deletion. */
+    @Test
+    void aCloneWhoseNodeDiedDoesNotComeAfterItsDeletion() throws IOException {
+        CLUSTER.createIndex("parent", "{}");
+        call("PUT", "/parent/_doc/1?refresh=true", "{}").ok();
+        CLUSTER.storeFaults(json("""
+                {'rules': [{'clients': ['node-1'], 'methods': ['PUT'], 'keyPattern': '^catalog', 'hold': true},
+                           {'clients': ['node-2'], 'methods': ['PUT'], 'keyPattern': '^jobs/', 'hold': true}]}"""));
+        try (Socket _ = postToFirstNode("/parent/_clone/orphan")) {
+            eventually(() -> assertThat(tasks()).contains("[orphan]"));
+            CLUSTER.kill("node-1");
+            try {
+                eventually(() -> CLUSTER.callOn("node-2", "DELETE", "/orphan?ignore_unavailable=true", "")
+                        .ok());
+                eventually(() -> assertThat(tasks()).contains("[orphan]"));
+                CLUSTER.storeFaults("{}");
+                eventually(() -> assertThat(tasks()).doesNotContain("[orphan]"));
+            } finally {
+                CLUSTER.storeFaults("{}");
+                CLUSTER.start("node-1");
+                CLUSTER.awaitGreen();
+            }
+        }
+        assertThat(CLUSTER.get("/orphan").status()).isEqualTo(404);
     }
 
     /** A runner that has answered goes on whatever else changes, as does one that follows a dead node. */

@@ -2,12 +2,15 @@ package io.sluice.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.binary.Encoder;
 import io.sluice.sim.InstantStore;
 import io.sluice.write.Operations;
 import io.sluice.write.PublishedMatches;
 import io.sluice.write.message.ShardRequest;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,17 +19,20 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs with more matches than a first page has, or with a large script. */
 @Timeout(120)
 final class LargeJobsTest {
-    private static final int DOCUMENTS = 2_400;
+    private static final int DOCUMENTS = 3_000;
 
     @TempDir
     Path folder;
@@ -35,9 +41,13 @@ final class LargeJobsTest {
     private final List<ShardRequest> sent = new ArrayList<>();
 
     private RebuiltShop filledShop() throws IOException {
+        return filledShop(DOCUMENTS);
+    }
+
+    private RebuiltShop filledShop(int documents) throws IOException {
         var shop = new RebuiltShop(folder, 2);
         shop.addOutsideIndex();
-        for (int id = 0; id < DOCUMENTS; id++) shop.send("items-1", Operations.index("" + id, "{'n':0}"));
+        for (int id = 0; id < documents; id++) shop.send("items-1", Operations.index("" + id, "{'n':0}"));
         shop.refresh();
         // A deletion takes only what is measurably older than its request.
         JobRun.sleep(JobRun.WAKE_MILLIS);
@@ -69,9 +79,9 @@ final class LargeJobsTest {
             delimiter = '|',
             quoteCharacter = '"',
             value = {
-                "update_by_query | {'conflicts':'proceed','script':'ctx._source.n++'} | updated | 2160",
-                "delete_by_query | {'conflicts':'proceed','query':{'match_all':{}}} | deleted | 2160",
-                "reindex | {'source':{'index':'items'},'dest':{'index':'outside','op_type':'create'}} | created | 2400"
+                "update_by_query | {'conflicts':'proceed','script':'ctx._source.n++'} | updated | 2700",
+                "delete_by_query | {'conflicts':'proceed','query':{'match_all':{}}} | deleted | 2700",
+                "reindex | {'source':{'index':'items'},'dest':{'index':'outside','op_type':'create'}} | created | 3000"
             })
     void aListingGoesOnAfterAFailover(String route, String body, String count, int expected) throws Exception {
         var store = new InstantStore();
@@ -91,23 +101,79 @@ final class LargeJobsTest {
         }
     }
 
+    /** A known issue: the listing should go on. Release 0.4.0 cannot be asked for the rest of one. */
     @Test
-    void largeParametersAreNotSentForEachDocument() throws Exception {
-        String padding = "x".repeat(100_000);
+    @AtFeatureLevel(1)
+    void aListingStartsAgainAfterAFailoverAtFeatureLevelOne() throws Exception {
+        var store = new InstantStore();
         try (var shop = filledShop();
-                var runner = new SteppedRunner(shop, new InstantStore(), steps)) {
-            var answer = runner.post(
-                    "update_by_query",
-                    Map.of("index", "items"),
-                    "{'script':{'source':'ctx._source.n = params.text.length()','params':{'text':'" + padding + "'}}}");
+                var runner = new SteppedRunner(shop, store, steps)) {
+            var answer = runner.post("update_by_query", Map.of("index", "items"), "{'script':'ctx._source.n++'}");
+            stepUntil(() -> !store.keys().isEmpty());
+            shop.failOver();
             stepUntil(answer::isDone);
 
             assertThat(answer.join().path("updated").asInt()).isEqualTo(DOCUMENTS);
-            assertThat(Operations.describe(shop.send("items-1", Operations.get("2000"))))
-                    .contains("100000");
+            assertThat(choicesFromTheStart()).isEqualTo(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ctx._index = params.to", "ctx._source.n = 1"})
+    void aSmallMaxDocsPassesOverConflictsInFewBatches(String script) throws Exception {
+        assertThat(batchesToPassOverConflicts(script)).isLessThan(DOCUMENTS / 100);
+    }
+
+    /** A known issue: it should take as few. A primary of release 0.4.0 would write all that it is sent. */
+    @Test
+    @AtFeatureLevel(1)
+    void aSmallMaxDocsTakesABatchForEachConflictAtFeatureLevelOne() throws Exception {
+        assertThat(batchesToPassOverConflicts("ctx._source.n = 1")).isGreaterThanOrEqualTo(DOCUMENTS);
+    }
+
+    /** Each batch waits for the log. */
+    private long batchesToPassOverConflicts(String script) throws Exception {
+        try (var shop = filledShop();
+                var runner = new SteppedRunner(shop, new InstantStore(), steps)) {
+            for (int id = 0; id < DOCUMENTS; id++) shop.send(RebuiltShop.OUTSIDE, Operations.index("" + id, "{}"));
+            var answer = runner.post("reindex", Map.of(), """
+                    {'source':{'index':'items'},'dest':{'index':'outside','op_type':'create'},'conflicts':'proceed',
+                     'max_docs':1,'script':{'source':'%s','params':{'to':'outside'}}}""".formatted(script));
+            stepUntil(answer::isDone);
+
+            assertThat(answer.join().path("version_conflicts").asInt()).isEqualTo(DOCUMENTS);
+            return sent.stream()
+                    .filter(request -> request instanceof ShardRequest.Writes writes
+                            && !writes.operations().isEmpty())
+                    .count();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, DOCUMENTS})
+    void largeParametersAreNeitherSentNorParsedForEachDocument(int matches) throws Exception {
+        String prices = IntStream.range(0, 60_000)
+                .mapToObj(n -> "'sku-" + n + "':" + n)
+                .collect(Collectors.joining(",", "{", "}"));
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        try (var shop = filledShop(matches);
+                var runner = new SteppedRunner(shop, new InstantStore(), steps)) {
+            long allocated = threads.getTotalThreadAllocatedBytes();
+            var answer = runner.post(
+                    "update_by_query",
+                    Map.of("index", "items"),
+                    "{'script':{'source':'ctx._source.n += params[\\'sku-59999\\']','params':" + prices + "}}");
+            stepUntil(answer::isDone);
+
+            assertThat(threads.getTotalThreadAllocatedBytes() - allocated)
+                    .as("bytes allocated, where one parse takes several times the parameters' length")
+                    .isBetween(1L, (long) matches * prices.length());
+            assertThat(answer.join().path("updated").asInt()).isEqualTo(matches);
+            assertThat(Operations.describe(shop.send("items-1", Operations.get("900"))))
+                    .contains("59999");
             Encoder wire = new Encoder();
             sent.forEach(request -> request.writeTo(wire));
-            assertThat(wire.toBytes().length).isLessThan(20 * padding.length());
+            assertThat(wire.toBytes().length).isLessThan(20 * prices.length());
         }
     }
 }

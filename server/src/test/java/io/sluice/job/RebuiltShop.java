@@ -74,13 +74,19 @@ final class RebuiltShop implements Transport, Closeable {
     private final Deque<Closeable> parts = new ArrayDeque<>();
     private final IndexResources resources = new IndexResources();
     private final Path folder;
+    private final String gcDeletes;
     private final Primaries primaries;
     private final WriteRouter router;
     private final Feeds.Means feeds;
     private int indices;
 
     RebuiltShop(Path folder, int shards) throws IOException {
+        this(folder, shards, "0ms");
+    }
+
+    RebuiltShop(Path folder, int shards, String gcDeletes) throws IOException {
         this.folder = folder;
+        this.gcDeletes = gcDeletes;
         view.accept(layout());
         primaries = new Primaries(
                 catalog, schemas, new FakeView("writer"), this, Scheduler.system(), new MemoryLedger(1 << 30));
@@ -119,11 +125,11 @@ final class RebuiltShop implements Transport, Closeable {
         openShardsOf(outside);
     }
 
-    private static IndexMetadata newIndex(String name, int shards) {
+    private IndexMetadata newIndex(String name, int shards) {
         ObjectNode mappings = Json.object();
         mappings.withObject("/properties/n").put("type", "long");
         return new IndexMetadata(
-                name, name, 0, shards, 0, -1, Json.object().put("gc_deletes", "0ms"), mappings, 1, Json.object());
+                name, name, 0, shards, 0, -1, Json.object().put("gc_deletes", gcDeletes), mappings, 1, Json.object());
     }
 
     private static IndexMetadata aliased(IndexMetadata index) {
@@ -136,6 +142,10 @@ final class RebuiltShop implements Transport, Closeable {
 
     private void edit(UnaryOperator<Catalog> change) {
         catalog.update(old -> CatalogVersions.next(change.apply(old))).join();
+    }
+
+    void change(String index, UnaryOperator<IndexMetadata> change) {
+        edit(old -> old.with(change.apply(old.byUuid(index))));
     }
 
     /** Where the alias leads. */
@@ -206,7 +216,7 @@ final class RebuiltShop implements Transport, Closeable {
         edit(old -> old.with(target.withAliases(Json.object().set(alias, Json.object()))));
     }
 
-    private Parties catchUp() {
+    Parties catchUp() {
         Parties parties = Parties.of(catalog.current(), indices);
         int shards = parties.source().shards();
         var request = new ShardRequest.Feed(
@@ -221,8 +231,16 @@ final class RebuiltShop implements Transport, Closeable {
     }
 
     void switchOver() {
+        switchOver(false);
+    }
+
+    void switchOver(boolean acceptsLoss) {
         var change = new Switch(
-                feeds, indices, (old, parties) -> RebuildOrder.finish(old, parties, true), false, Switch.LONGEST_WAIT);
+                feeds,
+                indices,
+                (old, parties) -> RebuildOrder.finish(old, parties, true),
+                acceptsLoss,
+                Switch.LONGEST_WAIT);
         do {
             var _ = catchUp();
         } while (change.attempt().result() != Switch.Result.SWITCHED);

@@ -1,6 +1,7 @@
 package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.binary.AtFeatureLevel;
 import io.sluice.cluster.Layout;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,12 +73,22 @@ final class WitnessesTest {
     @Test
     @AtFeatureLevel(1)
     void aWitnessThatWasAwayDoesNotHideASlowOne() {
-        loseASlotThatOnlyASlowWitnessHeardOf(true);
+        loseASlotThatOnlyASlowWitnessHeardOf(true, this::assertNoticed);
     }
 
     @Test
     void aWitnessThatOnlyTheWriterCouldNotReachDoesNotHideASlowOne() {
-        loseASlotThatOnlyASlowWitnessHeardOf(false);
+        loseASlotThatOnlyASlowWitnessHeardOf(false, this::assertNoticed);
+    }
+
+    /** A known issue: the shard should stop. Release 0.4.0 cannot read a head that doubts a witness. */
+    @Test
+    @AtFeatureLevel(1)
+    void aWitnessThatMissedTheLastNotesHidesALostSlotAtFeatureLevelOne() {
+        loseASlotThatOnlyASlowWitnessHeardOf(false, (_, successor) -> {
+            bucket.observe(promises);
+            assertThatThrownBy(() -> assign(successor, 1)).hasMessageContaining("lacks writes acknowledged in term 1");
+        });
     }
 
     @Test
@@ -133,7 +145,7 @@ final class WitnessesTest {
         assertThat(write).isCompleted();
     }
 
-    private void loseASlotThatOnlyASlowWitnessHeardOf(boolean otherWasAway) {
+    private void loseASlotThatOnlyASlowWitnessHeardOf(boolean otherWasAway, BiConsumer<String, SimNode> takeOver) {
         SimNode writer = start("a1");
         SimNode cutOff = start("a2");
         SimNode slow = start("a3");
@@ -148,7 +160,7 @@ final class WitnessesTest {
         slow.run().fibers.pause(2_000, false);
         countOut(slow);
         if (otherWasAway) cutOff.run().view.setPresentFor(() -> 0);
-        assertNoticed(slot, cutOff);
+        takeOver.accept(slot, cutOff);
     }
 
     @Test
