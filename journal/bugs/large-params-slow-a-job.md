@@ -12,4 +12,4 @@
 
 **Cost.** One more kind of operation between nodes, at feature level 2. A failing script with large parameters runs twice.
 
-**Test.** `RewriterTest`, `LargeJobsTest.largeParametersAreNotSentForEachDocument`.
+**Test.** `RewriterTest`, `LargeJobsTest.largeParametersAreNeitherSentNorParsedForEachDocument`.

@@ -12,4 +12,4 @@
 
 **Cost.** Each deletion of an index takes a listing and a read for each running job, and [may get a 503](unreadable-job-blocks-deletion.md) if those fail. A deletion that gets a 404 also ends a clone to that name. A runner of release 0.4.0 ignores the note.
 
-**Test.** `HistoryIT.aDeletionStopsAJobThatHasYetToCreateItsTarget`, `AwaitedTargetsTest`.
+**Test.** `HistoryIT.aCloneWhoseNodeDiedDoesNotComeAfterItsDeletion`, `HistoryIT.aDeletionStopsAJobThatHasYetToCreateItsTarget`, `AwaitedTargetsTest`.
