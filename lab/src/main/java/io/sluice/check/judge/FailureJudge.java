@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
 record FailureJudge(Verdict verdict) {
     private static final String UNAVAILABLE_SHARDS = "unavailable_shards_exception";
     private static final String NODE_NOT_CONNECTED = "node_not_connected_exception";
-    private static final List<String> AFTER_A_PAUSE = List.of("node_paused_exception", "request_given_up_exception");
+    private static final String NODE_PAUSED = "node_paused_exception";
+    private static final String GIVEN_UP = "request_given_up_exception";
     private static final Set<String> TYPES_OF_503 = Set.of(
             UNAVAILABLE_SHARDS,
             "no_shard_available_action_exception",
@@ -28,6 +29,8 @@ record FailureJudge(Verdict verdict) {
     private static final List<String> FATES_OF_A_WRITE = List.of("was not saved", "may have been saved");
     private static final Pattern WRITE =
             Pattern.compile("(PUT|POST|DELETE) (/[^/?]+)?/(_doc|_create|_update|_bulk)([/?].*)?");
+    private static final Pattern MAKES_A_TARGET =
+            Pattern.compile("(PUT|POST) /[^/?]+/(_clone|_rewind|_rebuild|_split|_shrink)/[^/?]+([?].*)?");
 
     /** No other 4xx is right, such as that the index does not exist, and no 500. */
     void judge(Call call) {
@@ -45,10 +48,11 @@ record FailureJudge(Verdict verdict) {
     /** A pause may refuse a deletion by query or an admin's change, and no get, search or write of a document. */
     void judge(ServerError error) {
         Call call = error.call();
-        boolean paused = call.status() == 503 && AFTER_A_PAUSE.stream().anyMatch(call.error()::startsWith);
+        boolean paused = call.status() == 503 && call.error().startsWith(NODE_PAUSED);
+        boolean givenUp = call.status() == 503 && call.error().startsWith(GIVEN_UP) && MAKES_A_TARGET.matcher(error.request()).matches();
         boolean saved =
                 failedAfterSaving(call) && WRITE.matcher(error.request()).matches();
-        verdict.check(Rule.DOCUMENTED_STATUS, paused || saved || isDocumented(call), error);
+        verdict.check(Rule.DOCUMENTED_STATUS, paused || givenUp || saved || isDocumented(call), error);
     }
 
     private static boolean failedAfterSaving(Call call) {
