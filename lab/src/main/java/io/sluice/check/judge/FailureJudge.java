@@ -49,7 +49,9 @@ record FailureJudge(Verdict verdict) {
     void judge(ServerError error) {
         Call call = error.call();
         boolean paused = call.status() == 503 && call.error().startsWith(NODE_PAUSED);
-        boolean givenUp = call.status() == 503 && call.error().startsWith(GIVEN_UP) && MAKES_A_TARGET.matcher(error.request()).matches();
+        boolean givenUp = call.status() == 503
+                && call.error().startsWith(GIVEN_UP)
+                && MAKES_A_TARGET.matcher(error.request()).matches();
         boolean saved =
                 failedAfterSaving(call) && WRITE.matcher(error.request()).matches();
         verdict.check(Rule.DOCUMENTED_STATUS, paused || givenUp || saved || isDocumented(call), error);

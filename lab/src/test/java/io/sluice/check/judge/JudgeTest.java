@@ -372,9 +372,19 @@ final class JudgeTest {
         Function<String, Set<Rule>> dropped = request -> new Story()
                 .add(new Event.ServerError(call(5, 503, "request_given_up_exception: nothing was created"), request))
                 .broken();
-        for (String making : List.of("PUT /a/_clone/b?timeout=1s", "POST /a/_rewind/b", "POST /a/_rebuild/b", "POST /a/_split/b", "PUT /a/_shrink/b"))
+        for (String making : List.of(
+                "PUT /a/_clone/b?timeout=1s",
+                "POST /a/_rewind/b",
+                "POST /a/_rebuild/b",
+                "POST /a/_split/b",
+                "PUT /a/_shrink/b"))
             assertThat(dropped.apply(making)).as(making).isEmpty();
-        for (String other : List.of("PUT /a", "POST /a/_search", "PUT /a/_doc/_clone", "POST /a/_delete_by_query", "POST /a/_rebuild/b/_switch"))
+        for (String other : List.of(
+                "PUT /a",
+                "POST /a/_search",
+                "PUT /a/_doc/_clone",
+                "POST /a/_delete_by_query",
+                "POST /a/_rebuild/b/_switch"))
             assertThat(dropped.apply(other)).as(other).containsExactly(Rule.DOCUMENTED_STATUS);
     }
 

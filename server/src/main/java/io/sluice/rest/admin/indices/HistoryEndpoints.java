@@ -190,9 +190,8 @@ public final class HistoryEndpoints {
         Overtaking overtaking = overtaking(request, catalog);
         JobService.Started job = start(CLONE, order, request, overtaking);
         if (!waits) return taskUnlessDropped(job, overtaking);
-        RestResponse response = answerWithin(timeout, job, order);
-        overtaking.onAnswer();
-        return response;
+        return answer(
+                resultWithin(timeout, JobService.aside(() -> job.ending().get().result()), order.target(), overtaking));
     }
 
     /** A branch's first change keeps cleanup away from its source's files. */
@@ -200,23 +199,24 @@ public final class HistoryEndpoints {
         return Overtaking.ofJob(atArrival, 1, request.arrival()::isSurelyAwaited);
     }
 
-    private static RestResponse answerWithin(Duration timeout, JobService.Started job, BranchOrder order) {
+    /** It waits beyond the timeout if the clone may yet be dropped, since a 200 says that it goes on. */
+    static ObjectNode resultWithin(
+            Duration timeout, CompletableFuture<ObjectNode> result, String target, Overtaking overtaking) {
+        var _ = BranchJob.await(
+                result.copy().completeOnTimeout(Json.object(), timeout.toMillis(), TimeUnit.MILLISECONDS));
+        overtaking.onNamingTask(() -> BranchJob.await(result));
+        if (result.isDone()) return BranchJob.await(result);
         ObjectNode late = Json.object();
         late.putObject("response")
                 .put("acknowledged", false)
                 .put("shards_acknowledged", false)
-                .put("index", order.target());
-        return answer(resultWithin(timeout, job, late));
+                .put("index", target);
+        return late;
     }
 
     private static RestResponse taskUnlessDropped(JobService.Started job, Overtaking overtaking) {
         overtaking.onNamingTask(() -> job.ending().get().result());
         return task(job.label());
-    }
-
-    private static ObjectNode resultWithin(Duration timeout, JobService.Started job, ObjectNode late) {
-        return BranchJob.await(JobService.aside(() -> job.ending().get().result())
-                .completeOnTimeout(late, timeout.toMillis(), TimeUnit.MILLISECONDS));
     }
 
     private static BranchOrder order(

@@ -60,7 +60,7 @@ public final class Overtaking {
     }
 
     /**
-     * The same for an answer that only names the task. After a pause of this node a client that waits looks like one that has left. Its
+     * The same for an answer ahead of the job's result. After a pause of this node a client that waits looks like one that has left. Its
      * job may yet be dropped, so this blocks for the result, and throws that 503.
      */
     public void onNamingTask(Supplier<JsonNode> result) {

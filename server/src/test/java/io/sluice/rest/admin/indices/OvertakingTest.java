@@ -1,16 +1,21 @@
 package io.sluice.rest.admin.indices;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.fail;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.rest.Errors;
+import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class OvertakingTest {
@@ -55,6 +60,24 @@ class OvertakingTest {
         SluiceException dropped = catchThrowableOfType(SluiceException.class, () -> doubted.requireNone(version(2)));
         assertThatCode(() -> doubted.onNamingTask(Json::object)).doesNotThrowAnyException();
         assertThatThrownBy(() -> doubted.onNamingTask(() -> Errors.body(dropped)))
+                .hasMessageContaining("nothing was created");
+    }
+
+    @Test
+    void aCloneAnswersAtItsTimeoutOnlyIfItCannotBeDropped() {
+        var result = new CompletableFuture<ObjectNode>();
+        Overtaking told = Overtaking.ofJob(version(1), 0, () -> clientWaits);
+        assertThat(HistoryEndpoints.resultWithin(Duration.ZERO, result, "copy", told)
+                        .at("/response/acknowledged")
+                        .asText())
+                .isEqualTo("false");
+        clientWaits = false;
+        assertThatCode(() -> told.requireNone(version(2))).doesNotThrowAnyException();
+
+        Overtaking doubted = Overtaking.ofJob(version(1), 0, () -> false);
+        SluiceException dropped = catchThrowableOfType(SluiceException.class, () -> doubted.requireNone(version(2)));
+        var _ = result.completeOnTimeout(Errors.body(dropped), 200, TimeUnit.MILLISECONDS);
+        assertThatThrownBy(() -> HistoryEndpoints.resultWithin(Duration.ZERO, result, "copy", doubted))
                 .hasMessageContaining("nothing was created");
     }
 
