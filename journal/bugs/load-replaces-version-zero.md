@@ -8,6 +8,6 @@
 
 **Fix.** `external_initial` yields to every document, and a line of version 0 is sent as `external`. That alone would also yield to a marker of version 0, which a load's move or a rebuild's [left-out document](left-out-marker.md) leaves. So a refused line is sent again if its id has no document.
 
-**Cost.** One `_mget` for each batch with such refusals. A second load with `--keep-existing` skips what the first stored, where it used to replace it.
+**Cost.** One `_mget` for each batch with such refusals. Lines that are not from an export yielded too, which [lost later lines](load-keeps-first-line.md) and was taken back.
 
 **Test.** `LoadIT.anExportYieldsToWhatALoadStoredWithoutVersions`, and `DeleteMarkersTest.anInitialVersionPassesAMarkerOfVersionZeroButNoDocument`.

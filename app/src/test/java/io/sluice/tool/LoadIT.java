@@ -120,6 +120,22 @@ class LoadIT {
         assertLines(index, Map.of("same", 2, "moved", 2, "withdrawn", 1));
     }
 
+    /** The first load stands for a run that stopped. With a hidden field, its document does not look like its line. */
+    @ParameterizedTest
+    @ValueSource(strings = {"--parallel=1", "--routing-field=seller"})
+    void theLastLineWinsInALoadThatKeepsWhatOthersWrote(String option) throws IOException {
+        String index = "resumed" + option.length();
+        CLUSTER.call("PUT", "/" + index, "{\"mappings\": {\"_source\": {\"excludes\": [\"cost\"]}}}")
+                .ok();
+        String line = "{\"id\": \"%s\", \"seller\": \"ann\", \"cost\": 1, \"line\": %d}\n";
+        String start = line.formatted("begun", 1);
+        String whole = start + line.formatted("new", 2) + line.formatted("new", 3) + line.formatted("begun", 4);
+        for (String lines : List.of(start, whole))
+            load(index, lines.getBytes(StandardCharsets.UTF_8), "--id-field=id", "--keep-existing", option)
+                    .succeeded();
+        assertLines(index, Map.of("new", 3, "begun", 4));
+    }
+
     @Test
     void theLastHitForAnIdWinsWhateverItsVersion() throws IOException {
         byte[] hits = """

@@ -16,7 +16,7 @@ final class Actions {
 
     /** For an id that this load has not written. */
     static Action indexFirst(Item item) {
-        if (!item.yields()) return index(item, false);
+        if (!item.yields()) return index(item, item.replacesLoaded());
         return index(
                 item, options(item, item.routing(), item.version(), false).put("version_type", "external_initial"));
     }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version null to replace whatever has its id
  * @param yields it keeps its version, but gives way to any other write or delete of its id
+ * @param replacesLoaded it has the lowest version and wins a tie, so it replaces an earlier line of this run or another
  * @param leastVersion what the document's version is raised to, if the line replaces whatever has its id
  * @param origin a hash of the index and routing key that an exported hit had, which with its id tell it from any other
  *     document. It is {@link #NO_ORIGIN} for other lines.
@@ -19,6 +20,7 @@ record Item(
         @Nullable String routing,
         @Nullable Long version,
         boolean yields,
+        boolean replacesLoaded,
         long leastVersion,
         long origin,
         String source) {
@@ -34,15 +36,25 @@ record Item(
     }
 
     Item withRouting(String key) {
-        return new Item(line, id, idKind, key, version, yields, leastVersion, origin, source);
+        return new Item(line, id, idKind, key, version, yields, replacesLoaded, leastVersion, origin, source);
     }
 
     Item withLowestVersion() {
-        return new Item(line, id, idKind, routing, LOWEST_VERSION, false, leastVersion, origin, source);
+        return new Item(line, id, idKind, routing, LOWEST_VERSION, false, replacesLoaded, leastVersion, origin, source);
     }
 
     Item withVersionAtLeast(long least) {
-        return new Item(line, id, idKind, routing, Math.max(rank(), least), yields, leastVersion, origin, source);
+        return new Item(
+                line,
+                id,
+                idKind,
+                routing,
+                Math.max(rank(), least),
+                yields,
+                replacesLoaded,
+                leastVersion,
+                origin,
+                source);
     }
 
     /** The version, or the lowest if it has none. */

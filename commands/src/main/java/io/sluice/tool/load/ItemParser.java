@@ -96,13 +96,17 @@ final class ItemParser {
         boolean keepsId = hit && ID.equals(idName);
         boolean keepsVersion = keepsId && document.has(VERSION) && versionField == null && sourceField == null;
         boolean yields = keepsVersion && keepExisting == null;
+        String id = idName == null ? idPrefix + line.number() : key(document, idName);
+        String routing = routing(document, hit);
+        Long version = version(document, yields ? VERSION : versionField, hit);
         Item item = new Item(
                 line.number(),
-                idName == null ? idPrefix + line.number() : key(document, idName),
+                id,
                 idKind(idName, hit),
-                routing(document, hit),
-                version(document, yields ? VERSION : versionField, hit),
+                routing,
+                version,
                 yields,
+                version != null && versionField == null && !keepsId,
                 keepsVersion && Boolean.FALSE.equals(keepExisting)
                         ? document.path(VERSION).asLong()
                         : Item.NO_LEAST_VERSION,

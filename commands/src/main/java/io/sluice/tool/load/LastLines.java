@@ -123,8 +123,8 @@ final class LastLines implements Closeable {
 
     /** A line of the lowest version ties with a document, which stays, or with a marker that a load or a rebuild left, which is nobody's delete. */
     private List<Action> overLowestMarkers(Stream<Item> refused) throws IOException, InterruptedException {
-        List<Item> lowest = refused.filter(
-                        item -> !item.yields() && Objects.equals(item.version(), Item.LOWEST_VERSION))
+        List<Item> lowest = refused.filter(item ->
+                        !item.yields() && !item.replacesLoaded() && Objects.equals(item.version(), Item.LOWEST_VERSION))
                 .toList();
         if (lowest.isEmpty()) return List.of();
         List<Optional<JsonNode>> found = destination.followForReading(
@@ -264,8 +264,10 @@ final class LastLines implements Closeable {
     private static @Nullable Stored asNewAs(Item item, Past past) {
         if (item.version() == null) return null;
         long rank = item.rankAmongOthers();
-        boolean winsTies = (rank > Item.LOWEST_VERSION || item.origin() == Item.NO_ORIGIN)
-                && past.documents.stream().anyMatch(document -> Objects.equals(document.routing(), item.routing()));
+        boolean winsTies = item.replacesLoaded()
+                || ((rank > Item.LOWEST_VERSION || item.origin() == Item.NO_ORIGIN)
+                        && past.documents.stream()
+                                .anyMatch(document -> Objects.equals(document.routing(), item.routing())));
         return Stream.concat(Stream.ofNullable(past.marker), past.documents.stream())
                 .filter(document -> !Objects.equals(document.routing(), item.routing()))
                 .filter(document -> document.version() > rank || (document.version() == rank && !winsTies))
