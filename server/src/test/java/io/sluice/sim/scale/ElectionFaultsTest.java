@@ -1,8 +1,6 @@
 package io.sluice.sim.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sluice.format.Keys;
 import io.sluice.format.Roll;
@@ -16,7 +14,6 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -90,15 +87,29 @@ final class ElectionFaultsTest {
         noPromiseBreaksAndTheClusterComesToRest(seed);
     }
 
-    /** An expected failure. A node that lost the store during a takeover is passed over for a minute, and then gets its primaries back. */
-    @Test
-    void theOfficeCanMoveAMinuteAfterTheLastFault() {
-        Throwable failure = catchThrowable(() -> noPromiseBreaksAndTheClusterComesToRest(50_130));
-        assumeTrue(failure != null, "the schedule has changed, and no longer shows it");
-        assertThat(failure).hasMessageContaining(EPOCH_AT_REST);
+    /** An expected failure. Here the others are drained, so that the primaries have to come back to it. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aNodeThatLostTheStoreDuringATakeoverGetsItsPrimariesBackAMinuteLater(int seed) {
+        cluster = new ElectedCluster(new Shape(4, 2, 10, 3_000, 10), seed);
+        promises = new MembershipPromises(cluster);
+        cluster.kill(cluster.settled().writer());
+        cluster.await("a takeover is ordered", 10_000, () -> cluster.writer() != null);
+        ElectedNode passedOver = cluster.writer();
+        passedOver.sized.storeFaults.cutOffUntil = cluster.world.now() + 6_000;
+        cluster.world.runFor(20_000);
+        assertThat(cluster.takesWrites(cluster.nodes(), List.of(passedOver))).isTrue();
+
+        for (ElectedNode node : cluster.nodes()) {
+            var _ = node.participant.order(new Directive.Drain(node.name(), !node.equals(passedOver)), () -> true);
+        }
+        assertThat(cluster.await("it has its primaries back", 60_000, () -> passedOver.equals(cluster.writer())))
+                .as("an expected failure. If it is fixed, require a few seconds and take it off the known issues")
+                .isGreaterThan(35_000);
+        cluster.world.runFor(20_000);
         long epoch = cluster.roll().epoch();
         cluster.world.runFor(180_000);
-        assertThat(cluster.roll().epoch()).isEqualTo(epoch);
+        assertThat(cluster.roll().epoch()).as(EPOCH_AT_REST).isEqualTo(epoch);
     }
 
     private void calmDown() {
