@@ -264,7 +264,7 @@ class DuringRebuildIT {
         assertThat(tooMany.body()).contains("[half-2]");
         assertThat(mappingOf("half-1")).isEqualTo(mappingOf("half-2"));
 
-        for (String indices : new String[] {"half-1,half-2", "half-*,half-2", "half-2*"})
+        for (String indices : new String[] {"half-*", "half-1,half-2", "half-*,half-2", "half-2*"})
             assertThat(call("POST", "/" + indices + "/_delete_by_query?q=*", "").status())
                     .as(indices)
                     .isEqualTo(403);
@@ -276,12 +276,6 @@ class DuringRebuildIT {
                     .contains("still being filled");
         assertThat(call("PUT", snapshot, "{'indices':'half-*'}").ok().findValue("indices"))
                 .hasToString("[\"half-1\"]");
-        assertThat(call("POST", "/half-*/_delete_by_query?q=*", "")
-                        .ok()
-                        .path("deleted")
-                        .asInt())
-                .as("a pattern that matches the source passes over the target")
-                .isEqualTo(2);
     }
 
     @Test
