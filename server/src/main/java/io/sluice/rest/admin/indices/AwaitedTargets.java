@@ -10,9 +10,11 @@ import io.sluice.rest.IndexExpression;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +24,8 @@ public record AwaitedTargets(JobService jobs, CatalogEditor editor) {
             List.of(HistoryEndpoints.CLONE, HistoryEndpoints.REWIND, RebuildOrder.ACTION);
 
     /** Completes once no job that has begun can create an index which the deletion names. It is a change of its own, since a 404 stores none. */
-    CompletableFuture<?> forestall(IndexExpression names, UnaryOperator<Catalog> deletion, ChangeTerms terms) {
-        return CompletableFuture.supplyAsync(() -> targetsAmong(names), Thread::startVirtualThread)
+    CompletableFuture<?> forestall(IndexExpression names, Catalog known, UnaryOperator<Catalog> deletion, ChangeTerms terms) {
+        return CompletableFuture.supplyAsync(() -> targetsAmong(jobs::unfinishedLabels, names, known), Thread::startVirtualThread)
                 .thenCompose(targets -> targets.isEmpty()
                         ? CompletableFuture.completedFuture(true)
                         : editor.store(new Narrowing(catalog -> forestalled(catalog, targets, names, deletion)), terms)
@@ -31,13 +33,14 @@ public record AwaitedTargets(JobService jobs, CatalogEditor editor) {
     }
 
     /** By job. */
-    private Map<Long, List<String>> targetsAmong(IndexExpression names) {
+    static Map<Long, List<String>> targetsAmong(Supplier<Map<Long, Optional<JobRecord.Label>>> unfinished, IndexExpression names, Catalog known) {
         Map<Long, List<String>> targets = new TreeMap<>();
         try {
-            jobs.unfinishedLabels().forEach((job, label) -> targets.put(job, targetsOf(label.orElse(null), names)));
+            unfinished.get().forEach((job, label) -> targets.put(job, targetsOf(label.orElse(null), names)));
             targets.values().removeIf(List::isEmpty);
         } catch (CancellationException _) {
-            throw SwitchedSources.jobsUnknown();
+            // No job begins for a name that is taken, so indices that exist need not wait for the list.
+            if (!known.indices().keySet().containsAll(names.parts())) throw SwitchedSources.jobsUnknown();
         }
         return targets;
     }

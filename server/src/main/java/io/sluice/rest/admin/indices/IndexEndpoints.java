@@ -133,7 +133,7 @@ public final class IndexEndpoints {
         };
         ChangeTerms terms = CatalogEditor.terms(request);
         return switched.awaitUnneeded(expression.parts(), resolver.cached())
-                .thenCompose(_ -> awaited.forestall(expression, deletion, terms))
+                .thenCompose(_ -> awaited.forestall(expression, resolver.cached(), deletion, terms))
                 .thenCompose(_ -> editor.edit(request, deletion));
     }
 

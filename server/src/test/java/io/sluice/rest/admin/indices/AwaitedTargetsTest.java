@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CreatedIndices;
+import io.sluice.json.Json;
 import io.sluice.rest.IndexExpression;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,5 +52,18 @@ final class AwaitedTargetsTest {
                 .containsExactly("a", "b");
         assertThatThrownBy(() -> AwaitedTargets.targetsOf(null, IndexExpression.of(List.of("a", "b*"))))
                 .hasMessageContaining("nothing was deleted");
+    }
+
+    @Test
+    void anIndexThatExistsIsDeletedThoughTheJobsCannotBeListed() {
+        assertThat(targetsWithoutAList("items")).isEmpty();
+        assertThatThrownBy(() -> targetsWithoutAList("copy")).hasMessageContaining("nothing was deleted");
+        assertThatThrownBy(() -> targetsWithoutAList("item*")).hasMessageContaining("nothing was deleted");
+    }
+
+    private static Map<Long, List<String>> targetsWithoutAList(String name) {
+        Catalog catalog = new Catalog("cluster", 1, new TreeMap<>(), List.of())
+                .with(IndexSettings.parse(Json.object()).newIndex("items", "uuid", 0, Json.object()));
+        return AwaitedTargets.targetsAmong(() -> { throw new CancellationException(); }, IndexExpression.of(List.of(name)), catalog);
     }
 }
