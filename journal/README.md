@@ -194,6 +194,17 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Writes and bulks
 
+- [The backup of another slot passed for a lost one](bugs/wrong-slot-put-back.md)
+- [Small updates of large documents took the log past its limit](bugs/updates-pass-log-limit.md)
+- [A small heap refused a client's default bulk of deletes](bugs/small-heap-refuses-default-bulk.md)
+- [A crowd of slow searches timed out, and got no quick 429](bugs/slow-crowd-times-out.md)
+- [`_seq_no` had gaps in a rebuild's source after the switch](bugs/seq-no-gaps-after-a-switch.md)
+- [A slow takeover's seal stayed in the bucket for good](bugs/second-seal-stays.md)
+- [Requests under way made a copy fail to open](bugs/requests-fail-a-copy.md)
+- [A deposed primary acknowledged a write in the place of a lost seal](bugs/lost-seal.md)
+- [An update with large `params` outlived its node, or held up other writes](bugs/large-params-side-effects.md)
+- [Items whose copies passed the field limit held up other indices](bugs/copied-fields-hold-catalog.md)
+- [A refusal of a search could be garbled](bugs/busy-node-garbled-reason.md)
 - [An update by query changed documents that were written after its start](bugs/update-took-later-writes.md)
 - [The office went round a ring of one-way cuts for ever](bugs/one-way-ring-elects-for-ever.md)
 - [`_cat` tables printed line ends and escape codes raw](bugs/table-prints-control-characters.md)
@@ -240,6 +251,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Jobs by query
 
+- [One job's unreadable record stopped every deletion of an index](bugs/unreadable-job-blocks-deletion.md)
+- [A test of a resumed update failed now and then](bugs/stepped-job-outruns-its-request.md)
+- [A deletion on a pattern left its matches in a rebuild's target](bugs/pattern-job-leaves-target-behind.md)
 - [A write to the old index just after a switch makes a job skip a match](bugs/write-to-old-index-derails-job.md)
 - [A split with a new alias stopped a job on a pattern](bugs/new-alias-stopped-pattern-job.md)
 - [The high-level Java client could not update by query, or steer a job](bugs/high-level-client-refused.md)
@@ -289,6 +303,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### The log, merges and failover
 
+- [A witness of many writers forgot a dead one before its takeover](bugs/witness-forgets-writer.md)
 - [A witness that had been counted out hid one that was slow](bugs/counted-out-witness-hides-slow-one.md)
 - [A slot that was given up left its sequence numbers to other writes](bugs/given-up-slot-reuses-numbers.md)
 - [A witness that knew nothing hid one that was slow](bugs/blank-witness-hides-slow-one.md)
@@ -449,6 +464,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### The catalog and aliases
 
+- [A clone answered 200 at its timeout, and was then dropped](bugs/timed-out-clone-is-dropped.md)
 - [A deletion that had timed out took the next index of its name](bugs/timed-out-change-lands-late.md)
 - [An answer through an old alias was reported as fresh](bugs/staleness-hides-old-alias.md)
 - [A new primary answered a get through an alias that had moved](bugs/new-primary-skips-alias-of-get.md)
@@ -801,6 +817,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Commands
 
+- [A load with `--keep-existing` kept an id's first line](bugs/load-keeps-first-line.md)
 - [An older export replaced what a load had stored](bugs/load-replaces-version-zero.md)
 - [A load created a deleted index again](bugs/load-recreates-old-index.md)
 - [A node that had not heard of a switch hid it from a load](bugs/load-misses-unheard-switch.md)

@@ -24,8 +24,10 @@ public record AwaitedTargets(JobService jobs, CatalogEditor editor) {
             List.of(HistoryEndpoints.CLONE, HistoryEndpoints.REWIND, RebuildOrder.ACTION);
 
     /** Completes once no job that has begun can create an index which the deletion names. It is a change of its own, since a 404 stores none. */
-    CompletableFuture<?> forestall(IndexExpression names, Catalog known, UnaryOperator<Catalog> deletion, ChangeTerms terms) {
-        return CompletableFuture.supplyAsync(() -> targetsAmong(jobs::unfinishedLabels, names, known), Thread::startVirtualThread)
+    CompletableFuture<?> forestall(
+            IndexExpression names, Catalog known, UnaryOperator<Catalog> deletion, ChangeTerms terms) {
+        return CompletableFuture.supplyAsync(
+                        () -> targetsAmong(jobs::unfinishedLabels, names, known), Thread::startVirtualThread)
                 .thenCompose(targets -> targets.isEmpty()
                         ? CompletableFuture.completedFuture(true)
                         : editor.store(new Narrowing(catalog -> forestalled(catalog, targets, names, deletion)), terms)
@@ -33,7 +35,8 @@ public record AwaitedTargets(JobService jobs, CatalogEditor editor) {
     }
 
     /** By job. */
-    static Map<Long, List<String>> targetsAmong(Supplier<Map<Long, Optional<JobRecord.Label>>> unfinished, IndexExpression names, Catalog known) {
+    static Map<Long, List<String>> targetsAmong(
+            Supplier<Map<Long, Optional<JobRecord.Label>>> unfinished, IndexExpression names, Catalog known) {
         Map<Long, List<String>> targets = new TreeMap<>();
         try {
             unfinished.get().forEach((job, label) -> targets.put(job, targetsOf(label.orElse(null), names)));

@@ -64,6 +64,11 @@ final class AwaitedTargetsTest {
     private static Map<Long, List<String>> targetsWithoutAList(String name) {
         Catalog catalog = new Catalog("cluster", 1, new TreeMap<>(), List.of())
                 .with(IndexSettings.parse(Json.object()).newIndex("items", "uuid", 0, Json.object()));
-        return AwaitedTargets.targetsAmong(() -> { throw new CancellationException(); }, IndexExpression.of(List.of(name)), catalog);
+        return AwaitedTargets.targetsAmong(
+                () -> {
+                    throw new CancellationException();
+                },
+                IndexExpression.of(List.of(name)),
+                catalog);
     }
 }
