@@ -130,7 +130,10 @@ public record RestRequest(
 
     /** The keys in {@code routing}, which keep their spaces as they do in a write, or they would lead to another shard. */
     public List<String> routingKeys() {
-        String value = params.get("routing");
+        return routingKeysOf(params.get("routing"));
+    }
+
+    public static List<String> routingKeysOf(@Nullable String value) {
         if (value == null) return List.of();
         List<String> keys = new ArrayList<>(2);
         for (String key : value.split(",", -1)) {

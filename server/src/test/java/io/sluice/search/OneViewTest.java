@@ -175,6 +175,16 @@ class OneViewTest {
         }
     }
 
+    @Test
+    void aPointInTimeHoldsALikedDocumentUnderNoKeyOrSeveral() throws IOException {
+        String held = pointInTime(client, "");
+        rig.load("{'title':'chair'}");
+        for (String keys : List.of("", ",", ",,", "a,b,c,d,e", "e,d,c,b,a", "b,a,c,d,e", "a,b,c,d,e,")) {
+            String like = LIKE_THE_FIRST.replace("'_id'", "'routing':'" + keys + "','_id'");
+            assertThat(ids(client.search("", "{" + held + "," + like + "}"))).as(keys).containsExactly("1");
+        }
+    }
+
     private void setAliases(String aliases) {
         rig.catalog
                 .update(old -> old.with(rig.catalog.index().withAliases((ObjectNode) SearchRig.json(aliases))))

@@ -2,6 +2,7 @@ package io.sluice.rest.search;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.rest.RestRequest;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.view.FixedViews;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The part of a point in time in which an inner search looks.
  *
  * @param name an index, or an alias as it stood at the opening
- * @param routing if given, only the shard of that key is meant
+ * @param routing as in a live search. If it has keys, only their shards are meant
  * @param filtered whether the filters under which it was opened apply
  */
 record HeldPart(String name, @Nullable String routing, boolean filtered) {
@@ -28,12 +29,13 @@ record HeldPart(String name, @Nullable String routing, boolean filtered) {
                         : present.byAlias(name).stream()
                                 .map(IndexMetadata::uuid)
                                 .toList());
+        List<String> keys = RestRequest.routingKeysOf(routing);
         List<ShardRef> part = new ArrayList<>();
         for (ShardRef shard : pinned.shards()) {
             IndexRef index = shard.index();
             if (!index.name().equals(name) && !aliased.contains(index.uuid())) continue;
             IndexMetadata spread = present.byUuid(index.uuid());
-            if (routing != null && spread != null && Routing.shardOf(spread, routing) != shard.number()) continue;
+            if (!keys.isEmpty() && spread != null && keys.stream().noneMatch(key -> Routing.shardOf(spread, key) == shard.number())) continue;
             if (!filtered)
                 index = new IndexRef(index.name(), index.uuid(), index.mappingVersion(), null, index.amongOthers());
             part.add(new ShardRef(index, shard.number(), part.size(), shard.minSeqNo(), shard.pin()));
