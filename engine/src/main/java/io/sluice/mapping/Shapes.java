@@ -3,6 +3,7 @@ package io.sluice.mapping;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
 import io.sluice.mapping.field.IndexRules;
+import io.sluice.mapping.field.MappedCompletion;
 import io.sluice.mapping.field.MappedField;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -43,6 +44,9 @@ final class Shapes {
         long hash =
                 hash(List.of(mappings, rules.analysisHash(), rules.coerce(), rules.ignoreMalformed(), rules.maxDepth())
                         .toString());
+        // Release 0.4.0 made fewer forms under the same mapping, so its documents must be judged by their shapes.
+        if (schema.fieldsMatching("*").stream().anyMatch(MappedCompletion.class::isInstance))
+            hash = hash(hash + " with forms up to " + MappedCompletion.MAX_FORMS);
         return (hash >>> 16) | (1L << 48);
     }
 

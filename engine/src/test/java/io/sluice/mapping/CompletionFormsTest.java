@@ -32,6 +32,12 @@ final class CompletionFormsTest {
     }
 
     @Test
+    void whatRelease040IndexedDoesNotPassForCurrent() {
+        long fingerprintIn040 = 478778307629255L;
+        assertThat(schema().fingerprint()).isNotEqualTo(fingerprintIn040);
+    }
+
+    @Test
     void furtherFormsAreBoundedAndStopNoReplay() {
         ObjectNode document = Json.object();
         int inputs = 40;
