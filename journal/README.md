@@ -640,6 +640,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Queries
 
+- [A completion that 0.4.0 had cut stayed so when written again](bugs/completion-written-again-stays-cut.md)
 - [A completion's last forms were dropped in silence](bugs/completion-forms-cut-in-silence.md)
 - [`collate` dropped every phrase of a nested field](bugs/collate-misses-nested-objects.md)
 - [An alias's or a hybrid query's filter only thinned out the nearest](bugs/filter-thins-out-nearest.md)
@@ -674,6 +675,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Searching
 
+- [A point in time read a liked document live under an empty routing](bugs/liked-document-under-no-key-or-several.md)
 - [At feature level 1, a stale copy still answered a token after a switch](bugs/token-misses-switch-at-level-1.md)
 - [A point in time read a liked document live under another routing key](bugs/liked-document-under-another-key.md)
 - [Inner hits ignored the parameters that shape an answer](bugs/inner-hits-ignore-answer-parameters.md)

@@ -181,7 +181,9 @@ class OneViewTest {
         rig.load("{'title':'chair'}");
         for (String keys : List.of("", ",", ",,", "a,b,c,d,e", "e,d,c,b,a", "b,a,c,d,e", "a,b,c,d,e,")) {
             String like = LIKE_THE_FIRST.replace("'_id'", "'routing':'" + keys + "','_id'");
-            assertThat(ids(client.search("", "{" + held + "," + like + "}"))).as(keys).containsExactly("1");
+            assertThat(ids(client.search("", "{" + held + "," + like + "}")))
+                    .as(keys)
+                    .containsExactly("1");
         }
     }
 

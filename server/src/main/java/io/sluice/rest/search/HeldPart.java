@@ -35,7 +35,9 @@ record HeldPart(String name, @Nullable String routing, boolean filtered) {
             IndexRef index = shard.index();
             if (!index.name().equals(name) && !aliased.contains(index.uuid())) continue;
             IndexMetadata spread = present.byUuid(index.uuid());
-            if (!keys.isEmpty() && spread != null && keys.stream().noneMatch(key -> Routing.shardOf(spread, key) == shard.number())) continue;
+            if (!keys.isEmpty()
+                    && spread != null
+                    && keys.stream().noneMatch(key -> Routing.shardOf(spread, key) == shard.number())) continue;
             if (!filtered)
                 index = new IndexRef(index.name(), index.uuid(), index.mappingVersion(), null, index.amongOthers());
             part.add(new ShardRef(index, shard.number(), part.size(), shard.minSeqNo(), shard.pin()));
