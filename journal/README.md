@@ -194,17 +194,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Writes and bulks
 
-- [The backup of another slot passed for a lost one](bugs/wrong-slot-put-back.md)
 - [Small updates of large documents took the log past its limit](bugs/updates-pass-log-limit.md)
-- [A small heap refused a client's default bulk of deletes](bugs/small-heap-refuses-default-bulk.md)
-- [A crowd of slow searches timed out, and got no quick 429](bugs/slow-crowd-times-out.md)
-- [`_seq_no` had gaps in a rebuild's source after the switch](bugs/seq-no-gaps-after-a-switch.md)
-- [A slow takeover's seal stayed in the bucket for good](bugs/second-seal-stays.md)
-- [Requests under way made a copy fail to open](bugs/requests-fail-a-copy.md)
-- [A deposed primary acknowledged a write in the place of a lost seal](bugs/lost-seal.md)
-- [An update with large `params` outlived its node, or held up other writes](bugs/large-params-side-effects.md)
 - [Items whose copies passed the field limit held up other indices](bugs/copied-fields-hold-catalog.md)
-- [A refusal of a search could be garbled](bugs/busy-node-garbled-reason.md)
 - [An update by query changed documents that were written after its start](bugs/update-took-later-writes.md)
 - [The office went round a ring of one-way cuts for ever](bugs/one-way-ring-elects-for-ever.md)
 - [`_cat` tables printed line ends and escape codes raw](bugs/table-prints-control-characters.md)
@@ -251,9 +242,6 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Jobs by query
 
-- [One job's unreadable record stopped every deletion of an index](bugs/unreadable-job-blocks-deletion.md)
-- [A test of a resumed update failed now and then](bugs/stepped-job-outruns-its-request.md)
-- [A deletion on a pattern left its matches in a rebuild's target](bugs/pattern-job-leaves-target-behind.md)
 - [A write to the old index just after a switch makes a job skip a match](bugs/write-to-old-index-derails-job.md)
 - [A split with a new alias stopped a job on a pattern](bugs/new-alias-stopped-pattern-job.md)
 - [The high-level Java client could not update by query, or steer a job](bugs/high-level-client-refused.md)
@@ -300,10 +288,12 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A large deletion got a 503 just after a write on another connection](bugs/large-deletion-after-a-write.md)
 - [On a busy node, a large `_delete_by_query` took a newer document](bugs/deletion-waits-behind-tasks.md)
 - [A reindex of a half-filled target passed for whole](bugs/reindex-of-half-filled-target.md)
+- [An update with large `params` outlived its node, or held up other writes](bugs/large-params-side-effects.md)
+- [One job's unreadable record stopped every deletion of an index](bugs/unreadable-job-blocks-deletion.md)
+- [A deletion on a pattern left its matches in a rebuild's target](bugs/pattern-job-leaves-target-behind.md)
 
 ### The log, merges and failover
 
-- [A witness of many writers forgot a dead one before its takeover](bugs/witness-forgets-writer.md)
 - [A witness that had been counted out hid one that was slow](bugs/counted-out-witness-hides-slow-one.md)
 - [A slot that was given up left its sequence numbers to other writes](bugs/given-up-slot-reuses-numbers.md)
 - [A witness that knew nothing hid one that was slow](bugs/blank-witness-hides-slow-one.md)
@@ -337,6 +327,9 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [An upload that got no answer gave its writer's other shards 429s for 20 s](bugs/unanswered-upload-holds-up-others.md)
 - [A failover just after a large merge chose the copy that had most to fetch](bugs/failover-just-after-a-merge.md)
 - [A witness that had missed the last notes hid one that was slow](bugs/witness-missed-last-notes.md)
+- [The backup of another slot passed for a lost one](bugs/wrong-slot-put-back.md)
+- [A deposed primary acknowledged a write in the place of a lost seal](bugs/lost-seal.md)
+- [A witness of many writers forgot a dead one before its takeover](bugs/witness-forgets-writer.md)
 
 ### The blob store and its cap
 
@@ -361,6 +354,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A copy that could not open its folder stopped its writer's cleanup](bugs/unopened-copy-stops-cleanup.md)
 - [Cleanup undid its own deletes in a bucket that had had versioning](bugs/versioned-objects-came-back.md)
 - [Under suspended versioning, a delete could still bring an old version back](bugs/sampled-versions-came-back.md)
+- [A slow takeover's seal stayed in the bucket for good](bugs/second-seal-stays.md)
 
 ### Damage and local disks
 
@@ -461,6 +455,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A half-copied index answered as if it were whole](bugs/half-copied-index-answers.md)
 - [Deleting a rebuild's source left half an index to answer searches](bugs/deleted-source-leaves-half-index.md)
 - [A split whose target needed over 10 s tried for ever](bugs/slow-split-tries-for-ever.md)
+- [`_seq_no` had gaps in a rebuild's source after the switch](bugs/seq-no-gaps-after-a-switch.md)
 
 ### The catalog and aliases
 
@@ -711,6 +706,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [A search that took over 10 s could never answer](bugs/slow-search-never-answered.md)
 - [A slow search ran twice if a fast shard published meanwhile](bugs/slow-search-ran-twice.md)
 - [Hits that were fetched in a second round had no `matched_queries`](bugs/named-queries-lost-in-fetch.md)
+- [A crowd of slow searches timed out, and got no quick 429](bugs/slow-crowd-times-out.md)
+- [A refusal of a search could be garbled](bugs/busy-node-garbled-reason.md)
 
 ### Aggregations
 
@@ -794,6 +791,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Many wide filters on a large segment ended a node](bugs/wide-clauses-end-node.md)
 - [Searches at once over different wide indices ended a node](bugs/wide-searches-end-node.md)
 - [Small segments of a wide index filled the heap](bugs/wide-segments-end-node.md)
+- [Requests under way made a copy fail to open](bugs/requests-fail-a-copy.md)
+- [A small heap refused a client's default bulk of deletes](bugs/small-heap-refuses-default-bulk.md)
 
 ### HTTP and clients
 
@@ -880,3 +879,4 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 - [Checks were weaker than their promises](bugs/checks-weaker-than-promises.md)
 - [A test of idle cores failed now and then](bugs/idle-cores-test-races.md)
 - [One seed of the snapshots' simulator gave different runs](bugs/simulator-seed-runs-differ.md)
+- [A test of a resumed update failed now and then](bugs/stepped-job-outruns-its-request.md)
