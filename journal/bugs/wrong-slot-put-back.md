@@ -10,6 +10,8 @@
 
 **What remains.** Slots written at feature level 1 have no hash. Nor has a seal, which is known by its length in a listing and by its bytes when damaged. One that is copied over a slot ends the log there for a shard whose owner record does not have the log's end yet. Witnesses could contradict it, but they would also contradict the true seal of a takeover that none of them answered.
 
+**What failed.** `sluice check` has its own reader of slots, which took the new field for a length and gave no verdict. An independent test of this fix found that, and `CheckIT` runs that reader.
+
 **Cost.** Five bytes in each slot.
 
 **Test.** `LostSlotTest.theBackupOfAnotherSlotMendsNothing`. `aSealThatIsCopiedOverASlotEndsTheLogThere` shows what remains.
