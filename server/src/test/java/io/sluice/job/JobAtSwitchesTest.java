@@ -322,4 +322,42 @@ final class JobAtSwitchesTest {
             assertThat(IntStream.range(0, JobAtSwitches.DOCUMENTS)).allMatch(job::isUntreated);
         }
     }
+
+    @Test
+    void suchAJobStopsAtTheSwitchIfItBeganBeforeTheRebuild() throws Exception {
+        try (var job = deletionAtAThird("items-*")) {
+            job.rebuild(3, true);
+            assertLeftTheTargetBehind(job);
+        }
+    }
+
+    @Test
+    @AtFeatureLevel(1)
+    void soItDoesAtFeatureLevelOne() throws Exception {
+        try (var job = deletionAtAThird("items-*")) {
+            job.rebuild(3, true);
+            assertLeftTheTargetBehind(job);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UPDATE, false", "UPDATE, true", "DELETION, false", "DELETION, true"})
+    void andIfItsLastWritesWereOnTheirWay(Kind kind, boolean hasTask) throws Exception {
+        try (var job = new JobAtSwitches(folder, 1, kind)) {
+            job.start("items-*", hasTask);
+            if (hasTask) job.stepUntil(job::hasDoneAThird);
+            job.unthrottle();
+            job.stepUntilItWouldWrite();
+            job.rebuild(3, true);
+            assertLeftTheTargetBehind(job);
+        }
+    }
+
+    private static void assertLeftTheTargetBehind(JobAtSwitches job) throws InterruptedException {
+        job.unthrottle();
+        job.stepUntil(() -> job.response().isPresent());
+        assertThat(IntStream.range(0, JobAtSwitches.DOCUMENTS)).anyMatch(job::isUntreated);
+        assertThat(job.response().orElseThrow().at("/failures/0/cause").toString())
+                .contains("alias_changed_exception", "[items-2]");
+    }
 }

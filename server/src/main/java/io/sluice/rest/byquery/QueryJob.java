@@ -1,6 +1,7 @@
 package io.sluice.rest.byquery;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
@@ -127,11 +128,26 @@ final class QueryJob {
         if (order.copy() != null) run.fence().settle();
         try {
             while (attempt(() -> means.conclude(order, progress)).isEmpty()) run.requireLease();
+            if (places.mayLeaveATargetBehind()
+                    && !progress.cancelled
+                    && !progress.counts().hasFailed()) places.requireNoTargetLeftBehind(awaitLatestCatalog());
         } catch (SluiceException e) {
             progress.fail(order, e);
         }
         run.report(snapshot());
         return new JobAnswers(order, progress, run.wishes().rate()).result();
+    }
+
+    /** A job that has done its work must not fail for an outage of the store. */
+    private Catalog awaitLatestCatalog() {
+        for (; ; JobRun.sleep(JobMeans.RETRY_MILLIS)) {
+            run.requireLease();
+            try {
+                return JobMeans.await(means.resolver().latest());
+            } catch (SluiceException e) {
+                if (e.status() != 503) throw e;
+            }
+        }
     }
 
     /** Empty, after a pause, if the work fails in a way that passes. */

@@ -76,6 +76,9 @@ final class ShortJob {
             try {
                 finish(places, matches, write(round));
                 var _ = means.conclude(order, progress);
+                if (places.mayLeaveATargetBehind() && !matches.isEmpty())
+                    places.requireNoTargetLeftBehind(
+                            JobMeans.await(means.resolver().latest()));
             } catch (SluiceException e) {
                 progress.fail(order, e);
             }

@@ -187,7 +187,56 @@ record Whereabouts(QueryOrder order, List<MatchSource> sources, Map<String, Stri
                 if (mayHaveMatchesOf(source, index, catalog)) throw changed(source);
             }
         }
+        requireNoTargetLeftBehind(catalog);
         return targets;
+    }
+
+    /** Whether it writes where it reads, by names that may come to reach another index beside its own. */
+    boolean mayLeaveATargetBehind() {
+        List<String> parts = order.indices().parts();
+        return order.copy() == null && (parts.size() > 1 || Wildcards.isPattern(parts.getFirst()));
+    }
+
+    /**
+     * Throws if the names reach a rebuild's target that has stopped getting the job's writes, and no alias has gone there to take the job
+     * along. Nor does any primary then refuse a write that the switch overtook, so ask the latest catalog after the job's last write.
+     */
+    void requireNoTargetLeftBehind(Catalog catalog) {
+        if (!mayLeaveATargetBehind()) return;
+        Set<String> own = ownUuids();
+        List<IndexMetadata> others = order.indices().indices(catalog).stream()
+                .filter(index -> !own.contains(index.uuid())
+                        && index.definition().damage() == null
+                        && catalog.rebuildInto(index.uuid()) == null
+                        && !isRestored(index, catalog))
+                .toList();
+        for (MatchSource source : sources) {
+            List<IndexMetadata> switched = others.stream()
+                    .filter(index -> mayHaveReplaced(source, index, own, catalog))
+                    .toList();
+            if (!switched.isEmpty()
+                    && switched.stream().flatMap(this::namedAliasesOf).noneMatch(source::mayHaveHad))
+                throw new SluiceException(
+                        503,
+                        Addressing.ALIAS_CHANGED,
+                        order.indices().parts() + " has come to stand for ["
+                                + switched.getFirst().name()
+                                + "] too, which was rebuilt meanwhile and may lack the job's work on ["
+                                + source.index() + "]");
+        }
+    }
+
+    private boolean mayHaveReplaced(MatchSource source, IndexMetadata index, Set<String> own, Catalog catalog) {
+        if (Lineage.of(index).equals(Lineage.NONE)) {
+            IndexMetadata present = catalog.byUuid(uuidOf(source));
+            return present == null ? FirstSeqNo.of(index) > 0 : FirstSeqNo.of(index) > FirstSeqNo.of(present);
+        }
+        List<String> earlier = Lineage.forebears(index, catalog);
+        if (earlier.isEmpty() || LastCopies.of(index).catalogVersion() < source.catalogVersion()) return false;
+        // A deleted index no longer tells what it was made from.
+        return earlier.contains(uuidOf(source))
+                || (catalog.byUuid(earlier.getLast()) == null
+                        && earlier.stream().noneMatch(own::contains));
     }
 
     /** If so, the work would be missing where an alias leads, though a pattern may still reach the job's index by its name. */

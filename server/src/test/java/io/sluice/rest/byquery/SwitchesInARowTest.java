@@ -1,6 +1,7 @@
 package io.sluice.rest.byquery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.binary.Decoder;
@@ -50,9 +51,13 @@ final class SwitchesInARowTest {
     }
 
     private static Whereabouts jobOnAPattern(Map<String, String> heirs) {
+        return jobOn("items*", heirs);
+    }
+
+    private static Whereabouts jobOn(String pattern, Map<String, String> heirs) {
         var order = new QueryOrder(
                 QueryOrder.Verb.DELETE,
-                IndexExpression.of(List.of("items*")),
+                IndexExpression.of(List.of(pattern)),
                 List.of(),
                 "{}",
                 null,
@@ -154,5 +159,29 @@ final class SwitchesInARowTest {
         catalog = Rebuild.cancelled(catalog.with(Rebuild.begun(7, "items-1", "items-2", "{}")), 7);
         catalog = catalog.with(catalog.byUuid("items-2").withClosed(false));
         assertThat(reindexIntoTheAlias().destinations.follow(catalog)).isFalse();
+    }
+
+    @Test
+    void aJobThatMatchesNoAliasStopsOnlyForATargetThatItsNamesReach() {
+        Whereabouts places = jobOn("items-*", Map.of());
+        catalog = catalog.with(index("offers"))
+                .with(index("items-empty"))
+                .with(Lineage.branch(catalog.byUuid("items-1"), index("items-split")));
+        rebuild("offers", "items-offered");
+        rebuild("items-1", "other");
+        assertThat(places.targetsIn(catalog)).hasSize(4);
+
+        rebuild("other", "items-3");
+        assertThat(places.targetsIn(catalog.with(Rebuild.begun(7, "other", "items-3", "{}"))))
+                .hasSize(5);
+        for (Catalog switched : List.of(catalog, catalog.without(catalog.byUuid("other"))))
+            assertThatThrownBy(() -> places.targetsIn(switched)).hasMessageContaining("[items-3]");
+    }
+
+    @Test
+    void switchesAfterTheLastWriteThroughAnAliasLeaveNothingBehind() {
+        switchTwice();
+        assertThatCode(() -> jobOnAPattern(Map.of()).requireNoTargetLeftBehind(catalog))
+                .doesNotThrowAnyException();
     }
 }
