@@ -82,6 +82,23 @@ class HighlightTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"fragment_size,5", "number_of_fragments,1", "no_match_size,7"})
+    void aSizeOfMinusOneIsNotGiven(String option, int size) {
+        String given = "'" + option + "':" + size;
+        String unset = "'" + option + "':-1";
+        assertThat(highlighted(unset + ",", "")).isEqualTo(highlighted("", ""));
+        assertThat(highlighted(given + ",", unset))
+                .isEqualTo(highlighted(given + ",", ""))
+                .isNotEqualTo(highlighted("", ""));
+    }
+
+    private JsonNode highlighted(String shared, String own) {
+        return rig.node("client")
+                .search("", "{'query':{'match':{'title':'red'}},'highlight':{" + shared + "'fields':{'*':{" + own + "}}}}")
+                .requiredAt("/hits/hits/0/highlight");
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void fuzzyWordsCountOnceHoweverManyFieldsAreSearched(boolean requireFieldMatch) throws IOException {
         ObjectNode mappings = Json.object();

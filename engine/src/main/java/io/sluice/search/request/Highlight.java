@@ -69,9 +69,9 @@ public record Highlight(
                 ownQuery != null ? ownQuery : query,
                 tag(options, "pre_tags", styled ? "<em class=\"hlt1\">" : preTag),
                 tag(options, "post_tags", styled ? "</em>" : postTag),
-                options.integer("fragment_size", fragmentSize, 0, Integer.MAX_VALUE),
-                options.integer("number_of_fragments", fragments, 0, Integer.MAX_VALUE),
-                options.integer("no_match_size", noMatchSize, 0, Integer.MAX_VALUE),
+                size(options, "fragment_size", fragmentSize),
+                size(options, "number_of_fragments", fragments),
+                size(options, "no_match_size", noMatchSize),
                 order == null ? bestFirst : order.equals("score"),
                 encoder == null ? escapeHtml : encoder.equals("html"),
                 options.flag("require_field_match", requireFieldMatch),
@@ -79,6 +79,12 @@ public record Highlight(
                 type == null ? plain : type.equals("plain"));
         options.finish();
         return highlight;
+    }
+
+    /** As in OpenSearch, -1 is the same as leaving the option out. */
+    private static int size(JsonOptions options, String name, int fallback) {
+        int size = options.integer(name, fallback, -1, Integer.MAX_VALUE);
+        return size < 0 ? fallback : size;
     }
 
     /** OpenSearch's unified highlighter also uses only the first. */
