@@ -10,4 +10,7 @@ import org.apache.lucene.search.Query;
  * @param lists about how many other lists of documents it reads at once. One query has too few to count.
  * @param named its parts that have a {@code _name}
  */
-public record CompiledQuery(Query query, boolean usesNow, long phraseBytes, int lists, Map<String, Query> named) {}
+public record CompiledQuery(Query query, boolean usesNow, long phraseBytes, int lists, Map<String, Named> named) {
+    /** @param level the path of the nested objects that it is about, which is empty for documents */
+    public record Named(Query query, String level) {}
+}

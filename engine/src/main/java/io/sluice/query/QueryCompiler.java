@@ -44,7 +44,7 @@ public final class QueryCompiler {
 
     private final QueryScope scope;
     private final NestedQueries nested;
-    private Map<String, Query> named = Map.of();
+    private Map<String, CompiledQuery.Named> named = Map.of();
     private int depth;
 
     private QueryCompiler(QueryScope scope) {
@@ -237,7 +237,7 @@ public final class QueryCompiler {
         options.finish();
         if (name == null) return query;
         if (named.isEmpty()) named = new HashMap<>();
-        named.put(name, query);
+        named.put(name, new CompiledQuery.Named(query, nested.level()));
         return query;
     }
 }

@@ -75,6 +75,25 @@ final class NestedAnswersTest {
         assertThat(hits).hasSize(3).noneMatch(hit -> hit.has("inner_hits"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"'post_filter':%s", "'rescore':{'query':{'rescore_query':%s}}"})
+    void innerHitsListTheQueriesAboutThemThatFollowTheMainOne(String place) {
+        String later = """
+                {'bool':{'should':[{'match_all':{'_name':'document'}},
+                  {'nested':{'path':'o.i','query':{'match_all':{'_name':'deeper'}}}},
+                  {'nested':{'path':'o','query':{'range':{'o.price':{'lt':2,'_name':'cheap'}}}}}]}}""";
+        JsonNode hit = rig.node("client").search("", """
+                {'query':{'bool':{'must':[
+                  {'nested':{'path':'o','query':{'match_all':{'_name':'sibling'}}}},
+                  {'nested':{'path':'o','inner_hits':{'sort':'o.price'},
+                    'query':{'range':{'o.price':{'lt':3,'_name':'own'}}}}}]}},%s}""".formatted(place.formatted(later)))
+                .at("/hits/hits/0");
+        JsonNode objects = hit.at("/inner_hits/o/hits/hits");
+        assertThat(objects.at("/0/matched_queries")).map(JsonNode::asText).containsExactlyInAnyOrder("own", "cheap");
+        assertThat(objects.at("/1/matched_queries")).map(JsonNode::asText).containsExactly("own");
+        assertThat(hit.path("matched_queries")).map(JsonNode::asText).contains("document");
+    }
+
     private static String collateMatch(String query) {
         return rig.node("client")
                 .search(

@@ -56,8 +56,8 @@ final class InnerHits {
         InnerRequest wanted = InnerRequest.parse(shown.options(), shown.query());
         wanted.requireWindowWithin(search.schema.rules().maxInnerWindow());
         String name = Objects.requireNonNullElse(wanted.name(), query.path());
-        Entry entry =
-                new Entry(name, query, new Plan(wanted.request(), search), new InnerHits(query.children(), search));
+        Plan plan = search.ofInnerHits(wanted.request(), query.path());
+        Entry entry = new Entry(name, query, plan, new InnerHits(query.children(), search));
         if (entries.put(name, entry) != null) throw InnerRequest.namedTwice(name);
     }
 

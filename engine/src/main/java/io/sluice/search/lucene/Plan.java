@@ -55,6 +55,9 @@ final class Plan {
     /** The queries that have a {@code _name}. */
     final Map<String, Query> named;
 
+    /** Those in {@code rescore} and {@code post_filter}, which inner hits list beside their own query's. */
+    private final Map<String, CompiledQuery.Named> namedLater = new HashMap<>();
+
     /** Whether they show their scores. The search says so for its inner hits and buckets too. */
     final boolean namedScores;
 
@@ -90,9 +93,10 @@ final class Plan {
                 compile(request.query(), named), request.refinements().boostOf(index.name()));
         Query counted = scoringAtLeast(request.minScore(), aliasFilter == null ? boosted : both(boosted, aliasFilter));
         this.rescorers = new ArrayList<>(0);
-        for (Rescore rescore : request.refinements().rescores()) rescorers.add(compile(rescore.query(), named));
+        for (Rescore rescore : request.refinements().rescores()) rescorers.add(compileLater(rescore.query()));
         this.sort = columns(request);
-        Query postFilter = request.postFilter() == null ? null : compile(request.postFilter(), named);
+        Query postFilter = request.postFilter() == null ? null : compileLater(request.postFilter());
+        namedLater.forEach((name, part) -> named.put(name, part.query()));
         this.query = new Conjunction(counted, postFilter == null && needsScores(), null);
         this.hitQuery = postFilter == null
                 ? query
@@ -135,6 +139,15 @@ final class Plan {
                 search::now);
     }
 
+    /** Queries about other levels are left out: an object would match them by chance, or fail their scripts. */
+    Plan ofInnerHits(SearchRequest wanted, String path) {
+        var inner = new Plan(wanted, this);
+        namedLater.forEach((name, part) -> {
+            if (part.level().equals(path)) inner.named.put(name, part.query());
+        });
+        return inner;
+    }
+
     private List<SortColumn> columns(SearchRequest sorted) {
         List<SortColumn> columns = new ArrayList<>(sorted.sort().size());
         for (SortKey key : sorted.sort()) columns.add(SortColumn.of(key, schema, this::now, this::compile));
@@ -155,7 +168,13 @@ final class Plan {
     private Query compile(@Nullable JsonNode json, Map<String, Query> names) {
         if (json == null) return MatchAllDocsQuery.INSTANCE;
         CompiledQuery compiled = compiled(json);
-        names.putAll(compiled.named());
+        compiled.named().forEach((name, part) -> names.put(name, part.query()));
+        return compiled.query();
+    }
+
+    private Query compileLater(JsonNode json) {
+        CompiledQuery compiled = compiled(json);
+        namedLater.putAll(compiled.named());
         return compiled.query();
     }
 
