@@ -8,4 +8,6 @@
 
 **A fix that was undone.** The successor was asked if the call for a ticket failed. An independent test then showed such a drain, 10 s late, undoing an acknowledged move to its node: a drain is dated only against orders for the same node, and a move against those for the same shard. That is worse than dropping an order that nobody acknowledged. A full fix must also date a move against its target's drains.
 
-**Test.** `known-issues/order-dropped-by-silent-controller.py`.
+**Not built.** [A stamp in the roll for every subject](../stalls-that-stay.md) changes a stored format and the protocol of orders, for an order that nobody acknowledged.
+
+**Test.** `ElectionTest.anOrderIsDroppedIfItsClientLeavesWhileTheControllerIsSilent`.
