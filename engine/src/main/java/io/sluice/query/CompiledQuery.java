@@ -11,6 +11,6 @@ import org.apache.lucene.search.Query;
  * @param named its parts that have a {@code _name}
  */
 public record CompiledQuery(Query query, boolean usesNow, long phraseBytes, int lists, Map<String, Named> named) {
-    /** @param level the path of the nested objects that it is about, which is empty for documents */
+    /** Its level is the path of the nested objects that it is about, or empty for documents. */
     public record Named(Query query, String level) {}
 }

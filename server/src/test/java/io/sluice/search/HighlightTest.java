@@ -94,7 +94,9 @@ class HighlightTest {
 
     private JsonNode highlighted(String shared, String own) {
         return rig.node("client")
-                .search("", "{'query':{'match':{'title':'red'}},'highlight':{" + shared + "'fields':{'*':{" + own + "}}}}")
+                .search(
+                        "",
+                        "{'query':{'match':{'title':'red'}},'highlight':{" + shared + "'fields':{'*':{" + own + "}}}}")
                 .requiredAt("/hits/hits/0/highlight");
     }
 

@@ -82,7 +82,8 @@ final class NestedAnswersTest {
                 {'bool':{'should':[{'match_all':{'_name':'document'}},
                   {'nested':{'path':'o.i','query':{'match_all':{'_name':'deeper'}}}},
                   {'nested':{'path':'o','query':{'range':{'o.price':{'lt':2,'_name':'cheap'}}}}}]}}""";
-        JsonNode hit = rig.node("client").search("", """
+        JsonNode hit = rig.node("client")
+                .search("", """
                 {'query':{'bool':{'must':[
                   {'nested':{'path':'o','query':{'match_all':{'_name':'sibling'}}}},
                   {'nested':{'path':'o','inner_hits':{'sort':'o.price'},
