@@ -76,6 +76,11 @@ public interface CatalogService {
         return CompletableFuture.completedFuture(null);
     }
 
+    /** False if every node's catalog leads to the index by the names that this one's does, so that none need be spread for it. */
+    default boolean mayHaveNewNames(String indexUuid) {
+        return true;
+    }
+
     /** Completes once the deleted shards can never take another write. */
     CompletableFuture<Void> retire(List<ShardId> deleted);
 

@@ -2,6 +2,8 @@ package io.sluice.catalog;
 
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -15,11 +17,18 @@ final class NewNames {
     /** After this no node uses a catalog from before a change, even if its clock is a little slow. */
     private static final long OLD_CATALOGS_LAST_MILLIS = CatalogService.MAX_AGE_MILLIS * 102 / 100;
 
+    /** The first catalog in which this node saw some names, and when. */
+    private record Naming(long version, Moment learnt) {
+        boolean isRecent() {
+            return learnt.ageMillis() <= OLD_CATALOGS_LAST_MILLIS;
+        }
+    }
+
     private final Fibers fibers;
     private final Function<BooleanSupplier, CompletableFuture<?>> tellAll;
+    private final Map<String, Naming> byIndexUuid = new HashMap<>();
     private Catalog known;
-    private Moment learnt;
-    private long namesVersion;
+    private Naming latest;
     private long versionKnownToAll = -1;
     private @Nullable CompletableFuture<?> telling;
 
@@ -28,17 +37,21 @@ final class NewNames {
         this.fibers = fibers;
         this.tellAll = tellAll;
         this.known = first;
-        this.namesVersion = first.version();
-        this.learnt = Moment.now(fibers);
+        this.latest = new Naming(first.version(), Moment.now(fibers));
+        for (IndexMetadata index : first.indices().values()) byIndexUuid.put(index.uuid(), latest);
     }
 
     synchronized void onChange(Catalog next) {
         Catalog before = known;
         known = next;
-        if (next.indices().values().stream().allMatch(index -> hasNamesOf(before, index))) return;
-        learnt = Moment.now(fibers);
-        namesVersion = next.version();
-        telling = null;
+        byIndexUuid.keySet().removeIf(uuid -> next.byUuid(uuid) == null);
+        Naming naming = new Naming(next.version(), Moment.now(fibers));
+        for (IndexMetadata index : next.indices().values()) {
+            if (hasNamesOf(before, index)) continue;
+            byIndexUuid.put(index.uuid(), naming);
+            latest = naming;
+            telling = null;
+        }
     }
 
     synchronized void onKnownToAll(long version) {
@@ -52,13 +65,18 @@ final class NewNames {
                 && earlier.aliases().equals(index.aliases());
     }
 
+    synchronized boolean mayBeUnknown(String indexUuid) {
+        return mayBeUnknown(byIndexUuid.getOrDefault(indexUuid, latest));
+    }
+
+    private boolean mayBeUnknown(Naming naming) {
+        return versionKnownToAll < naming.version() && naming.isRecent();
+    }
+
     /** It tells the nodes once for each change, and not at all once every catalog from before that is too old to be used. */
     synchronized CompletableFuture<Void> spread() {
-        Moment since = learnt;
-        BooleanSupplier mayBeUnknown = () -> since.ageMillis() <= OLD_CATALOGS_LAST_MILLIS;
-        if (versionKnownToAll >= namesVersion || !mayBeUnknown.getAsBoolean())
-            return CompletableFuture.completedFuture(null);
-        if (telling == null || telling.isCompletedExceptionally()) telling = tellAll.apply(mayBeUnknown);
+        if (!mayBeUnknown(latest)) return CompletableFuture.completedFuture(null);
+        if (telling == null || telling.isCompletedExceptionally()) telling = tellAll.apply(latest::isRecent);
         return telling.thenAccept(_ -> {});
     }
 }

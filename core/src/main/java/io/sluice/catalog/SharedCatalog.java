@@ -3,6 +3,7 @@ package io.sluice.catalog;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
@@ -30,6 +31,13 @@ public final class SharedCatalog implements CatalogService {
     /** Reads the catalog for the caller, and answers with its version. */
     private static final Transport.Action READ = new Transport.Action("catalog.read", Transport.Lane.CONTROL);
 
+    /** Tells every node of the catalog for a caller that cannot, and answers with the version told and the outcome. */
+    private static final Transport.Action RELAY = new Transport.Action("catalog.relay", Transport.Lane.CONTROL);
+
+    /** One may be the caller, and one the node that it cannot reach. */
+    private static final int RELAYS = 3;
+
+    private static final long RELAY_PATIENCE_MILLIS = 1_000;
     private static final long OWN_READ_PATIENCE_MILLIS = 500;
 
     /** An absent node is usually down and refuses at once. One that is silent must not hold up every change for long. */
@@ -113,6 +121,7 @@ public final class SharedCatalog implements CatalogService {
                 READ,
                 (_, _) -> fibers.supply(
                         () -> new Encoder().number(stored.refresh().version()).toBytes()));
+        transport.register(RELAY, (_, _) -> fibers.supply(this::relay));
     }
 
     @Override
@@ -179,9 +188,7 @@ public final class SharedCatalog implements CatalogService {
                 joins.get() == join && caughtUp < join;
                 fibers.sleep(RETRY_MILLIS)) {
             // Two, since one may be this node.
-            List<String> live = new ArrayList<>(audience.get().live());
-            Collections.shuffle(live, fibers.random());
-            for (String node : live.subList(0, Math.min(2, live.size()))) {
+            for (String node : someLiveNodes(2)) {
                 var _ = transport
                         .call(node, READ, new byte[0], Duration.ofMillis(RETRY_MILLIS))
                         .thenAcceptAsync(
@@ -192,6 +199,12 @@ public final class SharedCatalog implements CatalogService {
                                 fibers::start);
             }
         }
+    }
+
+    private List<String> someLiveNodes(int most) {
+        List<String> live = new ArrayList<>(audience.get().live());
+        Collections.shuffle(live, fibers.random());
+        return live.subList(0, Math.min(most, live.size()));
     }
 
     private void catchUp(long join) {
@@ -231,6 +244,11 @@ public final class SharedCatalog implements CatalogService {
         return newNames.spread();
     }
 
+    @Override
+    public boolean mayHaveNewNames(String indexUuid) {
+        return newNames.mayBeUnknown(indexUuid);
+    }
+
     /** A live node that cannot be told keeps its lease, so it goes by its old catalog until that is too old. */
     private Change tellOrOutlast(BooleanSupplier needed) {
         Change told = tellOfCurrent();
@@ -238,10 +256,37 @@ public final class SharedCatalog implements CatalogService {
                 !told.acknowledged() && needed.getAsBoolean();
                 pause = Math.min(2 * pause, RETRY_MILLIS)) {
             fibers.sleep(pause);
-            told = tellOfCurrent();
+            if (Formats.atLevelTwo()) told = tellThroughOthers();
+            if (!told.acknowledged() && needed.getAsBoolean()) told = tellOfCurrent();
         }
         if (told.missesAbsent() && needed.getAsBoolean()) fibers.sleep(LEASE_MILLIS);
         return told;
+    }
+
+    /** The controller hears from every live node, so one that this node cannot reach is usually within another's reach. */
+    private Change tellThroughOthers() {
+        long version = current().version();
+        CompletableFuture<Change> relayed = new CompletableFuture<>();
+        for (String node : someLiveNodes(RELAYS)) {
+            var _ = transport
+                    .call(node, RELAY, new byte[0], Duration.ofMillis(RELAY_PATIENCE_MILLIS))
+                    .thenAccept(reply -> {
+                        Decoder in = new Decoder(reply);
+                        if (in.number() >= version && in.flag()) relayed.complete(new Change(true, in.flag()));
+                    });
+        }
+        fibers.waitFor(relayed, RELAY_PATIENCE_MILLIS);
+        return relayed.getNow(new Change(false));
+    }
+
+    private byte[] relay() {
+        long version = current().version();
+        Change told = tellOfCurrent();
+        return new Encoder()
+                .number(version)
+                .flag(told.acknowledged())
+                .flag(told.missesAbsent())
+                .toBytes();
     }
 
     private Change tellOfCurrent() {

@@ -263,6 +263,45 @@ final class BucketCatalogTest {
     }
 
     @Test
+    void aRefreshReachesALiveNodeThroughAnother() {
+        for (int seed = 0; seed < 20; seed++) {
+            World world = new World(seed);
+            var all = new SharedCatalog.Audience(List.of("fourth", "reader", "third", "writer"), List.of());
+            share(world, "third", all);
+            share(world, "fourth", all);
+            SharedCatalog writer = share(world, "writer", all);
+            SharedCatalog reader = share(world, "reader", all);
+            handlers.replaceAll((key, sound) -> (from, request) -> (key.startsWith("reader ") && from.equals("writer"))
+                            || (key.startsWith("writer ") && from.equals("reader"))
+                    ? CompletableFuture.failedFuture(new TimeoutException())
+                    : sound.handle(from, request));
+            assertThat(world.runUntil(writer.update(create("new" + seed))::isDone, 1_000)).isTrue();
+            assertThat(reader.current().indices()).doesNotContainKey("new" + seed);
+
+            CompletableFuture<Void> spread = writer.spreadNames();
+            assertThat(world.runUntil(spread::isDone, 2_000)).as("seed %d", seed).isTrue();
+            assertThat(spread).isCompleted();
+            assertThat(reader.current().indices()).containsKey("new" + seed);
+        }
+    }
+
+    @Test
+    void onlyAnIndexWhoseOwnNamesHaveChangedNeedsThemSpread() {
+        World world = new World(1);
+        SharedCatalog untold = share(world, "untold", SharedCatalog.Audience.NONE);
+        var _ = untold.update(create("old"));
+        world.runFor(CatalogService.MAX_AGE_MILLIS);
+        String old = untold.current().indices().get("old").uuid();
+        assertThat(untold.mayHaveNewNames(old)).isTrue();
+
+        var _ = untold.update(create("new"));
+        world.runFor(2_000);
+        assertThat(untold.mayHaveNewNames(old)).isFalse();
+        assertThat(untold.mayHaveNewNames(untold.current().indices().get("new").uuid())).isTrue();
+        assertThat(share(world, "starting", List.of()).mayHaveNewNames(old)).isTrue();
+    }
+
+    @Test
     void aRefreshTellsNobodyOfAChangeThatAllHaveConfirmedToItsNode() {
         World world = new World(1);
         SharedCatalog.Audience all = new SharedCatalog.Audience(List.of("reader", "writer"), List.of());

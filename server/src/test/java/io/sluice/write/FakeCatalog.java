@@ -34,6 +34,9 @@ public final class FakeCatalog implements CatalogService {
     /** Completes when the other nodes know its indices and aliases. */
     public volatile CompletableFuture<Void> namesSpread = CompletableFuture.completedFuture(null);
 
+    public volatile boolean hasNewNames = true;
+    public volatile Runnable onSpreadingNames = () -> {};
+
     /** Completes when the store answers a read. */
     public volatile CompletableFuture<Void> readable = CompletableFuture.completedFuture(null);
 
@@ -105,7 +108,13 @@ public final class FakeCatalog implements CatalogService {
 
     @Override
     public CompletableFuture<Void> spreadNames() {
+        onSpreadingNames.run();
         return namesSpread;
+    }
+
+    @Override
+    public boolean mayHaveNewNames(String indexUuid) {
+        return hasNewNames;
     }
 
     private void keepDefinitions() {

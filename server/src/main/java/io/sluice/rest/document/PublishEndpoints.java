@@ -49,7 +49,7 @@ final class PublishEndpoints {
                         : resolver.latest().thenCompose(_ -> resolver.resolve(expression)))
                 .thenCompose(targets -> new Survivors(resolver, expression)
                         .apply(targets.stream().map(IndexTarget::index).toList(), router::refresh))
-                .thenCompose(indices -> router.spreadNames().thenApply(_ -> done(indices)));
+                .thenCompose(indices -> router.spreadNames(indices).thenApply(_ -> done(indices)));
     }
 
     private CompletableFuture<RestResponse> flush(RestRequest request) {

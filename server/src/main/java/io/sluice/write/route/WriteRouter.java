@@ -147,8 +147,8 @@ public final class WriteRouter implements AutoCloseable {
         CompletableFuture<Void> all = CompletableFuture.allOf(done);
         memory.holdUntil(all);
         courier.deliver(first);
-        CompletableFuture<Void> visible =
-                refresh == Refresh.NO ? all : all.thenCompose(_ -> awaitNames(shares.values(), hold));
+        if (refresh != Refresh.NO) startSpreadingNames(shares.keySet());
+        CompletableFuture<Void> visible = refresh == Refresh.NO ? all : all.thenCompose(_ -> awaitNames(shares, hold));
         return visible.thenApply(_ -> {
             SortedMap<ShardId, Long> seqNos = new TreeMap<>();
             shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo()));
@@ -163,10 +163,10 @@ public final class WriteRouter implements AutoCloseable {
     }
 
     /** A copy that shows a write is of no use to a node whose names do not lead there. */
-    private CompletableFuture<Void> awaitNames(Iterable<Share> shares, Hold hold) {
-        CompletableFuture<Void> spread = spreadNames();
+    private CompletableFuture<Void> awaitNames(Map<ShardId, Share> shares, Hold hold) {
+        CompletableFuture<Void> spread = spreadNamesOf(shares.keySet());
         return spread.runAfterEither(hold.lastCall(), () -> {
-            if (!spread.isDone()) shares.forEach(share -> share.failAsUnseen(Delivery.STOPPING));
+            if (!spread.isDone()) shares.values().forEach(share -> share.failAsUnseen(Delivery.STOPPING));
         });
     }
 
@@ -184,6 +184,7 @@ public final class WriteRouter implements AutoCloseable {
 
     /** Completes once every copy that may serve has every write that was acknowledged before the call. */
     public CompletableFuture<Void> refresh(List<IndexMetadata> indices) {
+        startSpreadingNames(shardsOf(indices).keySet());
         return Delivery.all(ask(shardsOf(indices), new ShardRequest.Refresh(), MAX_WAIT));
     }
 
@@ -203,9 +204,21 @@ public final class WriteRouter implements AutoCloseable {
                                         && deleted.status() == 404)));
     }
 
-    /** See {@link CatalogService#spreadNames}. */
-    public CompletableFuture<Void> spreadNames() {
-        return services.catalog().spreadNames();
+    /** See {@link CatalogService#spreadNames}. It waits for nobody unless one of these indices has new names. */
+    public CompletableFuture<Void> spreadNames(List<IndexMetadata> indices) {
+        return spreadNamesOf(shardsOf(indices).keySet());
+    }
+
+    private CompletableFuture<Void> spreadNamesOf(Iterable<ShardId> shards) {
+        for (ShardId shard : shards) {
+            if (services.catalog().mayHaveNewNames(shard.indexUuid())) return services.catalog().spreadNames();
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Or a silent node would be waited for twice in a row: for its copy, and then for its catalog. */
+    private void startSpreadingNames(Iterable<ShardId> shards) {
+        var _ = spreadNamesOf(shards);
     }
 
     /** Has the primary publish that operation now, unless it has already. Nobody is told the outcome. */

@@ -288,6 +288,34 @@ class WriteRouterTest {
     }
 
     @Test
+    void aRefreshOfAnIndexWithOldNamesTellsNobody() {
+        CompletableFuture<Void> told = new CompletableFuture<>();
+        catalog.onSpreadingNames = () -> told.complete(null);
+        catalog.hasNewNames = false;
+        assertThat(Operations.describe(send(Refresh.NOW, WriteRouter.MAX_WAIT, index("x", "{}")).join()))
+                .containsExactly("CREATED v1 s0 t1");
+        router.refresh(List.of(catalog.index())).join();
+        router.spreadNames(List.of(catalog.index())).join();
+        assertThat(told).isNotDone();
+    }
+
+    @Test
+    void namesAreSpreadWhileTheCopiesAreAwaited() {
+        Thread caller = Thread.currentThread();
+        List<String> steps = new ArrayList<>();
+        catalog.onSpreadingNames = () -> {
+            if (Thread.currentThread().equals(caller)) steps.add("spread");
+        };
+        var write = send(Refresh.NOW, WriteRouter.MAX_WAIT, index("x", "{}"));
+        assertThat(steps).isNotEmpty();
+        write.join();
+        steps.clear();
+        var refresh = router.refresh(List.of(catalog.index()));
+        assertThat(steps).isNotEmpty();
+        refresh.join();
+    }
+
+    @Test
     void aStoppingNodeSaysWhichWritesWereSaved() throws Exception {
         catalog.namesSpread = new CompletableFuture<>();
         Hold hold = new Hold(WriteRouter.MAX_WAIT, Deadline.NONE);
