@@ -275,11 +275,14 @@ final class BucketCatalogTest {
                             || (key.startsWith("writer ") && from.equals("reader"))
                     ? CompletableFuture.failedFuture(new TimeoutException())
                     : sound.handle(from, request));
-            assertThat(world.runUntil(writer.update(create("new" + seed))::isDone, 1_000)).isTrue();
+            assertThat(world.runUntil(writer.update(create("new" + seed))::isDone, 1_000))
+                    .isTrue();
             assertThat(reader.current().indices()).doesNotContainKey("new" + seed);
 
             CompletableFuture<Void> spread = writer.spreadNames();
-            assertThat(world.runUntil(spread::isDone, 2_000)).as("seed %d", seed).isTrue();
+            assertThat(world.runUntil(spread::isDone, 2_000))
+                    .as("seed %d", seed)
+                    .isTrue();
             assertThat(spread).isCompleted();
             assertThat(reader.current().indices()).containsKey("new" + seed);
         }
@@ -297,7 +300,8 @@ final class BucketCatalogTest {
         var _ = untold.update(create("new"));
         world.runFor(2_000);
         assertThat(untold.mayHaveNewNames(old)).isFalse();
-        assertThat(untold.mayHaveNewNames(untold.current().indices().get("new").uuid())).isTrue();
+        assertThat(untold.mayHaveNewNames(untold.current().indices().get("new").uuid()))
+                .isTrue();
         assertThat(share(world, "starting", List.of()).mayHaveNewNames(old)).isTrue();
     }
 

@@ -211,7 +211,8 @@ public final class WriteRouter implements AutoCloseable {
 
     private CompletableFuture<Void> spreadNamesOf(Iterable<ShardId> shards) {
         for (ShardId shard : shards) {
-            if (services.catalog().mayHaveNewNames(shard.indexUuid())) return services.catalog().spreadNames();
+            if (services.catalog().mayHaveNewNames(shard.indexUuid()))
+                return services.catalog().spreadNames();
         }
         return CompletableFuture.completedFuture(null);
     }

@@ -292,7 +292,8 @@ class WriteRouterTest {
         CompletableFuture<Void> told = new CompletableFuture<>();
         catalog.onSpreadingNames = () -> told.complete(null);
         catalog.hasNewNames = false;
-        assertThat(Operations.describe(send(Refresh.NOW, WriteRouter.MAX_WAIT, index("x", "{}")).join()))
+        assertThat(Operations.describe(send(Refresh.NOW, WriteRouter.MAX_WAIT, index("x", "{}"))
+                        .join()))
                 .containsExactly("CREATED v1 s0 t1");
         router.refresh(List.of(catalog.index())).join();
         router.spreadNames(List.of(catalog.index())).join();
