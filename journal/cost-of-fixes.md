@@ -30,4 +30,22 @@ One node with 8 cores and 4 GB took `sluice bench offers --items 200000 --merge-
 | CPU ms for a `knn` search | 0.72, 0.67, 0.64 | 0.71, 0.78, 0.70 |
 | The same with a filter that passes a tenth | 0.85, 0.76, 0.73 | 0.84, 0.90, 0.82 |
 
-Composites, external versions and TLS were not timed.
+Four nodes with 2 GB each and TLS took `sluice bench --items 200000 --markers 30 --warm-up 30s --duration 20s`. The host withheld 12, 56 and 5 s of CPU from the runs of 0.4.0, and 40, 9 and 4 s from the others.
+
+| The standard traffic under TLS | 0.4.0 | b1aae5fe |
+|---|---|---|
+| The nodes' cores | 3.87, 4.18, 3.80 | 4.59, 4.09, 3.80 |
+| Acknowledgment p50, ms | 97, 99, 96 | 101, 94, 96 |
+| Acknowledgment p99, ms | 199, 204, 206 | 203, 205, 204 |
+| Routed p99, ms | 5.1, 5.8, 5.2 | 6.1, 5.1, 5.2 |
+| Whole-catalog p99, ms | 15, 15, 16 | 27, 17, 13 |
+| Freshness p99, ms | 1125, 1094, 1063 | 1073, 1101, 1048 |
+
+One node with 8 cores and 2 GB took 300,000 documents of a keyword, a number, a text and a completion, from six clients in bulks of 5,000. They were sent three times with rising external versions, and then each had its number updated. One client then asked for 300 pages of a `composite` of the keyword and the number, after 300 to warm up.
+
+| Versions and composites | 0.4.0 | b1aae5fe |
+|---|---|---|
+| The first load, on a cold node, s | 6.4, 5.3, 5.5 | 5.8, 6.5, 6.2 |
+| The third load, s | 4.3, 4.0, 4.2 | 4.4, 4.7, 4.2 |
+| The updates, s | 4.1, 3.6, 4.0 | 3.9, 4.1, 3.8 |
+| A page of 100 buckets, ms | 18.8, 20.5, 18.5 | 18.6, 22.0, 18.0 |
