@@ -11,3 +11,5 @@
 **Cost.** A byte in each report. One crowded node makes the wide shards that it follows merge more often.
 
 **Test.** `SmallReplicaIT`. Its first form, with four refreshes, passed without the fix, since those copies came back by themselves within about 30 s. It now has two, and waits for the node to have room. It runs 80 shards on 256 MB, and checks that every primary stays on the large node.
+
+**What remains.** `known-issues/burst-stops-small-replica.py` shows that burst. With 56 such shards, a node of 128 MB refused searches after the third refresh, and later caught up. With 40 it answered after each of nine. Holding writes back would let one small node stop every seller, so it was not tried.
