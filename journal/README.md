@@ -242,6 +242,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Jobs by query
 
+- [A job on a pattern that began before a rebuild left its matches in the target](bugs/early-pattern-job-leaves-target-behind.md)
 - [A write to the old index just after a switch makes a job skip a match](bugs/write-to-old-index-derails-job.md)
 - [A split with a new alias stopped a job on a pattern](bugs/new-alias-stopped-pattern-job.md)
 - [The high-level Java client could not update by query, or steer a job](bugs/high-level-client-refused.md)
@@ -459,6 +460,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### The catalog and aliases
 
+- [A refresh waited up to 33 s after any new index or alias](bugs/refresh-waits-too-long-for-names.md)
 - [A clone answered 200 at its timeout, and was then dropped](bugs/timed-out-clone-is-dropped.md)
 - [A deletion that had timed out took the next index of its name](bugs/timed-out-change-lands-late.md)
 - [An answer through an old alias was reported as fresh](bugs/staleness-hides-old-alias.md)
