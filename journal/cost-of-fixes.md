@@ -1,6 +1,55 @@
 # What the fixes of 0.5.0 cost
 
-Each build took turns with 0.4.0 three times, on a machine of 32 cores that ran nothing else. Nodes had `--warm-up-rounds=0 --slow-start=0s`. By medians, a `knn` search costs 7 to 10% more CPU, an acknowledgment takes 4 ms longer, and the p99s of routed searches and of freshness are 0.4 and 42 ms longer. These runs are short and small, so they could miss a cost of a tenth.
+Each build took turns with 0.4.0 (66bb50f8) three times, on 32 otherwise idle cores. In the round's last timing, of d9906473, no median in the two tables is worse than 0.4.0's worst run.
+By medians, twelve nodes used 5.56 cores against 5.52, and the p99s of routed and whole-catalog searches were 0.8 and 1.6 ms longer. The search box's cold p99 was 83 ms longer.
+The first run of d9906473 took more CPU than any of 0.4.0, in both comparisons.
+
+Earlier in the round a `knn` search cost 7 to 10% more CPU, and that was not timed again. On four nodes an acknowledgment took 4 ms longer, and the p99s of routed searches and of freshness were 0.4 and 42 ms longer.
+In the last timing, on twelve, the acknowledgment and freshness were each 1 ms longer. All these runs are short and small, so they could miss a cost of a tenth.
+
+## The round's last timing
+
+Each run had the standard traffic and then the search box. The host withheld 48, 109 and 3 s of CPU from the runs of 0.4.0, and 96, 37 and 23 s from the others.
+Whole runs, with their loads and clients, took 1,798, 1,822 and 1,554 s of CPU for 0.4.0, and 1,865, 1,665 and 1,648 s for d9906473. Every run passed, and no checked answer was wrong.
+
+The cluster of `sluice up --nodes 12 --zones 3 --store-rps 120 --heap 2g` took `sluice bench --items 200000 --markers 30 --warm-up 40s --duration 25s`.
+Every run answered all 80,559 searches and acknowledged all 22,867 updates, which is 3,222 and 915 a second. The time of the load was not kept.
+
+| The standard traffic on twelve nodes | 0.4.0 | d9906473 |
+|---|---|---|
+| The nodes' cores | 5.52, 6.25, 5.00 | 6.80, 5.46, 5.56 |
+| Acknowledgment p50, ms | 111, 117, 115 | 121, 116, 112 |
+| Acknowledgment p99, ms | 217, 209, 222 | 218, 209, 209 |
+| Routed p50, ms | 1.48, 1.71, 1.28 | 1.95, 1.37, 1.45 |
+| Routed p99, ms | 7.5, 9.4, 6.5 | 9.2, 7.2, 8.3 |
+| Whole-catalog p99, ms | 22, 24, 20 | 25, 18, 23 |
+| Freshness p99, ms | 1,073, 1,059, 1,064 | 1,065, 1,075, 1,057 |
+| Blob requests a second | 53, 53, 56 | 54, 56, 56 |
+
+By medians, both builds used more cores than [0.3.0 did earlier](../docs/performance.md#the-standard-traffic), and their searches had longer p99s. It did not take turns with them, so these runs cannot say whether the code or the machine is the cause.
+
+One node then took the search box:
+
+```sh
+bin/sluice up --dir /tmp/b --nodes 1 --heap 4g --node-arg=--warm-up-rounds=0 --node-arg=--slow-start=0s
+bin/sluice bench search-box --cluster /tmp/b --items 500000 --searches 400 --merge-wait 3s --cold 10s --warm-up 25s --duration 15s --checks 100
+```
+
+Our command cut each report at 950 characters, which lost the warm stretch of 15 s. So the table has only the load, the cold stretch and the warm-up, in which every search was answered.
+
+| 500,000 listings | 0.4.0 | d9906473 |
+|---|---|---|
+| Loading: CPU µs a listing | 167, 153, 149 | 177, 141, 152 |
+| The first 10 s: CPU ms a search | 12.4, 14.3, 13.6 | 16.0, 12.9, 13.6 |
+| The first 10 s: p50, ms | 2.9, 3.3, 3.1 | 4.3, 2.5, 3.0 |
+| The first 10 s: p99, ms | 1,114, 901, 914 | 1,081, 731, 997 |
+| The next 25 s: CPU ms a search | 1.78, 1.73, 1.66 | 2.13, 1.39, 1.58 |
+| The next 25 s: p50 of plain text, ms | 1.32, 1.26, 1.15 | 1.72, 0.88, 1.07 |
+| The next 25 s: p99 of plain text, ms | 5.6, 6.4, 6.4 | 6.9, 4.4, 4.7 |
+
+## Earlier timings
+
+Nodes had `--warm-up-rounds=0 --slow-start=0s`.
 
 Four nodes with 2 GB each took `sluice bench --items 200000 --markers 30 --warm-up 30s --duration 20s`. The host withheld 12, 2 and 111 s of CPU from the runs of 0.4.0, and 27, 6 and 18 s from the others.
 
