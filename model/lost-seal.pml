@@ -3,12 +3,13 @@
  * It follows Receipts, Witnesses, WriterLog.acknowledge and Takeover.depose.
  *
  * The one witness is the reliable one that the takeover waits for: see receipts.pml. It may restart and forget all.
+ * The takeover may give up on a silent witness, by when the writer's last look has expired.
  * Each BREAK_ flag removes one rule.
  */
 #define SLOTS 3
 #define OPEN  9
 
-bool headSealed, sealInLog;
+bool headSealed, sealInLog, expired;
 byte stored, logEnd = OPEN;
 byte token = 1;
 
@@ -21,6 +22,9 @@ active proctype Writer() {
 #endif
      if
      :: receipt != checked -> !headSealed; checked = receipt
+#ifndef BREAK_LOOK_NEVER_EXPIRES
+     :: expired -> !headSealed
+#endif
      :: else
      fi;
      assert(stored <= logEnd)    /* it acknowledges */
@@ -39,7 +43,10 @@ active proctype Takeover() {
 #ifdef BREAK_ASK_BEFORE_SEALING
   token++; headSealed = true;
 #else
-  headSealed = true; token++;
+  if
+  :: headSealed = true; token++
+  :: headSealed = true; expired = true
+  fi;
 #endif
   atomic { sealInLog = true; logEnd = stored }
   sealInLog = false

@@ -6,12 +6,12 @@
 
 **Cause.** A slot that won its `If-None-Match` was the whole proof that the log was open.
 
-**Fix.** A takeover asks a reliable witness before it seals the log, and a writer [waits for every reliable witness](witness-missed-last-notes.md), so the two meet there. A receipt has a token, which changes when the witness is asked or restarts. On a new token the writer reads its head before it acknowledges. At feature level 1 it also does so after 50 ms without a receipt.
+**Fix.** A takeover asks a reliable witness before it seals the log, and a writer [waits for every reliable witness](witness-missed-last-notes.md), so the two meet there. A receipt has a token, which changes when the witness is asked or restarts. On a new token the writer reads its head before it acknowledges. At feature level 1 it also does so after 50 ms without a receipt. A takeover gives up on silent witnesses after 8 s, so a writer also looks if its last look is 5 s old.
 
 **What failed.** A read of the head beside each PUT proves nothing, since the PUT may land later. A read after it would do, at a second round trip to the store for every write. And the takeover used to ask while it sealed the head: the model shows that the writer can then look too early.
 
-**What remains.** No witness of the writer answers the takeover, as when the writer knew of no other node, or those that do run release 0.4.0.
+**What remains.** The takeover neither hears from nor waits for a witness of the writer, as when one of the two knew of no other node. Or those that answer run release 0.4.0. A lone writer that read its head after every slot was safe, but took 61.1 ms in `EarlySlotsTest`, which allows 60.
 
-**Cost.** Eight bytes in a receipt. After a takeover, each writer that shares a witness with it reads its head once before its next acknowledgment. A wait for a silent witness begins after the head's seal and no longer overlaps it. At feature level 1 a write now waits for receipts too, and for 50 ms and a read while a witness is silent.
+**Cost.** Eight bytes in a receipt. After a takeover, each writer that shares a witness with it reads its head once before its next acknowledgment. A wait for a silent witness begins after the head's seal and no longer overlaps it. At feature level 1 a write now waits for receipts too, and for a read while a witness is silent. At either level one write in 5 s waits for a read, unless a head was written in that time.
 
-**Test.** `model/lost-seal.pml` and `LogEndTest`, where `aWriterThatKnowsOfNoOtherNodeMissesALostSeal` shows what remains.
+**Test.** `model/lost-seal.pml` and `LogEndTest`, where `aWriterThatKnowsOfNoOtherNodeMissesALostSeal` and `aSuccessorThatKnowsOfNoWitnessLetsAWritePassALostSeal` show what remains.

@@ -6,12 +6,12 @@
 
 **Cause.** A slot did not say where it belongs. A gap in a shard's records shows only if a later record follows.
 
-**Fix.** From version 5 a slot has a hash of its key, so of its writer and number. Under another key it is damaged, to a replay, a history and `verify`. Its list of shards is then ignored, since that is the wrong slot's too.
+**Fix.** From version 5 a slot or seal has a hash of its key, so of its writer and number. Under another key it is damaged, to a replay, a history and `verify`. Its list of shards is then ignored, since that is the wrong slot's too.
 
-**What remains.** Slots written at feature level 1 have no hash. Nor has a seal, which is known by its length in a listing and by its bytes when damaged. One that is copied over a slot ends the log there for a shard whose owner record does not have the log's end yet. Witnesses could contradict it, but they would also contradict the true seal of a takeover that none of them answered.
+**What remains.** Slots and seals written at feature level 1 have no hash. Such a seal that is copied over a slot ends the log there for a shard whose owner record does not have the log's end yet. Witnesses could contradict it, but they would also contradict the true seal of a takeover that none of them answered.
 
 **What failed.** `sluice check` has its own reader of slots, which took the new field for a length and gave no verdict. An independent test of this fix found that, and `CheckIT` runs that reader.
 
 **Cost.** Five bytes in each slot.
 
-**Test.** `LostSlotTest.theBackupOfAnotherSlotMendsNothing`. `aSealThatIsCopiedOverASlotEndsTheLogThere` shows what remains.
+**Test.** `LostSlotTest.theBackupOfAnotherSlotMendsNothing` and `aSealThatIsCopiedOverASlotIsADamagedSlot`. `aSealOfFeatureLevelOneThatIsCopiedOverASlotEndsTheLogThere` shows what remains.

@@ -5,11 +5,13 @@ import com.github.luben.zstd.util.Native;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.id.ShardId;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * One object of a writer's log: records of any of its shards, or the seal that ends the log. The records are compressed
@@ -101,27 +103,27 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
         return number + 1 - MAX_IN_FLIGHT;
     }
 
-    /** As a seal or a chapter, which is the same under any key. */
+    /** As a chapter, which is the same under any key. */
     public byte[] encode() {
-        return encode(ANY_PLACE);
+        return encode(Formats.written(), ANY_PLACE);
     }
 
     /** Under any other key it then reads as damaged, so that a wrong backup cannot pass for a lost slot. */
     public byte[] encodeFor(String key) {
-        return encode(placeOf(key));
+        return encode(Formats.written(), placeOf(key));
     }
 
     private static long placeOf(String key) {
         return Integer.toUnsignedLong(key.hashCode()) + 1;
     }
 
-    private byte[] encode(long place) {
+    private byte[] encode(int format, long place) {
         byte[] plain = new Encoder().list(items, Item::writeTo).toBytes();
         byte[] packed = plain.length < LEAST_PACKED_BYTES ? plain : Zstd.compress(plain, levelFor(plain));
-        return Envelope.LOG.wrap(out -> {
+        return Envelope.LOG.wrap(format, out -> {
             out.flag(seal);
             if (!seal) out.number(storedBelow);
-            if (!seal && out.atLevelTwo()) out.number(place);
+            if (out.atLevelTwo()) out.number(place);
             if (packed.length < plain.length) out.number(plain.length).bytes(packed);
             else out.number(0).raw(plain, 0, plain.length);
             if (!items.isEmpty()) SlotShards.append(items, out);
@@ -151,7 +153,7 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
         Decoder in = Envelope.LOG.unwrap(bytes);
         boolean seal = in.flag();
         long storedBelow = readStoredBelow(seal, in);
-        long place = readPlace(seal, in);
+        long place = readPlace(in);
         if (place != foundAt && place != ANY_PLACE && foundAt != ANY_PLACE)
             throw new CorruptDataException("it was written under another key");
         int plainLength = in.format() == 1 ? 0 : in.count();
@@ -160,8 +162,8 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
         return new LogSlot(seal, records.list(Item::readFrom), storedBelow);
     }
 
-    private static long readPlace(boolean seal, Decoder in) {
-        return seal || !in.atLevelTwo() ? ANY_PLACE : in.number();
+    private static long readPlace(Decoder in) {
+        return in.atLevelTwo() ? in.number() : ANY_PLACE;
     }
 
     private static long readStoredBelow(boolean seal, Decoder in) {
@@ -169,19 +171,32 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
     }
 
     /**
-     * Whether the bytes are the seal. One that is damaged, or was read wrongly, still is if its body or its checksum is whole:
+     * Whether the bytes are the seal of that key. One that is damaged, or was read wrongly, still is if its body or its checksum is whole:
      * taken for a slot of records, it would give the log a second end.
      */
-    public static boolean isSeal(byte[] bytes) {
+    public static boolean isSeal(String key, byte[] bytes) {
         try {
-            return decode(bytes).seal();
+            return decode(bytes, placeOf(key)).seal();
         } catch (CorruptDataException _) {
-            byte[] seal = SEAL.encode();
+            return sealsFor(key).anyMatch(seal -> sharesBodyOrChecksum(bytes, seal));
+        }
+    }
+
+    /** A slot with a record is longer. */
+    public static boolean hasLengthOfSeal(String key, long length) {
+        return sealsFor(key).anyMatch(seal -> seal.length == length);
+    }
+
+    /** One with no place, and one as it is written now. */
+    private static Stream<byte[]> sealsFor(String key) {
+        return Stream.of(Formats.FIRST_WITH_LEVEL, Formats.written()).map(format -> SEAL.encode(format, placeOf(key)));
+    }
+
+    private static boolean sharesBodyOrChecksum(byte[] bytes, byte[] seal) {
             int end = seal.length - Integer.BYTES;
             return bytes.length == seal.length
                     && (Arrays.equals(bytes, 0, end, seal, 0, end)
                             || Arrays.equals(bytes, end, seal.length, seal, end, seal.length));
-        }
     }
 
     /** The memory that a slot of that length takes when it is decoded, by its first thirty bytes. They are not checked yet. */
@@ -189,7 +204,7 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
         Decoder in = Envelope.LOG.peek(start);
         boolean seal = in.flag();
         readStoredBelow(seal, in);
-        readPlace(seal, in);
+        readPlace(in);
         return in.format() == 1 ? length : Math.max(length, in.count());
     }
 }

@@ -3,6 +3,7 @@ package io.sluice.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.blob.BlobStore;
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
@@ -15,6 +16,12 @@ import org.junit.jupiter.api.Test;
 final class JanitorTest {
     private final World world = new World(1);
     private final SimBucket bucket = new SimBucket();
+
+    @Test
+    @AtFeatureLevel(1)
+    void sealsOfFeatureLevelOneAreKnownByTheirLengthToo() {
+        writersThatLeftOnlyAHeadAndASealAreNotRead();
+    }
 
     @Test
     void writersThatLeftOnlyAHeadAndASealAreNotRead() {
@@ -63,6 +70,6 @@ final class JanitorTest {
 
     private void deadWriter(String writer, long logEnd, long... seals) {
         bucket.put(Keys.head(writer), Head.empty(writer).seal(logEnd).encode(), BlobStore.Condition.NONE);
-        for (long slot : seals) bucket.put(Keys.log(writer, slot), LogSlot.SEAL.encode(), BlobStore.Condition.NONE);
+        for (long slot : seals) bucket.put(Keys.log(writer, slot), LogSlot.SEAL.encodeFor(Keys.log(writer, slot)), BlobStore.Condition.NONE);
     }
 }

@@ -58,7 +58,7 @@ final class LogEndTest {
         writeOneSlotAmong(writer, witness);
         if (cutOff) network.cut(writer.name(), witness.name(), 60_000);
 
-        assertThat(writeInPlaceOfTheSeal()).isCompletedExceptionally();
+        assertThat(writeInPlaceOfTheSeal(witness)).isCompletedExceptionally();
     }
 
     @ParameterizedTest
@@ -73,7 +73,29 @@ final class LogEndTest {
     void aWriterThatKnowsOfNoOtherNodeMissesALostSeal() {
         writeOneSlotAmong(writer);
 
-        assertThat(writeInPlaceOfTheSeal()).isCompleted();
+        assertThat(writeInPlaceOfTheSeal(witness)).isCompleted();
+    }
+
+    @Test
+    void aLostSealLetsNoWritePassThoughTheWitnessAnswersOnlyTheWriter() {
+        SimNode successor = start("successor");
+        writeOneSlotAmong(writer, witness);
+        network.cut(successor.name(), witness.name(), 60_000);
+        tell(successor, layout(1, successor, witness));
+        // So that the writer does not come upon its sealed head as a follower.
+        writer.storeFaults().refused = key -> key.endsWith("/head");
+        world.runFor(10_000);
+        writer.storeFaults().refused = _ -> false;
+
+        assertThat(writeInPlaceOfTheSeal(successor)).isCompletedExceptionally();
+    }
+
+    /** A known issue: the write should fail. */
+    @Test
+    void aSuccessorThatKnowsOfNoWitnessLetsAWritePassALostSeal() {
+        writeOneSlotAmong(writer, witness);
+
+        assertThat(writeInPlaceOfTheSeal(start("successor"))).isCompleted();
     }
 
     private void writeOneSlotAmong(SimNode... nodes) {
@@ -83,9 +105,9 @@ final class LogEndTest {
         assertThat(write(0)).isCompleted();
     }
 
-    private CompletableFuture<Long> writeInPlaceOfTheSeal() {
-        layOut(1, witness);
-        assertThat(witness.run().primaries).containsKey(SHARD);
+    private CompletableFuture<Long> writeInPlaceOfTheSeal(SimNode successor) {
+        layOut(1, successor);
+        assertThat(successor.run().primaries).containsKey(SHARD);
         String seal = lose("/log/1");
         CompletableFuture<Long> write = write(1);
         assertThat(bucket.objects()).containsKey(seal);
@@ -127,14 +149,21 @@ final class LogEndTest {
                 _ -> false);
     }
 
-    /** Only these nodes are in the layout and get it. The first is the primary. */
-    private void layOut(long replacesTerm, SimNode... nodes) {
+    /** The first is the primary. */
+    private static Layout layout(long replacesTerm, SimNode... nodes) {
         SortedMap<String, Layout.Member> members = new TreeMap<>();
         for (SimNode node : nodes) members.put(node.name(), new Layout.Member(node.name(), "a", "", "", true, false));
         var assignment = new Layout.Assignment(nodes[0].name(), replacesTerm, false, List.of(), List.of());
-        Layout layout = new Layout(1, replacesTerm + 1, "", members, new TreeMap<>(Map.of(SHARD, assignment)));
-        for (SimNode node : nodes)
-            node.run().fibers.deliver(0, () -> node.run().view.accept(layout));
+        return new Layout(1, replacesTerm + 1, "", members, new TreeMap<>(Map.of(SHARD, assignment)));
+    }
+
+    private static void tell(SimNode node, Layout layout) {
+        node.run().fibers.deliver(0, () -> node.run().view.accept(layout));
+    }
+
+    /** Only these nodes are in the layout and get it. */
+    private void layOut(long replacesTerm, SimNode... nodes) {
+        for (SimNode node : nodes) tell(node, layout(replacesTerm, nodes));
         world.runUntil(
                 () -> nodes[0].run().primaries.containsKey(SHARD)
                         && nodes[0].run().primaries.get(SHARD).serving(),

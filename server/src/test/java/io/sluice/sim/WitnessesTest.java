@@ -127,6 +127,91 @@ final class WitnessesTest {
         assertNoticed(slot, others.getFirst());
     }
 
+    @Test
+    @AtFeatureLevel(1)
+    void aHeadThatCannotBeReadIsWrittenInstead() {
+        SimNode writer = writerWithASilentWitness();
+        writer.storeFaults().refused = key -> key.endsWith("/head");
+
+        for (int i = 0; i < 3; i++) write(writer, 1_500);
+    }
+
+    @Test
+    void aNewWitnessHoldsUpNoWriteThoughTheHeadCannotBeRead() {
+        SimNode writer = writerWithASilentWitness();
+        write(writer, 1_000);
+        writer.storeFaults().refused = key -> key.endsWith("/head");
+        start("b1");
+        assign(writer, 0);
+
+        write(writer, 1_500);
+    }
+
+    /** The read is a known issue. It takes about 25 ms here, and a wait for the witness would add 50. */
+    @Test
+    @AtFeatureLevel(1)
+    void aSilentWitnessCostsEachWriteOnlyAReadAtFeatureLevelOne() {
+        SimNode writer = writerWithASilentWitness();
+        long whileSilent = meanMillisOfAWrite(writer);
+        world.runFor(60_000);
+
+        assertThat(whileSilent - meanMillisOfAWrite(writer)).isBetween(10L, 50L);
+    }
+
+    private long meanMillisOfAWrite(SimNode writer) {
+        int writes = 100;
+        long millis = 0;
+        for (int i = 0; i < writes; i++) {
+            world.runFor(200);
+            long start = world.now();
+            CompletableFuture<Void> write = clients.write(SHARD, writer.run().primaries.get(SHARD));
+            assertThat(world.runUntil(write::isDone, 1_000)).isTrue();
+            millis += world.now() - start;
+        }
+        return millis / writes;
+    }
+
+    /** A known issue. Only a head can tell a takeover not to trust that witness. */
+    @Test
+    void aWriteWaitsWhileAWitnessIsSilentAndTheHeadCannotBeWritten() {
+        SimNode writer = writerWithASilentWitness();
+        writer.storeFaults().unwritable = key -> key.endsWith("/head");
+        CompletableFuture<Void> write = clients.write(SHARD, writer.run().primaries.get(SHARD));
+        assertThat(world.runUntil(write::isDone, 5_000)).isFalse();
+
+        writer.storeFaults().unwritable = _ -> false;
+        world.runUntil(write::isDone, 5_000);
+        assertThat(write).isCompleted();
+    }
+
+    /** A known issue. Nothing else shows that no takeover has given up on the witnesses. */
+    @Test
+    void aWriteWaitsWhileTheLastLookIsOldAndTheHeadIsOutOfReach() {
+        SimNode writer = writerWithASilentWitness();
+        world.runFor(70_000);
+        writer.storeFaults().refused = key -> key.endsWith("/head");
+        writer.storeFaults().unwritable = key -> key.endsWith("/head");
+        world.runFor(5_000);
+        CompletableFuture<Void> write = clients.write(SHARD, writer.run().primaries.get(SHARD));
+        assertThat(world.runUntil(write::isDone, 3_000)).isFalse();
+
+        writer.storeFaults().refused = _ -> false;
+        world.runUntil(write::isDone, 3_000);
+        assertThat(write).isCompleted();
+    }
+
+    private SimNode writerWithASilentWitness() {
+        SimNode writer = start("a1");
+        SimNode silent = start("a2");
+        start("a3");
+        bucket.observe(promises);
+        writer.setRefreshMillis(-1);
+        assign(writer, 0);
+        write(writer, 1_000);
+        silent.run().fibers.pause(60_000, false);
+        return writer;
+    }
+
     private Head head() {
         return Head.decode(bucket.objects().get(lastKeyWith("/head")).bytes());
     }

@@ -38,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Removes the packs and logs of dead writers, and those objects of deleted shards that nothing pins. Heads, seals and owners stay. */
 public final class Janitor {
-    /** A slot with a record is longer. */
-    private static final int SEAL_BYTES = LogSlot.SEAL.encode().length;
-
     private static final int CHAPTER_PAGES_PER_ROUND = 10;
 
     private final NodeContext node;
@@ -131,7 +128,7 @@ public final class Janitor {
             Keys.WriterKey key = Keys.parseWriterKey(object.key());
             if (key == null || key.kind() == Keys.Kind.HEAD) continue;
             keysByWriter.computeIfAbsent(key.writer(), _ -> new ArrayList<>()).add(object.key());
-            if (key.kind() == Keys.Kind.LOG && object.length() == SEAL_BYTES)
+            if (key.kind() == Keys.Kind.LOG && LogSlot.hasLengthOfSeal(object.key(), object.length()))
                 lastSeals.merge(key.writer(), key.number(), Math::max);
         }
         lastSeals.forEach((writer, slot) ->

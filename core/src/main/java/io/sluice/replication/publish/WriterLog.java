@@ -6,6 +6,7 @@ import io.sluice.blob.Hedging;
 import io.sluice.blob.RequestBudget;
 import io.sluice.blob.Requests;
 import io.sluice.error.SluiceException;
+import io.sluice.blob.BlobException;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Stored;
@@ -57,6 +58,9 @@ final class WriterLog {
 
     /** A log that has been full for this long is stuck, and its writes are refused without a wait. */
     private static final long ROOM_PATIENCE_MILLIS = 3_000;
+
+    /** A read of the head that fails for this long holds up no stored slot any more: the head is written instead. */
+    private static final long READ_PATIENCE_MILLIS = 500;
 
     /** Where a shard's unpublished records begin, and by when the first of them should be published. */
     record Mark(long slot, long bytesBefore, long dueAt) {}
@@ -326,7 +330,7 @@ final class WriterLog {
 
     private void send(Slot slot) {
         try {
-            slot.stored = slot.items.isEmpty() ? isHeadUnsealed() : upload(slot);
+            slot.stored = slot.items.isEmpty() ? isHeadUnsealed(reads) : upload(slot);
         } catch (CancellationException _) {
             return;
         }
@@ -352,7 +356,7 @@ final class WriterLog {
                 slotStored.await(Fibers.FOREVER);
                 continue;
             }
-            receipts.await(awaitingReceipts.getFirst().nextNumber(), onHeadNeeded, this::endIfSealed);
+            receipts.await(awaitingReceipts.getFirst().nextNumber(), onHeadNeeded, this::tryEndIfSealed);
             Slot done = awaitingReceipts.removeFirst();
             synchronized (this) {
                 if (ended) return;
@@ -362,13 +366,19 @@ final class WriterLog {
         }
     }
 
-    private void endIfSealed() {
-        if (!isHeadUnsealed()) onSealed.accept("head");
+    private boolean tryEndIfSealed() {
+        long deadline = node.now() + READ_PATIENCE_MILLIS;
+        try {
+            if (!isHeadUnsealed(reads.givingUp((_, _) -> node.now() >= deadline))) onSealed.accept("head");
+            return true;
+        } catch (BlobException _) {
+            return false;
+        }
     }
 
-    private boolean isHeadUnsealed() {
+    private boolean isHeadUnsealed(Requests requests) {
         try {
-            return !Stored.head(reads, writer).value().sealed();
+            return !Stored.head(requests, writer).value().sealed();
         } catch (CorruptDataException _) {
             // A head that is missing or damaged proves nothing, and cannot be replaced on its condition either.
             return false;

@@ -66,8 +66,9 @@ final class LogSurvey {
             for (int i = 0; i < reads.size(); i++) {
                 var later = reads.subList(i + 1, reads.size());
                 BlobStore.Start start = fibers.await(reads.get(i)).orElseGet(() -> whole(whenFree.fill(next(), later)));
-                if (start.length() <= LEAST_START_BYTES && LogSlot.isSeal(start.bytes())) return found();
-                slots.add(slot(Keys.log(writer, next()), start));
+                String key = Keys.log(writer, next());
+                if (start.length() <= LEAST_START_BYTES && LogSlot.isSeal(key, start.bytes())) return found();
+                slots.add(slot(key, start));
             }
         }
         return found();

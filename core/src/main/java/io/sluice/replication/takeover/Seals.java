@@ -72,7 +72,7 @@ public final class Seals {
 
     private long endOfUnneededLog(Head head) {
         return new LogSurvey(fibers, requests, head.writer(), head.logStart(), 0)
-                .run(Long.MAX_VALUE, (slot, _) -> tryFill(head.writer(), slot, LogSlot.SEAL.encode()))
+                .run(Long.MAX_VALUE, (slot, _) -> trySeal(head.writer(), slot))
                 .range()
                 .to();
     }
@@ -99,7 +99,7 @@ public final class Seals {
                     boolean lost =
                             wasStored && Stored.head(requests, writer).value().logEnd() == Head.LOG_OPEN;
                     if (lost && !proven) tail.markFrom(slot, each -> tryFill(writer, each, LogSlot.lost()));
-                    return tryFill(writer, slot, lost ? LogSlot.lost() : LogSlot.SEAL.encode());
+                    return lost ? tryFill(writer, slot, LogSlot.lost()) : trySeal(writer, slot);
                 });
     }
 
@@ -117,6 +117,10 @@ public final class Seals {
         if (!log.range().equals(range))
             throw SealedLog.gone(Keys.log(range.writer(), log.range().to()));
         return log;
+    }
+
+    private byte[] trySeal(String writer, long slot) {
+        return tryFill(writer, slot, LogSlot.SEAL.encodeFor(Keys.log(writer, slot)));
     }
 
     /** Returns what the slot holds afterwards: these bytes, or others that got there first. */

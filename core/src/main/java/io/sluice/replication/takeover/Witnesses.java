@@ -43,7 +43,7 @@ public final class Witnesses {
     private static final int TOKEN_BITS_FOR_QUESTIONS = 20;
 
     /** A witness that is silent for this long counts as gone, or one cut link would hold up a failover for good. */
-    private static final long LONGEST_WAIT_MILLIS = 8_000;
+    static final long LONGEST_WAIT_MILLIS = 8_000;
 
     private final NodeContext node;
     private final LogLengths lengths;

@@ -132,7 +132,7 @@ final class LongLogTest {
 
     @Test
     void aSealWithAFlippedBitStillEndsTheLog() {
-        byte[] seal = LogSlot.SEAL.encode();
+        byte[] seal = LogSlot.SEAL.encodeFor(Keys.log(DEAD, 0));
         for (int bit = 0; bit < seal.length * Byte.SIZE; bit++) {
             objects.put(Keys.log(DEAD, 0), flipped(seal, bit));
             assertThat(seal().slots()).isEmpty();

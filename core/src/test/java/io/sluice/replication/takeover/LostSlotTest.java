@@ -9,6 +9,7 @@ import io.sluice.blob.Errand;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Extent;
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
@@ -131,13 +132,28 @@ final class LostSlotTest {
         assertThatThrownBy(() -> survey(range, true)).hasMessageContaining(key);
     }
 
-    /** A known issue: the replay should fail. All seals are alike, and no owner record has this log's end yet. */
     @Test
-    void aSealThatIsCopiedOverASlotEndsTheLogThere() {
-        writeLog(6, slot -> slot);
-        store.set(Keys.log(DEAD, 5), LogSlot.SEAL.encode());
+    void aSealThatIsCopiedOverASlotIsADamagedSlot() {
+        copyASealOverTheLastOfSixSlots();
+
+        assertThatThrownBy(() -> replay(seal()))
+                .hasMessageContaining(Keys.log(DEAD, 5) + " is damaged (it was written under another key");
+    }
+
+    /** A known issue: the replay should fail. These seals are all alike, and no owner record has this log's end yet. */
+    @Test
+    @AtFeatureLevel(1)
+    void aSealOfFeatureLevelOneThatIsCopiedOverASlotEndsTheLogThere() {
+        copyASealOverTheLastOfSixSlots();
 
         assertThat(replay(seal(6))).hasSize(5);
+    }
+
+    private void copyASealOverTheLastOfSixSlots() {
+        writeLog(2, slot -> slot);
+        byte[] seal = store.bytes(Keys.log(DEAD, seal().range().to()));
+        writeLog(6, slot -> slot);
+        store.set(Keys.log(DEAD, 5), seal);
     }
 
     @Test

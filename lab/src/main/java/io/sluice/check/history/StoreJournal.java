@@ -93,7 +93,7 @@ public final class StoreJournal {
                 Decoder in = open(line, 'L');
                 boolean seal = in.flag();
                 var _ = seal ? 0 : in.number(); // stored below
-                var _ = seal ? 0 : in.number(); // place
+                var _ = in.number(); // place
                 int plainLength = in.count();
                 Decoder records = plainLength == 0 ? in : new Decoder(Zstd.decompress(in.bytes(), plainLength));
                 events.accept(new Event.Slot(

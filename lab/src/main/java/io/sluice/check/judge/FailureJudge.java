@@ -12,6 +12,7 @@ record FailureJudge(Verdict verdict) {
     private static final String UNAVAILABLE_SHARDS = "unavailable_shards_exception";
     private static final String NODE_NOT_CONNECTED = "node_not_connected_exception";
     private static final String NODE_PAUSED = "node_paused_exception";
+    private static final String NODE_CLOSED = "node_closed_exception";
     private static final String GIVEN_UP = "request_given_up_exception";
     private static final Set<String> TYPES_OF_503 = Set.of(
             UNAVAILABLE_SHARDS,
@@ -25,12 +26,16 @@ record FailureJudge(Verdict verdict) {
             "snapshot_restore_exception",
             "alias_changed_exception",
             NODE_NOT_CONNECTED,
-            "node_closed_exception");
+            NODE_CLOSED);
     private static final List<String> FATES_OF_A_WRITE = List.of("was not saved", "may have been saved");
     private static final Pattern WRITE =
             Pattern.compile("(PUT|POST|DELETE) (/[^/?]+)?/(_doc|_create|_update|_bulk)([/?].*)?");
     private static final Pattern MAKES_A_TARGET =
             Pattern.compile("(PUT|POST) /[^/?]+/(_clone|_rewind|_rebuild|_split|_shrink)/[^/?]+([?].*)?");
+
+    /** The load's other requests are safe to repeat, or ask for no refresh. */
+    private static final Pattern STARTS_A_JOB =
+            Pattern.compile("POST (/_reindex|/[^/?]+/_update_by_query)([?].*)?");
 
     /** No other 4xx is right, such as that the index does not exist, and no 500. */
     void judge(Call call) {
@@ -54,7 +59,10 @@ record FailureJudge(Verdict verdict) {
                 && MAKES_A_TARGET.matcher(error.request()).matches();
         boolean saved =
                 failedAfterSaving(call) && WRITE.matcher(error.request()).matches();
-        verdict.check(Rule.DOCUMENTED_STATUS, paused || givenUp || saved || isDocumented(call), error);
+        boolean leftOpen = call.status() == 500
+                && call.error().startsWith(NODE_CLOSED)
+                && STARTS_A_JOB.matcher(error.request()).matches();
+        verdict.check(Rule.DOCUMENTED_STATUS, paused || givenUp || saved || leftOpen || isDocumented(call), error);
     }
 
     private static boolean failedAfterSaving(Call call) {

@@ -389,6 +389,18 @@ final class JudgeTest {
     }
 
     @Test
+    void aStoppingNodeAnswers500OnlyToWhatIsUnsafeToRepeat() {
+        Function<String, Set<Rule>> stopped = request -> new Story()
+                .add(new Event.ServerError(call(5, 500, "node_closed_exception: this node is stopping"), request))
+                .broken();
+        for (String job : List.of("POST /_reindex?wait_for_completion=false", "POST /a/_update_by_query"))
+            assertThat(stopped.apply(job)).as(job).isEmpty();
+        for (String other : List.of(
+                "POST /a/_search", "PUT /a/_doc/1?refresh=true", "POST /_bulk", "POST /a/_delete_by_query", "POST /_reindex/a:1/_rethrottle"))
+            assertThat(stopped.apply(other)).as(other).containsExactly(Rule.DOCUMENTED_STATUS);
+    }
+
+    @Test
     void onlyAWriteMayFailAfterSaving() {
         String saved = "saved_write_exception: the write was saved";
         Function<String, Set<Rule>> failing = request -> new Story()
