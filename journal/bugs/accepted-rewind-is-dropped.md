@@ -8,7 +8,7 @@
 
 **Fix.** In that doubt the answer waits for the job's result, and a dropped job gives its 503, which clients send again. That type, `request_given_up_exception`, was missing from the manual's list, and so from the judge's.
 
-**What remains.** A rewind that is sent again gets the task of the first request, which can still be dropped: `known-issues/repeated-rewind-is-dropped.py`.
+**What remained.** A rewind that was sent again [could still be dropped](repeated-rewind-is-dropped.md).
 
 **Cost.** Such an answer waits until the target exists, for a rebuild even beyond its `timeout`. With a limit on that wait, a slow job could still be dropped after its 200.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A deletion lists the jobs, and notes in the catalog that those of its name have created their index (`AwaitedTargets`). The fence that lets a job create an index only once then stops any runner. Cancelling the job would not do, since its write of the catalog may be on its way.
 
-**What remains.** A job whose own record is still on its way to the store is not listed.
+**What remained.** A job whose own record was still on its way to the store [was not listed](deletion-misses-unrecorded-clone.md).
 
 **Cost.** Each deletion of an index takes a listing and a read for each running job, and [may get a 503](unreadable-job-blocks-deletion.md) if those fail. A deletion that gets a 404 also ends a clone to that name. A runner of release 0.4.0 ignores the note.
 

@@ -8,7 +8,9 @@
 
 **Fix.** If it cannot, it notes in the catalog that the job may create none of the names that it deletes. That harms no other job. Passing over the job would let a clone come after its deletion again. A rerun of older scripts then showed the same 503 when the jobs cannot even be listed. Indices that exist are now deleted all the same.
 
-**What remains.** A deletion by pattern still gets the 503, since the job may create a match. So does that of a switched rebuild's source, which the job may need, and that of a missing index while the jobs cannot be listed. In that outage, a deletion does not stop a pending job whose target's name another index took meanwhile.
+A deletion by pattern at first kept the 503, since the job may create a match. It now notes the pattern itself, and the job's fence tests each new index against it (`DeletedNames`). So such a reindex fails if it later has to create a match.
+
+**What remains.** The deletion of a switched rebuild's source, which the job may need, still gets the 503. So does one by pattern, or that of a missing index while the jobs cannot be listed. In that outage, a deletion does not stop a pending job whose target's name another index took meanwhile.
 
 **Cost.** Such a deletion waits 5 s for the record, and writes the catalog twice.
 

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -208,10 +210,14 @@ final class HistoryIT {
     }
 
     private static Socket postToFirstNode(String path) throws IOException {
+        return postToFirstNode(path, "");
+    }
+
+    private static Socket postToFirstNode(String path, String body) throws IOException {
         URI asked = URI.create(CLUSTER.url("node-1"));
         Socket client = new Socket(asked.getHost(), asked.getPort());
-        String request =
-                "POST " + path + " HTTP/1.1\r\nHost: " + asked.getAuthority() + "\r\nContent-Length: 0\r\n\r\n";
+        String request = "POST " + path + " HTTP/1.1\r\nHost: " + asked.getAuthority()
+                + "\r\nContent-Type: application/json\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
         client.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
         return client;
     }
@@ -251,20 +257,67 @@ final class HistoryIT {
                         "overdue",
                         "rebuild/overdue?timeout=1ms",
                         "other,overdue?ignore_unavailable=true")
-                .forEach((job, deletion) -> {
-                    CLUSTER.storeFaults(json(
-                            "{'clients': ['node-1'], 'methods': ['PUT'], 'keyPattern': '^catalog', 'hold': true}"));
-                    try {
-                        CLUSTER.callOn("node-1", "POST", "/model/_" + job, "").ok();
-                        assertThat(CLUSTER.callOn("node-2", "DELETE", "/" + deletion, "")
-                                        .status())
-                                .isIn(200, 404);
-                    } finally {
-                        CLUSTER.storeFaults("{}");
-                    }
-                    eventually(() -> assertThat(tasks()).doesNotContain("[overdue]"));
-                    assertThat(CLUSTER.get("/overdue").status()).as(job).isEqualTo(404);
-                });
+                .forEach((job, deletion) -> assertThat(
+                                IntStream.range(0, 3).anyMatch(_ -> assertDeletionStops(job, deletion)))
+                        .as("whether %s was ever answered before it had its target", job)
+                        .isTrue());
+    }
+
+    /** Says whether the job was answered first. A node that has just stood still rightly answers only once its target exists. */
+    private static boolean assertDeletionStops(String job, String deletion) {
+        holdWritesOfFirstNode("^catalog");
+        var answer = CompletableFuture.supplyAsync(
+                () -> CLUSTER.callOn("node-1", "POST", "/model/_" + job, ""), Thread::startVirtualThread);
+        boolean answered;
+        try {
+            answered = answer.thenApply(_ -> true)
+                    .completeOnTimeout(false, 20, TimeUnit.SECONDS)
+                    .join();
+            if (answered) answer.join().ok();
+            else eventually(() -> assertThat(tasks()).contains("[overdue]"));
+            assertThat(CLUSTER.callOn("node-2", "DELETE", "/" + deletion, "").status())
+                    .isIn(200, 404);
+        } finally {
+            CLUSTER.storeFaults("{}");
+        }
+        assertThat(answer.join().status()).isIn(200, 404, 503);
+        eventually(() -> assertThat(tasks()).doesNotContain("[overdue]"));
+        assertThat(CLUSTER.get("/overdue").status()).as(job).isEqualTo(404);
+        return answered;
+    }
+
+    /** It lets go of those that were held before. */
+    private static void holdWritesOfFirstNode(String keys) {
+        CLUSTER.storeFaults(
+                json("{'clients': ['node-1'], 'methods': ['PUT'], 'keyPattern': '" + keys + "', 'hold': true}"));
+    }
+
+    @Test
+    void aRewindThatIsSentAgainGoesOnThoughItsFirstClientHasLeft() throws IOException {
+        CLUSTER.createIndex("wound", json("{'settings': {'history.retention': '1h'}}"));
+        call("PUT", "/wound/_doc/1?refresh=true", "{}").ok();
+        CLUSTER.get("/wound/_history").ok();
+        String body = json("{'to': '" + passingInstant() + "'}");
+        holdWritesOfFirstNode("^catalog");
+        try (Socket client = postToFirstNode("/wound/_rewind/unwound?wait_for_completion=true", body)) {
+            eventually(() -> assertThat(tasks()).contains("[unwound]"));
+            client.shutdownOutput();
+            assertThat(client.getInputStream().read())
+                    .as("the node hangs up too")
+                    .isEqualTo(-1);
+            assertThat(CLUSTER.callOn("node-2", "POST", "/wound/_rewind/unwound", body)
+                            .ok()
+                            .path("task")
+                            .asText())
+                    .startsWith("node-1:");
+            for (String alias : List.of("reel", "spool"))
+                CLUSTER.callOn("node-2", "PUT", "/wound/_alias/" + alias + "?timeout=1s", "")
+                        .ok();
+        } finally {
+            CLUSTER.storeFaults("{}");
+        }
+        eventually(() -> assertThat(tasks()).doesNotContain("[unwound]"));
+        assertThat(CLUSTER.get("/unwound/_doc/1").status()).isEqualTo(200);
     }
 
     @Test

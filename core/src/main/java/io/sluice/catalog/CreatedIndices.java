@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class CreatedIndices {
     /** Sets the entry apart from that of the job's own rebuild. No job's number comes near it. */
     private static final long NOTES = 1L << 62;
+
+    /** Among the notes. No index's name begins so. */
+    private static final String REPEATED = "_repeated";
 
     private CreatedIndices() {}
 
@@ -45,6 +49,23 @@ public final class CreatedIndices {
         if (notes.has(name)) return catalog;
         notes.putObject(name).put("uuid", "");
         return withNotes(catalog, job, notes);
+    }
+
+    public static List<String> notedNames(Catalog catalog, long job) {
+        return notes(catalog, job)
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(name -> !name.equals(REPEATED))
+                .toList();
+    }
+
+    /** A client has sent the job's request again, and is about to get its task. */
+    public static Catalog noteRepeat(Catalog catalog, long job) {
+        return withNotes(catalog, job, notes(catalog, job).put(REPEATED, true));
+    }
+
+    public static boolean wasRepeated(Catalog catalog, long job) {
+        return notes(catalog, job).has(REPEATED);
     }
 
     private static Catalog withNotes(Catalog catalog, long job, ObjectNode notes) {

@@ -42,7 +42,8 @@ public final class JobFence {
             Catalog noted = after;
             for (IndexMetadata index : after.indices().values()) {
                 if (before.byUuid(index.uuid()) != null) continue;
-                if (CreatedIndices.uuidOf(before, run.id(), index.name()) != null)
+                if (CreatedIndices.uuidOf(before, run.id(), index.name()) != null
+                        || DeletedNames.include(before, run.id(), index.name()))
                     throw SluiceException.indexNotFound(index.name());
                 triedNames.add(index.name());
                 noted = CreatedIndices.note(noted, run.id(), index);

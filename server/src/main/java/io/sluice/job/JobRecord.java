@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision makes each version's bytes differ from all before
  * @param ending null while it runs
+ * @param unawaited if its client may have left before its order was stored, so that a later deletion may not have seen it
  */
 public record JobRecord(
         long revision,
@@ -19,7 +20,8 @@ public record JobRecord(
         Runner runner,
         Wishes wishes,
         Progress progress,
-        @Nullable Ending ending) {
+        @Nullable Ending ending,
+        boolean unawaited) {
     /**
      * What never changes.
      *
@@ -90,7 +92,8 @@ public record JobRecord(
                 new Runner("", 0),
                 new Wishes(Wishes.UNLIMITED, false),
                 new Progress(new byte[0], Json.object(), 0),
-                ending);
+                ending,
+                false);
     }
 
     /** Whether it stands in for a record that was damaged or lost. */
@@ -99,15 +102,19 @@ public record JobRecord(
     }
 
     JobRecord with(Runner next) {
-        return new JobRecord(revision + 1, label, next, wishes, progress, ending);
+        return new JobRecord(revision + 1, label, next, wishes, progress, ending, unawaited);
     }
 
     JobRecord with(Wishes next) {
-        return new JobRecord(revision + 1, label, runner, next, progress, ending);
+        return new JobRecord(revision + 1, label, runner, next, progress, ending, unawaited);
     }
 
     JobRecord with(Progress next, @Nullable Ending end) {
-        return new JobRecord(revision + 1, label, runner, wishes, next, end);
+        return new JobRecord(revision + 1, label, runner, wishes, next, end, unawaited);
+    }
+
+    JobRecord asUnawaited() {
+        return new JobRecord(revision, label, runner, wishes, progress, ending, true);
     }
 
     static JobRecord decode(byte[] bytes) {
@@ -118,7 +125,8 @@ public record JobRecord(
                 new Runner(in.string(), in.fixedLong()),
                 new Wishes(Double.longBitsToDouble(in.fixedLong()), in.flag()),
                 new Progress(in.bytes(), (ObjectNode) Json.parse(in.bytes()), in.number()),
-                in.optional(_ -> new Ending(in.number(), (ObjectNode) Json.parse(in.bytes()))));
+                in.optional(_ -> new Ending(in.number(), (ObjectNode) Json.parse(in.bytes()))),
+                in.remaining() > 0 && in.flag());
     }
 
     byte[] encode() {
@@ -129,6 +137,7 @@ public record JobRecord(
             out.fixedLong(Double.doubleToLongBits(wishes.rate())).flag(wishes.cancelled());
             out.bytes(progress.state()).bytes(Json.toBytes(progress.status())).number(progress.pausedUntilMillis());
             out.optional(ending, (end, _) -> out.number(end.atMillis()).bytes(Json.toBytes(end.result())));
+            if (unawaited) out.flag(true);
         });
     }
 }

@@ -68,6 +68,11 @@ public final class JobRun {
         return resumed;
     }
 
+    /** See {@link JobRecord#unawaited}. */
+    public boolean wasUnawaited() {
+        return known.value().unawaited();
+    }
+
     public JobRecord.Wishes wishes() {
         return known.value().wishes();
     }

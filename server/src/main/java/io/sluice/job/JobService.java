@@ -130,6 +130,7 @@ public final class JobService implements AutoCloseable {
      * Returns once the job is in the bucket.
      *
      * @param deadline of the request. A job that is stored in time may take any time
+     * @param isWanted is asked once the job can be listed. If not, it is marked as {@linkplain JobRecord#unawaited unawaited}
      * @param order must differ from that of any other job
      * @param first stands in for the job's kind on this first run, and so may use what the request has found out
      */
@@ -138,6 +139,7 @@ public final class JobService implements AutoCloseable {
             String description,
             Caller caller,
             Deadline deadline,
+            BooleanSupplier isWanted,
             double rate,
             byte[] order,
             ObjectNode status,
@@ -157,11 +159,12 @@ public final class JobService implements AutoCloseable {
                     newRunner(),
                     new JobRecord.Wishes(rate, false),
                     new JobRecord.Progress(new byte[0], status, 0),
-                    null);
+                    null,
+                    false);
             Moment before = Moment.now(Clock.SYSTEM);
             Stored<JobRecord> stored = null;
             try {
-                stored = patient.create(job, order);
+                stored = patient.create(job, order, isWanted);
             } catch (CancellationException _) {
                 throw leftOpen(
                         "blob_store_exception", "the blob store has not confirmed the job, which may yet run", label);
@@ -276,7 +279,7 @@ public final class JobService implements AutoCloseable {
                 .toList();
     }
 
-    /** As {@link #unfinished}, by id. A label is empty if the store does not give its record in time. */
+    /** As {@link #unfinished}, by id. A label is empty if its record is still on its way to the store, or does not come back whole and in time. */
     public Map<Long, Optional<JobRecord.Label>> unfinishedLabels() {
         return mayBeUnfinished()
                 .distinct()
@@ -287,9 +290,9 @@ public final class JobService implements AutoCloseable {
 
     private Optional<Map.Entry<Long, Optional<JobRecord.Label>>> labelIfUnfinished(long id) {
         try {
-            return findIfWhole(id)
-                    .filter(job -> job.ending() == null)
-                    .map(job -> Map.entry(id, Optional.of(job.label())));
+            Optional<JobRecord> job = findIfWhole(id);
+            if (job.isPresent() && job.get().ending() != null) return Optional.empty();
+            return Optional.of(Map.entry(id, job.map(JobRecord::label)));
         } catch (CancellationException _) {
             return Optional.of(Map.entry(id, Optional.empty()));
         }

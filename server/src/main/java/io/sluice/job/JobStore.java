@@ -1,6 +1,7 @@
 package io.sluice.job;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
@@ -54,11 +55,12 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
 
     /** Null if its id is taken, or was {@linkplain JobRecord#neverBegun given up}. The order comes first, since a record without one would never be resumed. */
     @Nullable
-    Stored<JobRecord> create(JobRecord job, byte[] order) {
+    Stored<JobRecord> create(JobRecord job, byte[] order, BooleanSupplier isWanted) {
         byte[] bytes = JobPart.encode(order);
         if (ask(requests -> requests.write(ORDERS + job.label().id(), bytes, BlobStore.Condition.ABSENT))
                 instanceof Requests.Outcome.Lost) return null;
-        Stored<JobRecord> stored = createRecord(job);
+        Stored<JobRecord> stored =
+                createRecord(Formats.atLevelTwo() && !isWanted.getAsBoolean() ? job.asUnawaited() : job);
         return stored.value().label().action().equals(job.label().action()) ? stored : null;
     }
 

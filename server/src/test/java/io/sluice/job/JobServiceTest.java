@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.CreatedIndices;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.cluster.FakeView;
 import io.sluice.error.SluiceException;
+import io.sluice.format.JobPart;
 import io.sluice.json.Json;
 import io.sluice.load.Caller;
 import io.sluice.runtime.Clock;
@@ -36,6 +40,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes that share a bucket, and cannot reach each other. */
 class JobServiceTest {
@@ -66,7 +71,15 @@ class JobServiceTest {
 
     private static JobService.Started start(JobService node, Deadline deadline, JobKind kind) {
         return node.start(
-                "count", "", Caller.NONE, deadline, JobRecord.Wishes.UNLIMITED, new byte[] {5}, Json.object(), kind);
+                "count",
+                "",
+                Caller.NONE,
+                deadline,
+                () -> true,
+                JobRecord.Wishes.UNLIMITED,
+                new byte[] {5},
+                Json.object(),
+                kind);
     }
 
     @AfterEach
@@ -350,6 +363,61 @@ class JobServiceTest {
 
         assertThat(second.unfinishedLabels())
                 .isEqualTo(Map.of(readable.id(), Optional.of(readable), unreadable, Optional.empty()));
+        paused.complete(Json.object());
+    }
+
+    @Test
+    void aJobWhoseRecordIsOnItsWayIsListedWithNoLabel() {
+        store.set("jobs/orders/7", JobPart.encode(new byte[] {5}));
+        assertThat(second.unfinishedLabels()).isEqualTo(Map.of(7L, Optional.empty()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuccessorKnowsIfTheClientLeftBeforeTheJobCouldBeListed(boolean leaves) {
+        assertThat(successorTakesItForUnawaited(leaves)).isEqualTo(leaves);
+    }
+
+    /** A known issue: it should know, since a deletion may have missed the job. */
+    @Test
+    @AtFeatureLevel(1)
+    void atFeatureLevelOneItDoesNot() {
+        assertThat(successorTakesItForUnawaited(true)).isFalse();
+    }
+
+    private boolean successorTakesItForUnawaited(boolean leaves) {
+        CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
+        JobService.Started job = first.start(
+                "count",
+                "",
+                Caller.NONE,
+                Deadline.NONE,
+                () -> !leaves || store.keys().stream().noneMatch(key -> key.startsWith("jobs/orders/")),
+                JobRecord.Wishes.UNLIMITED,
+                new byte[] {5},
+                Json.object(),
+                (_, _) -> paused.join());
+        second.register("count", (_, run) -> Json.object().put("left", run.wasUnawaited()));
+        second.resumeOrphans();
+        paused.complete(Json.object());
+        return job.ending().get().result().required("left").asBoolean();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"copy-1, false", "copy-2, true", "other, true"})
+    void aJobCreatesNothingThatADeletionByPatternHasDeniedIt(String name, boolean isCreated) {
+        CompletableFuture<JobRun> running = new CompletableFuture<>();
+        CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
+        var _ = start(first, (_, run) -> {
+            running.complete(run);
+            return paused.join();
+        });
+        Catalog denied =
+                CreatedIndices.forestall(catalog.current(), running.join().id(), "copy*,-copy-2");
+        var index = new IndexMetadata(name, name, 0, 1, 0, 1000, Json.object(), Json.object(), 1, Json.object());
+        UnaryOperator<Catalog> creation = running.join().fence().around(before -> before.with(index));
+        if (isCreated) assertThat(creation.apply(denied).indices()).containsKey(name);
+        else assertThatThrownBy(() -> creation.apply(denied)).hasMessageContaining("no such index");
         paused.complete(Json.object());
     }
 }

@@ -150,6 +150,7 @@ public final class ByQueryEndpoints {
                     order.description(),
                     request.caller(),
                     request.arrival().deadline(),
+                    () -> true,
                     rate,
                     stored,
                     new JobAnswers(order, none, rate).status(),

@@ -4,10 +4,10 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.CreatedIndices;
 import io.sluice.error.SluiceException;
+import io.sluice.job.DeletedNames;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobService;
 import io.sluice.rest.IndexExpression;
-import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,28 +48,16 @@ public record AwaitedTargets(JobService jobs, CatalogEditor editor) {
         return targets;
     }
 
-    /** A job whose label cannot be read may create any index, so it is denied all those named. A pattern's cannot be listed. */
+    /** A job whose label cannot be read may create any index, so it is denied all those named. */
     static List<String> targetsOf(JobRecord.@Nullable Label job, IndexExpression names) {
-        if (job == null) {
-            if (names.parts().stream().anyMatch(Wildcards::isPattern)) throw SwitchedSources.jobsUnknown();
-            return names.parts();
-        }
+        if (job == null) return new DeletedNames(names.parts(), names.expandOpen()).asNotes();
         if (!ACTIONS.contains(job.action())) return List.of();
         String target = RebuildOrder.targetIn(job.description());
         return wouldReach(names, target) ? List.of(target) : List.of();
     }
 
     static boolean wouldReach(IndexExpression names, String index) {
-        boolean reached = false;
-        boolean wildcardSeen = false;
-        for (String part : names.parts()) {
-            boolean excludes = wildcardSeen && part.startsWith("-");
-            boolean wildcard = Wildcards.isPattern(part);
-            wildcardSeen |= wildcard;
-            if ((!wildcard || names.expandOpen()) && Wildcards.matches(excludes ? part.substring(1) : part, index))
-                reached = !excludes;
-        }
-        return reached;
+        return new DeletedNames(names.parts(), names.expandOpen()).wouldReach(index);
     }
 
     /** A deletion that is refused stops no job, unless its refusal says that its only index is gone. */

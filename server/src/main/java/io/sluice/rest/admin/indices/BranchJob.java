@@ -73,7 +73,7 @@ record BranchJob(
 
     @Override
     public ObjectNode run(byte[] bytes, JobRun run) {
-        return run(bytes, run, Overtaking.ofResumedJob());
+        return run(bytes, run, Overtaking.ofResumedJob(run.wasUnawaited()));
     }
 
     ObjectNode run(byte[] bytes, JobRun run, Overtaking overtaking) {
@@ -84,8 +84,14 @@ record BranchJob(
                 .put("index", order.target());
         ObjectNode result = Json.object();
         long pauseMillis = LOOK.toMillis();
+        SluiceException dropped = null;
         for (int damaged = 0; ; ) {
             try {
+                if (dropped != null) {
+                    if (dropUnlessRepeated(order, run)) return Errors.body(dropped);
+                    overtaking.onRepeatAnswered();
+                    dropped = null;
+                }
                 IndexMetadata target = created(order, run);
                 boolean over = target != null || run.wishes().cancelled();
                 if (target != null) {
@@ -95,10 +101,14 @@ record BranchJob(
                 if (over) break;
                 create(order, run, overtaking, response);
             } catch (SluiceException e) {
+                if (Overtaking.hasDropped(e)) {
+                    dropped = e;
+                    continue;
+                }
                 boolean passing = e.status() == 503
                         || e.status() == 429
                         || (e.status() == 500 && ++damaged < TRIES_BEFORE_DAMAGE);
-                if (!passing || Overtaking.hasDropped(e)) return Errors.body(e);
+                if (!passing) return Errors.body(e);
                 run.report(new JobRecord.Progress(
                         run.state(), status("preparing", 0, order.shards()).put("waiting", e.reason()), 0));
                 pause(run, pauseMillis);
@@ -107,6 +117,18 @@ record BranchJob(
         }
         if (run.wishes().cancelled()) response.put("canceled", "by user request");
         return result.set("response", response);
+    }
+
+    /** The catalog decides between this and a request that is sent again, so that none gets the task of a job that is about to fail. */
+    private boolean dropUnlessRepeated(BranchOrder order, JobRun run) {
+        run.requireLease();
+        var _ = await(editor.store(
+                new Narrowing(run.fence()
+                        .around(catalog -> CreatedIndices.wasRepeated(catalog, run.id())
+                                ? catalog
+                                : CreatedIndices.forestall(catalog, run.id(), order.target()))),
+                CatalogEditor.DEFAULT_TIMEOUT));
+        return !CreatedIndices.wasRepeated(resolver.cached(), run.id());
     }
 
     private static void pause(JobRun run, long millis) {

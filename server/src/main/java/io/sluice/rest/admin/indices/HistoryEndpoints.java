@@ -8,6 +8,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.history.Retrospect;
 import io.sluice.history.WriteSeries;
+import io.sluice.job.DeletedNames;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobService;
 import io.sluice.json.Json;
@@ -163,7 +164,7 @@ public final class HistoryEndpoints {
         Catalog catalog = BranchJob.await(resolver.latest());
         IndexMetadata source = requireHistory(source(request, catalog));
         BranchOrder order = order(request, source, instant, body);
-        JobRecord.Label repeated = waits || body.size() > 1 ? null : repeatedBy(order);
+        JobRecord.Label repeated = waits || body.size() > 1 ? null : repeatedBy(order, request);
         if (repeated != null) return task(repeated);
         editor.checkAhead(request, catalog, latest -> kind.check(order, source, latest));
         long earliest = earliest(
@@ -227,17 +228,10 @@ public final class HistoryEndpoints {
     }
 
     /** A recent rewind to the same instant that is making the target, or has made it. */
-    private JobRecord.@Nullable Label repeatedBy(BranchOrder order) {
+    private JobRecord.@Nullable Label repeatedBy(BranchOrder order, RestRequest request) {
         try {
             return jobs.startedWithin(REPEATS_WITHIN).stream()
-                    .filter(job -> job.label().description().equals(order.description())
-                            && !job.wishes().cancelled()
-                            && (job.ending() == null
-                                    ? !CreatedIndices.isDeleted(
-                                            resolver.cached(), job.label().id(), order.target())
-                                    : hasMade(
-                                            job.ending(),
-                                            resolver.cached().indices().get(order.target()))))
+                    .filter(job -> carriesOut(job, order) && keepFromBeingDropped(job, order, request))
                     .map(JobRecord::label)
                     .findFirst()
                     .orElse(null);
@@ -247,6 +241,26 @@ public final class HistoryEndpoints {
                     "blob_store_exception",
                     "the blob store did not list the jobs in time, so no rewind was begun");
         }
+    }
+
+    private boolean carriesOut(JobRecord job, BranchOrder order) {
+        return job.label().description().equals(order.description())
+                && !job.wishes().cancelled()
+                && (job.ending() == null
+                        ? !DeletedNames.include(resolver.cached(), job.label().id(), order.target())
+                        : hasMade(job.ending(), resolver.cached().indices().get(order.target())));
+    }
+
+    /** Its first client may have left unanswered. False if it is too late. */
+    private boolean keepFromBeingDropped(JobRecord job, BranchOrder order, RestRequest request) {
+        long id = job.label().id();
+        if (job.ending() != null || CreatedIndices.uuidOf(resolver.cached(), id, order.target()) != null)
+            return carriesOut(job, order);
+        var _ = BranchJob.await(editor.store(
+                new Narrowing(catalog -> CreatedIndices.noteRepeat(catalog, id)), CatalogEditor.terms(request)));
+        // The record is read last, since a job's notes go once it has ended.
+        return carriesOut(job, order)
+                && jobs.find(id).filter(now -> carriesOut(now, order)).isPresent();
     }
 
     private static boolean hasMade(JobRecord.Ending ending, @Nullable IndexMetadata index) {
@@ -259,6 +273,7 @@ public final class HistoryEndpoints {
                 order.description(),
                 request.caller(),
                 request.arrival().deadline(),
+                request.arrival()::isSurelyAwaited,
                 JobRecord.Wishes.UNLIMITED,
                 order.toBytes(ThreadLocalRandom.current().nextLong()),
                 BranchJob.status("preparing", 0, order.shards()),

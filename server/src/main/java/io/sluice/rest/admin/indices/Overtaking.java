@@ -25,6 +25,7 @@ public final class Overtaking {
 
     private volatile long lastVersion;
     private volatile boolean answered;
+    private volatile boolean repeated;
 
     /** For a restore, which shows it the catalog at its start too. */
     Overtaking(Catalog atArrival, BooleanSupplier clientWaits) {
@@ -44,9 +45,9 @@ public final class Overtaking {
         return new Overtaking(atArrival.version() + ownChanges, clientWaits, JOB_DROPPED, "created");
     }
 
-    /** For a later runner, which cannot tell whether the client was answered. */
-    public static Overtaking ofResumedJob() {
-        return new Overtaking(0, () -> true, JOB_DROPPED, "created");
+    /** For a later runner. It cannot tell what has changed, nor whether the client was answered, unless that had left from the start. */
+    public static Overtaking ofResumedJob(boolean wasUnawaited) {
+        return new Overtaking(-1, () -> !wasUnawaited, JOB_DROPPED, "created");
     }
 
     /** If so, the job must not try again. */
@@ -68,6 +69,11 @@ public final class Overtaking {
         if (!answered && result.get().at("/error/type").asText().equals(type)) throw dropped();
     }
 
+    /** A request that was sent again has got the job's task, so it goes on whatever the first client does. */
+    void onRepeatAnswered() {
+        repeated = true;
+    }
+
     public UnaryOperator<Catalog> around(UnaryOperator<Catalog> change) {
         return before -> {
             Catalog after = change.apply(before);
@@ -80,7 +86,7 @@ public final class Overtaking {
     void requireNone(Catalog catalog) {
         int ownChanges = startsAhead.getAndSet(0);
         if (clientWaits.getAsBoolean()) lastVersion = catalog.version() + ownChanges;
-        else if (!answered && catalog.version() > lastVersion) throw dropped();
+        else if (!answered && !repeated && catalog.version() > lastVersion) throw dropped();
     }
 
     private SluiceException dropped() {

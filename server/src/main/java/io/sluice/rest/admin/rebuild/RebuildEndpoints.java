@@ -80,7 +80,8 @@ public final class RebuildEndpoints {
         this.branches = branches;
         jobs.register(
                 RebuildOrder.ACTION,
-                (order, run) -> job(order, run).run(new CompletableFuture<>(), Overtaking.ofResumedJob()));
+                (order, run) ->
+                        job(order, run).run(new CompletableFuture<>(), Overtaking.ofResumedJob(run.wasUnawaited())));
     }
 
     private RebuildJob job(byte[] order, JobRun run) {
@@ -167,6 +168,7 @@ public final class RebuildEndpoints {
                 order.description(),
                 request.caller(),
                 request.arrival().deadline(),
+                request.arrival()::isSurelyAwaited,
                 rate,
                 order.encode(),
                 RebuildProgress.NONE.status(null),
@@ -175,6 +177,10 @@ public final class RebuildEndpoints {
         overtaking.onNamingTask(() -> {
             // A rebuild has no result before its switch, but can be dropped only until it has begun.
             Failures.await(begun);
+            // It was left to another runner, which may drop it.
+            if (means.catalog().current().byUuid(order.targetUuid()) == null)
+                throw new SluiceException(
+                        503, Deadline.TIMED_OUT, "the " + kind.label() + " may or may not have begun");
             return Json.object();
         });
         return job.label();

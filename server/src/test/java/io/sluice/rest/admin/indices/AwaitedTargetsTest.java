@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CreatedIndices;
+import io.sluice.job.DeletedNames;
 import io.sluice.json.Json;
 import io.sluice.rest.IndexExpression;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,11 +49,23 @@ final class AwaitedTargetsTest {
     }
 
     @Test
-    void aJobThatCannotBeReadHoldsUpOnlyADeletionByPattern() {
+    void aJobThatCannotBeReadIsDeniedAllThatADeletionReaches() {
         assertThat(AwaitedTargets.targetsOf(null, IndexExpression.of(List.of("a", "b"))))
                 .containsExactly("a", "b");
-        assertThatThrownBy(() -> AwaitedTargets.targetsOf(null, IndexExpression.of(List.of("a", "b*"))))
-                .hasMessageContaining("nothing was deleted");
+        assertThat(deniedBy(IndexExpression.of(List.of("a", "b*", "-b2")))).containsExactly("a", "b1");
+        assertThat(deniedBy(new IndexExpression(List.of("a", "b*"), true, true, false, true)))
+                .containsExactly("a");
+    }
+
+    private static List<String> deniedBy(IndexExpression names) {
+        Catalog after = AwaitedTargets.forestalled(
+                new Catalog("cluster", 1, new TreeMap<>(), List.of()),
+                Map.of(7L, AwaitedTargets.targetsOf(null, names)),
+                names,
+                catalog -> catalog);
+        return Stream.of("a", "b1", "b2", "c")
+                .filter(index -> DeletedNames.include(after, 7, index))
+                .toList();
     }
 
     @Test

@@ -81,6 +81,16 @@ class OvertakingTest {
                 .hasMessageContaining("nothing was created");
     }
 
+    @Test
+    void aLaterRunnerDropsOnlyAJobThatNobodyHasAwaited() {
+        assertThatCode(() -> Overtaking.ofResumedJob(false).requireNone(version(2)))
+                .doesNotThrowAnyException();
+        Overtaking unawaited = Overtaking.ofResumedJob(true);
+        assertThatThrownBy(() -> unawaited.requireNone(version(2))).hasMessageContaining("nothing was created");
+        unawaited.onRepeatAnswered();
+        assertThatCode(() -> unawaited.requireNone(version(2))).doesNotThrowAnyException();
+    }
+
     private static Catalog version(long version) {
         return new Catalog("cluster", version, new TreeMap<>(), List.of());
     }
