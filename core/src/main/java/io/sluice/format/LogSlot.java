@@ -193,10 +193,10 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
     }
 
     private static boolean sharesBodyOrChecksum(byte[] bytes, byte[] seal) {
-            int end = seal.length - Integer.BYTES;
-            return bytes.length == seal.length
-                    && (Arrays.equals(bytes, 0, end, seal, 0, end)
-                            || Arrays.equals(bytes, end, seal.length, seal, end, seal.length));
+        int end = seal.length - Integer.BYTES;
+        return bytes.length == seal.length
+                && (Arrays.equals(bytes, 0, end, seal, 0, end)
+                        || Arrays.equals(bytes, end, seal.length, seal, end, seal.length));
     }
 
     /** The memory that a slot of that length takes when it is decoded, by its first thirty bytes. They are not checked yet. */

@@ -2,8 +2,8 @@ package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.blob.BlobStore;
 import io.sluice.binary.AtFeatureLevel;
+import io.sluice.blob.BlobStore;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
@@ -70,6 +70,8 @@ final class JanitorTest {
 
     private void deadWriter(String writer, long logEnd, long... seals) {
         bucket.put(Keys.head(writer), Head.empty(writer).seal(logEnd).encode(), BlobStore.Condition.NONE);
-        for (long slot : seals) bucket.put(Keys.log(writer, slot), LogSlot.SEAL.encodeFor(Keys.log(writer, slot)), BlobStore.Condition.NONE);
+        for (long slot : seals)
+            bucket.put(
+                    Keys.log(writer, slot), LogSlot.SEAL.encodeFor(Keys.log(writer, slot)), BlobStore.Condition.NONE);
     }
 }

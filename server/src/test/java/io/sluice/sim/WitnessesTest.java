@@ -164,7 +164,8 @@ final class WitnessesTest {
         for (int i = 0; i < writes; i++) {
             world.runFor(200);
             long start = world.now();
-            CompletableFuture<Void> write = clients.write(SHARD, writer.run().primaries.get(SHARD));
+            CompletableFuture<Void> write =
+                    clients.write(SHARD, writer.run().primaries.get(SHARD));
             assertThat(world.runUntil(write::isDone, 1_000)).isTrue();
             millis += world.now() - start;
         }
@@ -176,7 +177,8 @@ final class WitnessesTest {
     void aWriteWaitsWhileAWitnessIsSilentAndTheHeadCannotBeWritten() {
         SimNode writer = writerWithASilentWitness();
         writer.storeFaults().unwritable = key -> key.endsWith("/head");
-        CompletableFuture<Void> write = clients.write(SHARD, writer.run().primaries.get(SHARD));
+        CompletableFuture<Void> write =
+                clients.write(SHARD, writer.run().primaries.get(SHARD));
         assertThat(world.runUntil(write::isDone, 5_000)).isFalse();
 
         writer.storeFaults().unwritable = _ -> false;
@@ -192,7 +194,8 @@ final class WitnessesTest {
         writer.storeFaults().refused = key -> key.endsWith("/head");
         writer.storeFaults().unwritable = key -> key.endsWith("/head");
         world.runFor(5_000);
-        CompletableFuture<Void> write = clients.write(SHARD, writer.run().primaries.get(SHARD));
+        CompletableFuture<Void> write =
+                clients.write(SHARD, writer.run().primaries.get(SHARD));
         assertThat(world.runUntil(write::isDone, 3_000)).isFalse();
 
         writer.storeFaults().refused = _ -> false;

@@ -1,12 +1,12 @@
 package io.sluice.replication.publish;
 
 import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Hedging;
 import io.sluice.blob.RequestBudget;
 import io.sluice.blob.Requests;
 import io.sluice.error.SluiceException;
-import io.sluice.blob.BlobException;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Stored;

@@ -139,13 +139,16 @@ public final class Receipts {
         }
         due = slots;
         awaited = 0;
-        if (alarms > alarmsRefuted || (mayFollowASeal && unsealedAt.ageMillis() >= UNSEALED_FOR_MILLIS)) lookAtHead(onHeadNeeded, tryEndIfSealed);
+        if (alarms > alarmsRefuted || (mayFollowASeal && unsealedAt.ageMillis() >= UNSEALED_FOR_MILLIS))
+            lookAtHead(onHeadNeeded, tryEndIfSealed);
     }
 
     /** Returns whether they all confirmed. One that still lacks an earlier slot is not waited for again. */
     private boolean awaitChosen(long slots) {
         changes.await(
-                () -> ended || witnesses.chosen().stream().allMatch(witness -> hasConfirmed(witness, slots) || !hasConfirmed(witness, due)),
+                () -> ended
+                        || witnesses.chosen().stream()
+                                .allMatch(witness -> hasConfirmed(witness, slots) || !hasConfirmed(witness, due)),
                 PATIENCE_MILLIS);
         return chosenHaveConfirmed(slots);
     }

@@ -3,13 +3,13 @@ package io.sluice.replication.takeover;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Errand;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Extent;
-import io.sluice.binary.AtFeatureLevel;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
