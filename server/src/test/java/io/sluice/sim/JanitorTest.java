@@ -20,11 +20,15 @@ final class JanitorTest {
     @Test
     @AtFeatureLevel(1)
     void sealsOfFeatureLevelOneAreKnownByTheirLengthToo() {
-        writersThatLeftOnlyAHeadAndASealAreNotRead();
+        checkADeadWritersLog();
     }
 
     @Test
     void writersThatLeftOnlyAHeadAndASealAreNotRead() {
+        checkADeadWritersLog();
+    }
+
+    private void checkADeadWritersLog() {
         for (int number = 0; number < 2_000; number++) deadWriter("gone-" + number, 0, 0);
         deadWriter("last-1", 0, 0);
         String pack = Keys.pack("last-1", 0);
