@@ -239,8 +239,8 @@ final class HistorySimulation implements SimBucket.Observer {
                                         || each.getValue().entries().size() == ending - 1)
                         && keysUnder(Keys.WRITERS).stream()
                                 .allMatch(key -> !key.contains("/log/")
-                                        || LogSlot.isSeal(key,
-                                                bucket.objects().get(key).bytes())));
+                                        || LogSlot.isSeal(
+                                                key, bucket.objects().get(key).bytes())));
         deleteAllBut("");
         await(
                 "an empty bucket",

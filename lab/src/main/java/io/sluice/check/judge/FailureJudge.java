@@ -34,8 +34,7 @@ record FailureJudge(Verdict verdict) {
             Pattern.compile("(PUT|POST) /[^/?]+/(_clone|_rewind|_rebuild|_split|_shrink)/[^/?]+([?].*)?");
 
     /** The load's other requests are safe to repeat, or ask for no refresh. */
-    private static final Pattern STARTS_A_JOB =
-            Pattern.compile("POST (/_reindex|/[^/?]+/_update_by_query)([?].*)?");
+    private static final Pattern STARTS_A_JOB = Pattern.compile("POST (/_reindex|/[^/?]+/_update_by_query)([?].*)?");
 
     /** No other 4xx is right, such as that the index does not exist, and no 500. */
     void judge(Call call) {

@@ -396,7 +396,11 @@ final class JudgeTest {
         for (String job : List.of("POST /_reindex?wait_for_completion=false", "POST /a/_update_by_query"))
             assertThat(stopped.apply(job)).as(job).isEmpty();
         for (String other : List.of(
-                "POST /a/_search", "PUT /a/_doc/1?refresh=true", "POST /_bulk", "POST /a/_delete_by_query", "POST /_reindex/a:1/_rethrottle"))
+                "POST /a/_search",
+                "PUT /a/_doc/1?refresh=true",
+                "POST /_bulk",
+                "POST /a/_delete_by_query",
+                "POST /_reindex/a:1/_rethrottle"))
             assertThat(stopped.apply(other)).as(other).containsExactly(Rule.DOCUMENTED_STATUS);
     }
 
