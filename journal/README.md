@@ -295,6 +295,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### The log, merges and failover
 
+- [Writes waited for a head that the store would not read](bugs/unreadable-head-held-writes.md)
 - [A witness that had been counted out hid one that was slow](bugs/counted-out-witness-hides-slow-one.md)
 - [A slot that was given up left its sequence numbers to other writes](bugs/given-up-slot-reuses-numbers.md)
 - [A witness that knew nothing hid one that was slow](bugs/blank-witness-hides-slow-one.md)
@@ -414,6 +415,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### History
 
+- [A rewind that was sent again got a task that was then dropped](bugs/repeated-rewind-is-dropped.md)
+- [A deletion missed a clone whose record was on its way](bugs/deletion-misses-unrecorded-clone.md)
 - [Going back to 0.4.0 deleted a history that had been mended](bugs/way-back-deletes-mended-history.md)
 - [A write that a failover left in doubt was missing from the history's counts](bugs/history-misses-write-in-doubt.md)
 - [A rewind was accepted, and then dropped as given up](bugs/accepted-rewind-is-dropped.md)
@@ -672,6 +675,8 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Searching
 
+- [A highlight's size of -1 was refused](bugs/highlight-size-of-minus-one.md)
+- [Inner hits left out the named queries of `post_filter` and `rescore`](bugs/inner-hits-omit-later-names.md)
 - [A point in time read a liked document live under an empty routing](bugs/liked-document-under-no-key-or-several.md)
 - [At feature level 1, a stale copy still answered a token after a switch](bugs/token-misses-switch-at-level-1.md)
 - [A point in time read a liked document live under another routing key](bugs/liked-document-under-another-key.md)
@@ -877,6 +882,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 
 ### Tests and checks
 
+- [`sluice check` took a documented answer for a broken promise](bugs/check-refused-a-stopped-job.md)
 - [An expected failure stopped a build by chance](bugs/busy-cluster-test-varies.md)
 - [Checks were weaker than their promises](bugs/checks-weaker-than-promises.md)
 - [A test of idle cores failed now and then](bugs/idle-cores-test-races.md)
