@@ -1,5 +1,5 @@
 /*
- * Drains and moves as compare-and-set. It follows OrderDesk. Two orders for one subject are given in turn: the second only once
+ * Drains and moves as compare-and-set. It follows OrderService. Two orders for one subject are given in turn: the second only once
  * the first has been answered, or its client has left. If the second is acknowledged, it must stand in the roll for good.
  *
  * Any message may be held up for any time, and the controller may change. Each BREAK_ flag removes one rule.

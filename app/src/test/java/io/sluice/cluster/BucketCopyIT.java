@@ -3,7 +3,7 @@ package io.sluice.cluster;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.launch.Member;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,18 +66,18 @@ final class BucketCopyIT {
         return cluster.callOn(asked, "GET", "/_cat/nodes?format=json", "").ok().findValuesAsText("name");
     }
 
-    private Member onTheCopy(Member member) {
+    private ClusterProcess onTheCopy(ClusterProcess member) {
         List<String> arguments = new ArrayList<>(member.arguments());
-        if (member.role() == Member.Role.STORE) {
+        if (member.role() == ClusterProcess.Role.STORE) {
             copyBucketTo(Path.of(member.dataDir()));
         } else if (member.name().equals("node-1")) {
             arguments.set(arguments.indexOf("--name") + 1, "staging");
-        } else if (member.role() == Member.Role.NODE) {
+        } else if (member.role() == ClusterProcess.Role.NODE) {
             List<String> before = original.launcher().member(member.name()).arguments();
             arguments.set(
                     arguments.indexOf("--transport-port") + 1, before.get(before.indexOf("--transport-port") + 1));
         }
-        return new Member(
+        return new ClusterProcess(
                 member.name(),
                 member.role(),
                 0,

@@ -4,7 +4,7 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.launch.Member;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.TestCluster;
 import java.io.IOException;
 import java.util.HashMap;
@@ -46,7 +46,7 @@ final class RollingUpgradeIT {
 
             cluster.terminate("node-2");
             install("node-2", THIS_RELEASE);
-            Member old = cluster.launcher().launch("node-2");
+            ClusterProcess old = cluster.launcher().launch("node-2");
             eventually(() -> assertThat(old.logTail(3)).contains("upgrade this node"));
             eventually(() -> assertThat(old.process()).isEmpty());
             assertRestores("after");
@@ -68,10 +68,10 @@ final class RollingUpgradeIT {
                         .toList());
     }
 
-    private static Member on(String release, Member node) {
+    private static ClusterProcess on(String release, ClusterProcess node) {
         Map<String, String> environment = new HashMap<>(node.environment());
         environment.compute("SLUICE_JAVA_OPTS", (_, options) -> options.replace(NEXT_RELEASE, "") + release);
-        return new Member(
+        return new ClusterProcess(
                 node.name(),
                 node.role(),
                 node.pid(),

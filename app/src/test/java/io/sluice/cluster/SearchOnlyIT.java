@@ -3,7 +3,7 @@ package io.sluice.cluster;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.launch.Member;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.TestCluster;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -15,9 +15,9 @@ final class SearchOnlyIT {
     @RegisterExtension
     final TestCluster cluster = new TestCluster().adjusting(SearchOnlyIT::withRole);
 
-    private static Member withRole(Member member) {
+    private static ClusterProcess withRole(ClusterProcess member) {
         if (!member.name().equals(SEARCHER)) return member;
-        return new Member(
+        return new ClusterProcess(
                 member.name(),
                 member.role(),
                 member.pid(),

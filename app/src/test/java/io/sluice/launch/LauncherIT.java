@@ -94,7 +94,7 @@ class LauncherIT {
 
     @Test
     void aPidThatAnotherProgramNowHasIsLeftAlone() {
-        Member stale = memberAt(ProcessHandle.current().pid(), directory);
+        ClusterProcess stale = memberAt(ProcessHandle.current().pid(), directory);
 
         assertThat(stale.process()).isEmpty();
     }
@@ -111,8 +111,8 @@ class LauncherIT {
         }
     }
 
-    private static Member memberAt(long pid, String dataDir) {
-        return new Member("node", Member.Role.NODE, pid, "", dataDir, "", List.of(), Map.of());
+    private static ClusterProcess memberAt(long pid, String dataDir) {
+        return new ClusterProcess("node", ClusterProcess.Role.NODE, pid, "", dataDir, "", List.of(), Map.of());
     }
 
     private Script up(String... more) {

@@ -74,7 +74,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     private PortBlock ports;
     private boolean sharedByClass;
     private boolean secured;
-    private UnaryOperator<Member> adjust = UnaryOperator.identity();
+    private UnaryOperator<ClusterProcess> adjust = UnaryOperator.identity();
 
     /** @param options of {@code sluice up}, which replace the defaults above */
     public TestCluster(String... options) {
@@ -89,7 +89,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     }
 
     /** Changes how each member is run. */
-    public TestCluster adjusting(UnaryOperator<Member> change) {
+    public TestCluster adjusting(UnaryOperator<ClusterProcess> change) {
         adjust = change;
         return this;
     }
@@ -137,7 +137,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
 
     private void printLogsIfFailed(ExtensionContext context) {
         if (context.getExecutionException().isEmpty() || !launcher().exists()) return;
-        for (Member member : launcher().members())
+        for (ClusterProcess member : launcher().members())
             System.err.printf("---- %s ----%n%s%n", member.name(), member.logTail(60));
     }
 
@@ -155,7 +155,7 @@ public final class TestCluster implements BeforeAllCallback, BeforeEachCallback,
     }
 
     public List<String> nodeNames() {
-        return launcher().nodes().stream().map(Member::name).toList();
+        return launcher().nodes().stream().map(ClusterProcess::name).toList();
     }
 
     /** The first node that is running (or paused). */

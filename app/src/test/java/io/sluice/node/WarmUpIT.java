@@ -3,7 +3,7 @@ package io.sluice.node;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.launch.Member;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.TestCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,11 +17,11 @@ final class WarmUpIT {
     @RegisterExtension
     final TestCluster cluster = new TestCluster("--nodes=2").adjusting(WarmUpIT::patient);
 
-    private static Member patient(Member member) {
+    private static ClusterProcess patient(ClusterProcess member) {
         List<String> arguments = member.arguments().stream()
                 .map(argument -> argument.startsWith("--slow-start=") ? "--slow-start=30s" : argument)
                 .toList();
-        return new Member(
+        return new ClusterProcess(
                 member.name(),
                 member.role(),
                 member.pid(),
@@ -56,7 +56,7 @@ final class WarmUpIT {
 
     @Test
     void aNodeStopsThoughItsSearchesCannotBeSaved() throws Exception {
-        Member node = cluster.launcher().member(cluster.nodeNames().getFirst());
+        ClusterProcess node = cluster.launcher().member(cluster.nodeNames().getFirst());
         // A write to a pipe that nobody reads hangs, as one to a stuck disk does.
         assertThat(new ProcessBuilder("mkfifo", node.dataDir() + "/searches.new")
                         .start()

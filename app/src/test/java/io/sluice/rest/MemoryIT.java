@@ -4,7 +4,7 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.launch.Member;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.TestCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,7 +56,7 @@ final class MemoryIT {
 
     @AfterEach
     void everyNodeRunsAndHasItsMemoryBack() {
-        for (Member node : CLUSTER.launcher().nodes()) {
+        for (ClusterProcess node : CLUSTER.launcher().nodes()) {
             assertThat(node.process()).as(node.name()).isPresent();
             eventually(() -> assertThat(CLUSTER.callOn(node.name(), "GET", "/_metrics", "")
                             .body()
@@ -145,7 +145,7 @@ final class MemoryIT {
                 .mapToObj(n ->
                         "\"a%d\": {\"filters\": {\"filters\": %s}}".formatted(n, Collections.nCopies(1_000, filter)))
                 .collect(Collectors.joining(",", "{\"size\": 0, \"aggs\": {", "}}"));
-        for (Member node : CLUSTER.launcher().nodes()) {
+        for (ClusterProcess node : CLUSTER.launcher().nodes()) {
             eventually(() -> assertThat(CLUSTER.callOn(node.name(), "POST", "/lone/_search", search)
                             .status())
                     .isEqualTo(413));

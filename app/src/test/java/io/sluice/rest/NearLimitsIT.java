@@ -3,7 +3,7 @@ package io.sluice.rest;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.launch.Member;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ final class NearLimitsIT {
 
     @AfterEach
     void theNodeRunsAndHasItsMemoryBack() {
-        for (Member node : cluster.launcher().nodes())
+        for (ClusterProcess node : cluster.launcher().nodes())
             assertThat(node.process()).as(node.name()).isPresent();
         eventually(() -> assertThat(cluster.get("/_metrics").body().lines())
                 .filteredOn(line -> line.startsWith("sluice_request_memory_used_bytes "))

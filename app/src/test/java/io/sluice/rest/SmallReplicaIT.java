@@ -3,7 +3,7 @@ package io.sluice.rest;
 import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.launch.Member;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.TestCluster;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,11 +24,11 @@ final class SmallReplicaIT {
     @RegisterExtension
     final TestCluster cluster = new TestCluster("--nodes=2").adjusting(SmallReplicaIT::sized);
 
-    private static Member sized(Member member) {
-        if (member.role() != Member.Role.NODE) return member;
+    private static ClusterProcess sized(ClusterProcess member) {
+        if (member.role() != ClusterProcess.Role.NODE) return member;
         Map<String, String> environment = new HashMap<>(member.environment());
         environment.put("SLUICE_HEAP", member.name().equals(SMALL) ? "256m" : "2g");
-        return new Member(
+        return new ClusterProcess(
                 member.name(),
                 member.role(),
                 member.pid(),

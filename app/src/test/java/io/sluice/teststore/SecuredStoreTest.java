@@ -14,7 +14,7 @@ import io.sluice.blob.s3.StoreCredentials;
 import io.sluice.launch.PortBlock;
 import io.sluice.security.Security;
 import io.sluice.security.SecurityFiles;
-import io.sluice.teststore.fault.Latency;
+import io.sluice.teststore.fault.LatencyModel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
@@ -145,7 +145,7 @@ class SecuredStoreTest extends BlobStoreContract {
                 directory,
                 new InetSocketAddress(host, 0),
                 0,
-                Latency.NONE,
+                LatencyModel.NONE,
                 0,
                 null,
                 credentials,

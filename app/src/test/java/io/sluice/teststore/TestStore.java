@@ -11,7 +11,7 @@ import io.sluice.blob.s3.S3Settings;
 import io.sluice.blob.s3.TestSettings;
 import io.sluice.json.Json;
 import io.sluice.launch.PortBlock;
-import io.sluice.teststore.fault.Latency;
+import io.sluice.teststore.fault.LatencyModel;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -62,7 +62,7 @@ public final class TestStore implements Closeable {
                         new InetSocketAddress(
                                 InetAddress.getLoopbackAddress(), urls.get(i).getPort()),
                         0,
-                        Latency.NONE,
+                        LatencyModel.NONE,
                         i,
                         null,
                         null,
@@ -76,7 +76,7 @@ public final class TestStore implements Closeable {
                 directory,
                 localSettings(directory).address(),
                 0,
-                Latency.NONE,
+                LatencyModel.NONE,
                 0,
                 new StoreSettings.JournalSettings(journal, true),
                 null,
@@ -153,7 +153,7 @@ public final class TestStore implements Closeable {
                 directory,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 0,
-                Latency.NONE,
+                LatencyModel.NONE,
                 0,
                 null,
                 null,

@@ -11,14 +11,14 @@ import io.sluice.blob.BlobStore;
 import io.sluice.blob.BlobStoreContract;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Concatenation;
-import io.sluice.blob.GiveUp;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.blob.RetryLimit;
 import io.sluice.format.Keys;
 import io.sluice.probe.StartCheck;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.ThreadFibers;
-import io.sluice.teststore.protocol.Operation;
+import io.sluice.teststore.protocol.S3Operation;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -159,7 +159,7 @@ final class UnfitStoreTest {
         "ABORT_UPLOAD, s3:AbortMultipartUpload",
         "LIST_UPLOADS, s3:ListBucketMultipartUploads"
     })
-    void aMissingPermissionIsRefusedByName(Operation operation, String permission) {
+    void aMissingPermissionIsRefusedByName(S3Operation operation, String permission) {
         store.inject("{'operations': ['" + operation + "'], 'errorRate': 1, 'errorStatus': 403}");
         assertThatThrownBy(this::check)
                 .hasMessageContaining("(" + permission + ")")
@@ -189,7 +189,7 @@ final class UnfitStoreTest {
         int asWritten = Crc32c.of(bytes);
         bytes[length / 2] ^= 1;
         assertThatThrownBy(() -> urgently(requests ->
-                                requests.givingUp(GiveUp.AT_ONCE).put("rotten", contentOf(bytes, asWritten)))
+                                requests.givingUp(RetryLimit.AT_ONCE).put("rotten", contentOf(bytes, asWritten)))
                         .join())
                 .hasCauseInstanceOf(BlobException.class);
         assertThat(store.stats().path("objects").asInt()).isZero();

@@ -1,6 +1,6 @@
 package io.sluice.launch;
 
-import io.sluice.launch.Member.Role;
+import io.sluice.launch.ClusterProcess.Role;
 import io.sluice.security.Security;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,9 +23,9 @@ final class ClusterPlanner {
         this.ports = ports;
     }
 
-    List<Member> plan(int cores) {
+    List<ClusterProcess> plan(int cores) {
         int[] httpPorts = IntStream.generate(ports).limit(options.nodes).toArray();
-        List<Member> members = new ArrayList<>();
+        List<ClusterProcess> members = new ArrayList<>();
         String storeUrl = options.storeUrl;
         if (storeUrl == null) {
             members.add(store());
@@ -35,14 +35,14 @@ final class ClusterPlanner {
         return members;
     }
 
-    private Member store() {
+    private ClusterProcess store() {
         List<String> arguments =
                 new ArrayList<>(List.of("--rps", "" + options.storeRps, "--latency", options.storeLatency));
         arguments.addAll(options.storeArguments);
         return member("store", Role.STORE, ports.getAsInt(), arguments, Map.of());
     }
 
-    private Member node(int index, int port, String storeUrl, int cores) {
+    private ClusterProcess node(int index, int port, String storeUrl, int cores) {
         String name = "node-" + (index + 1);
         List<String> arguments = new ArrayList<>(List.of("--name", name, "--transport-port", "" + ports.getAsInt()));
         arguments.addAll(List.of("--store-url", storeUrl, "--store-rps", "" + options.storeRps));
@@ -63,16 +63,18 @@ final class ClusterPlanner {
                 Map.of("SLUICE_HEAP", options.heap, "SLUICE_JAVA_OPTS", flags.strip()));
     }
 
-    private Member member(String name, Role role, int port, List<String> extra, Map<String, String> environment) {
+    private ClusterProcess member(
+            String name, Role role, int port, List<String> extra, Map<String, String> environment) {
         String dataDir = directory.resolve("data").resolve(name).toString();
         List<String> arguments =
                 new ArrayList<>(List.of(role.name().toLowerCase(Locale.ROOT), "--dir", dataDir, "--port", "" + port));
         arguments.addAll(extra);
         Security security = options.securityOption.security();
         if (security != null)
-            arguments.addAll(List.of(Member.SECURITY, security.directory().toString()));
+            arguments.addAll(
+                    List.of(ClusterProcess.SECURITY, security.directory().toString()));
         String url = (security == null ? "http://" : "https://") + Ports.HOST + ":" + port;
         String log = directory.resolve("logs").resolve(name + ".log").toString();
-        return new Member(name, role, 0, url, dataDir, log, arguments, environment);
+        return new ClusterProcess(name, role, 0, url, dataDir, log, arguments, environment);
     }
 }

@@ -2,7 +2,7 @@ package io.sluice.launch;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.sluice.json.Json;
-import io.sluice.launch.Member.Role;
+import io.sluice.launch.ClusterProcess.Role;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -25,7 +25,7 @@ public final class LocalCluster {
     private static final Duration DOWN_LIMIT = Duration.ofSeconds(5);
 
     @JsonIgnoreProperties(ignoreUnknown = true)
-    private record Contents(List<Member> processes) {}
+    private record Contents(List<ClusterProcess> processes) {}
 
     private interface Change {
         void run() throws IOException;
@@ -45,7 +45,8 @@ public final class LocalCluster {
     }
 
     /** As above, where {@code adjust} may change how each member is run. It is given them in the order of starting. */
-    public void up(ClusterOptions options, UnaryOperator<Member> adjust) throws IOException, InterruptedException {
+    public void up(ClusterOptions options, UnaryOperator<ClusterProcess> adjust)
+            throws IOException, InterruptedException {
         options.validate();
         Files.createDirectories(directory);
         exclusively(() -> {
@@ -70,7 +71,7 @@ public final class LocalCluster {
     }
 
     /** Gives a new directory these members, and starts none of them. */
-    public void define(List<Member> members) throws IOException {
+    public void define(List<ClusterProcess> members) throws IOException {
         Files.createDirectories(directory);
         exclusively(() -> save(members));
     }
@@ -94,15 +95,15 @@ public final class LocalCluster {
     }
 
     /** Starts a stopped member again, and returns once it listens. */
-    public Member start(String name) throws IOException, InterruptedException {
-        Member started = launch(name);
+    public ClusterProcess start(String name) throws IOException, InterruptedException {
+        ClusterProcess started = launch(name);
         Processes.await(started, Processes::listens, Instant.now().plus(START_LIMIT));
         return started;
     }
 
     /** As {@link #start}, without the wait. */
-    public Member launch(String name) throws IOException, InterruptedException {
-        Member stopped = member(name);
+    public ClusterProcess launch(String name) throws IOException, InterruptedException {
+        ClusterProcess stopped = member(name);
         Processes.awaitEnd(stopped, Instant.now().plusSeconds(2));
         // A killed process counts as ended while its last threads, and so its sockets, may still be there.
         Instant patience = Instant.now().plusSeconds(15);
@@ -120,9 +121,9 @@ public final class LocalCluster {
     }
 
     /** Waits until the chosen members are ready, which for a node means that it has joined. */
-    public void awaitReady(Predicate<Member> chosen) throws InterruptedException {
+    public void awaitReady(Predicate<ClusterProcess> chosen) throws InterruptedException {
         Instant deadline = Instant.now().plus(START_LIMIT);
-        for (Member member : members()) {
+        for (ClusterProcess member : members()) {
             if (chosen.test(member)) Processes.await(member, Processes::isReady, deadline);
         }
     }
@@ -150,7 +151,7 @@ public final class LocalCluster {
         return Files.exists(file);
     }
 
-    public List<Member> members() {
+    public List<ClusterProcess> members() {
         if (!exists()) throw new IllegalStateException("no cluster in " + directory + ": it has no cluster.json");
         try {
             return Json.MAPPER.readValue(file.toFile(), Contents.class).processes();
@@ -159,34 +160,35 @@ public final class LocalCluster {
         }
     }
 
-    public List<Member> members(Role role) {
+    public List<ClusterProcess> members(Role role) {
         return members().stream().filter(member -> member.role() == role).toList();
     }
 
-    public List<Member> nodes() {
+    public List<ClusterProcess> nodes() {
         return members(Role.NODE);
     }
 
-    public Member member(String name) {
-        List<Member> members = members();
+    public ClusterProcess member(String name) {
+        List<ClusterProcess> members = members();
         return members.stream()
                 .filter(member -> member.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("no process is named '%s'; there are %s"
-                        .formatted(name, members.stream().map(Member::name).toList())));
+                        .formatted(
+                                name, members.stream().map(ClusterProcess::name).toList())));
     }
 
-    private static void stop(List<Member> members, String signal, Duration patience)
+    private static void stop(List<ClusterProcess> members, String signal, Duration patience)
             throws IOException, InterruptedException {
-        List<Member> running =
+        List<ClusterProcess> running =
                 members.stream().filter(member -> member.process().isPresent()).toList();
-        for (Member member : running) {
+        for (ClusterProcess member : running) {
             Processes.signal(member, signal);
             // A paused process acts on SIGTERM only once it runs again.
             Processes.signal(member, "CONT");
         }
         Instant deadline = Instant.now().plus(patience);
-        for (Member member : running) {
+        for (ClusterProcess member : running) {
             if (Processes.awaitEnd(member, deadline)) continue;
             Processes.signal(member, "KILL");
             if (!Processes.awaitEnd(member, Instant.now().plus(STOP_LIMIT))) {
@@ -196,8 +198,8 @@ public final class LocalCluster {
     }
 
     /** Saves each pid at once, so that {@code down} finds it even if the launcher is interrupted. */
-    private void spawn(Predicate<Member> chosen) throws IOException {
-        List<Member> members = new ArrayList<>(members());
+    private void spawn(Predicate<ClusterProcess> chosen) throws IOException {
+        List<ClusterProcess> members = new ArrayList<>(members());
         for (int i = 0; i < members.size(); i++) {
             if (!chosen.test(members.get(i))) continue;
             members.set(i, Processes.spawn(members.get(i)));
@@ -205,7 +207,7 @@ public final class LocalCluster {
         }
     }
 
-    private void save(List<Member> members) throws IOException {
+    private void save(List<ClusterProcess> members) throws IOException {
         Path next = directory.resolve("cluster.json.next");
         Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(next.toFile(), new Contents(members));
         Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);

@@ -26,7 +26,7 @@ final class Processes {
     private Processes() {}
 
     /** Starts the member on the launcher's own JDK and classes. */
-    static Member spawn(Member member) throws IOException {
+    static ClusterProcess spawn(ClusterProcess member) throws IOException {
         Files.createDirectories(Path.of(member.dataDir()));
         Files.createDirectories(Path.of(member.log()).getParent());
         String script = Path.of(System.getProperty("sluice.script", "bin/sluice"))
@@ -45,12 +45,12 @@ final class Processes {
         }
     }
 
-    static boolean listens(Member member) {
+    static boolean listens(ClusterProcess member) {
         return Ports.accepts(member.port());
     }
 
-    static boolean isReady(Member member) {
-        if (member.role() != Member.Role.NODE) return listens(member);
+    static boolean isReady(ClusterProcess member) {
+        if (member.role() != ClusterProcess.Role.NODE) return listens(member);
         try {
             var connection = (HttpURLConnection)
                     URI.create(member.url() + "/_ready").toURL().openConnection();
@@ -69,7 +69,8 @@ final class Processes {
     }
 
     /** Waits for a member that was just started, and fails with the end of its log if it ends or takes too long. */
-    static void await(Member member, Predicate<Member> condition, Instant deadline) throws InterruptedException {
+    static void await(ClusterProcess member, Predicate<ClusterProcess> condition, Instant deadline)
+            throws InterruptedException {
         // The command line is blank for an instant at each exec on the way to the JVM.
         int pollsWithoutProcess = 0;
         while (!condition.test(member)) {
@@ -80,13 +81,13 @@ final class Processes {
         }
     }
 
-    private static IllegalStateException failedStart(Member member, String what) {
+    private static IllegalStateException failedStart(ClusterProcess member, String what) {
         return new IllegalStateException(
                 "%s %s. The end of %s:%n%s".formatted(member.name(), what, member.log(), member.logTail(15)));
     }
 
     /** Sends a signal, such as KILL or STOP, if the member is running. */
-    static void signal(Member member, String signal) throws IOException, InterruptedException {
+    static void signal(ClusterProcess member, String signal) throws IOException, InterruptedException {
         if (member.process().isEmpty()) return;
         new ProcessBuilder("bash", "-c", "kill -" + signal + " " + member.pid())
                 .start()
@@ -94,7 +95,7 @@ final class Processes {
     }
 
     /** Returns whether the member ended by the deadline. */
-    static boolean awaitEnd(Member member, Instant deadline) throws InterruptedException {
+    static boolean awaitEnd(ClusterProcess member, Instant deadline) throws InterruptedException {
         while (member.process().isPresent()) {
             if (Instant.now().isAfter(deadline)) return false;
             Thread.sleep(POLL);

@@ -17,7 +17,7 @@ public final class StartCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Member started = new LocalCluster(directory).start(name);
+        ClusterProcess started = new LocalCluster(directory).start(name);
         System.out.printf("%s listens at %s, pid %d%n", started.name(), started.url(), started.pid());
         return 0;
     }

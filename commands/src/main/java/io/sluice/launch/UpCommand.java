@@ -19,7 +19,7 @@ public final class UpCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         LocalCluster cluster = new LocalCluster(directory);
         cluster.up(options);
-        for (Member member : cluster.members()) {
+        for (ClusterProcess member : cluster.members()) {
             System.out.printf("%-14s %-24s pid %d%n", member.name(), member.url(), member.pid());
         }
         System.out.printf(

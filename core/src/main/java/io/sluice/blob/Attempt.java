@@ -19,7 +19,7 @@ final class Attempt<T> {
 
     private final Sender sender;
     private final Fibers fibers;
-    private final Errand errand;
+    private final StoreRequest storeRequest;
     private final Function<BlobStore, CompletableFuture<T>> request;
     private final @Nullable Hedge<T> hedge;
     private final boolean hot;
@@ -35,17 +35,17 @@ final class Attempt<T> {
     /** @param hot whether the store seems to refuse this key and not the node, whose other requests must then not slow down */
     Attempt(
             Sender sender,
-            Errand errand,
+            StoreRequest storeRequest,
             Function<BlobStore, CompletableFuture<T>> request,
             @Nullable Hedge<T> hedge,
             boolean hot) {
         this.sender = sender;
         this.fibers = sender.fibers();
-        this.errand = errand;
+        this.storeRequest = storeRequest;
         this.request = request;
         this.hedge = hedge;
         this.hot = hot;
-        this.pace = sender.budget().paceOf(errand, hot);
+        this.pace = sender.budget().paceOf(storeRequest, hot);
     }
 
     /**
@@ -55,10 +55,10 @@ final class Attempt<T> {
      * @param overdue the last attempt's try, whose answer still counts. It takes this one's if that runs out of time too
      */
     @Nullable
-    CompletableFuture<T> run(long patience, @Nullable Long pacedSince, Overdue<T> overdue) {
+    CompletableFuture<T> run(long patience, @Nullable Long pacedSince, TimedOutTry<T> overdue) {
         sender.checkWanted();
         if (sender.priority() != Priority.URGENT || pacedSince == null) return runInTurn(patience, pacedSince, overdue);
-        Runnable leave = sender.budget().urgentLines().enter(errand.key(), pacedSince, sender::checkWanted);
+        Runnable leave = sender.budget().urgentLines().enter(storeRequest.key(), pacedSince, sender::checkWanted);
         try {
             return runInTurn(patience, pacedSince, overdue);
         } finally {
@@ -66,21 +66,23 @@ final class Attempt<T> {
         }
     }
 
-    private @Nullable CompletableFuture<T> runInTurn(long patience, @Nullable Long pacedSince, Overdue<T> overdue) {
-        sender.budget().acquire(sender.priority(), sender.job(), errand.requests(), sender::checkWanted);
+    private @Nullable CompletableFuture<T> runInTurn(long patience, @Nullable Long pacedSince, TimedOutTry<T> overdue) {
+        sender.budget().acquire(sender.priority(), sender.job(), storeRequest.requests(), sender::checkWanted);
         try {
             // Hot keys go round in turn. If the oldest kept its place, it would take every turn.
             if (hot) pace.awaitTurn(true, fibers.millis(), sender::checkWanted);
             else if (pacedSince != null)
                 pace.awaitTurn(
-                        sender.priority() == Priority.URGENT && !errand.isDownload(), pacedSince, sender::checkWanted);
+                        sender.priority() == Priority.URGENT && !storeRequest.isDownload(),
+                        pacedSince,
+                        sender::checkWanted);
             long start = fibers.millis();
             earlier = overdue.take();
             CompletableFuture<T> late = answer();
             if (late != null) return late;
             tries.add(issueTry());
             if (hedge != null && !sender.budget().underPressure())
-                hedgeAt = start + hedge.policy().onSent(errand.bytes());
+                hedgeAt = start + hedge.policy().onSent(storeRequest.bytes());
             for (long left; (left = patience - (fibers.millis() - start)) > 0; ) {
                 awaitAny(Math.min(left, hedgeAt - fibers.millis()));
                 CompletableFuture<T> answer = answer();
@@ -96,7 +98,8 @@ final class Attempt<T> {
                 if (hedge != null && fibers.millis() >= hedgeAt) sendHedge(hedge);
             }
             // Two downloads would write the same bytes, and two large uploads would share a link that is slow already.
-            if (!errand.isDownload() && errand.bytes() <= MOST_BYTES_TWICE) overdue.keep(tries.removeFirst());
+            if (!storeRequest.isDownload() && storeRequest.bytes() <= MOST_BYTES_TWICE)
+                overdue.keep(tries.removeFirst());
             return null;
         } finally {
             underWay().forEach(sent -> sent.cancel(true));
@@ -147,7 +150,7 @@ final class Attempt<T> {
     private void sendHedge(Hedge<T> how) {
         Hedging policy = how.policy();
         if (hedges++ == 0) looksNext = how.look() != null && policy.looksFirst();
-        hedgeAt = hedges == MAX_HEDGES ? Fibers.FOREVER : fibers.millis() + policy.gapMillis(errand.bytes());
+        hedgeAt = hedges == MAX_HEDGES ? Fibers.FOREVER : fibers.millis() + policy.gapMillis(storeRequest.bytes());
         if (sender.budget().underPressure() || !policy.onSlow()) return;
         sender.budget().charge(1);
         if (looksNext && how.look() != null) {
@@ -160,7 +163,7 @@ final class Attempt<T> {
     }
 
     private Try<T> issueTry() {
-        long due = fibers.millis() + errand.bytes() / Sender.SLOW_BYTES_PER_MILLI;
+        long due = fibers.millis() + storeRequest.bytes() / Sender.SLOW_BYTES_PER_MILLI;
         CompletableFuture<T> sent = issue(request);
         // Timed where it ends, since a busy node's fibers run late.
         return new Try<>(sent, sent.handle((_, _) -> Math.max(0, fibers.millis() - due)));
@@ -174,7 +177,7 @@ final class Attempt<T> {
     private boolean note(Try<T> finished) {
         boolean definite = note(finished.answer());
         if (definite && sender.priority() == Priority.URGENT)
-            sender.health().latencyOf(errand).onAnswer(fibers.await(finished.tookMillis()));
+            sender.health().latencyOf(storeRequest).onAnswer(fibers.await(finished.tookMillis()));
         return definite;
     }
 

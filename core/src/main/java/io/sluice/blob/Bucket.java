@@ -34,7 +34,7 @@ public final class Bucket {
         BlobStore store = clients.apply(priority);
         return new Requests(
                 fibers,
-                new Sender(fibers, store, budget, health, priority, jobs.incrementAndGet(), wanted, GiveUp.NEVER),
+                new Sender(fibers, store, budget, health, priority, jobs.incrementAndGet(), wanted, RetryLimit.NEVER),
                 partBytes,
                 null);
     }

@@ -43,7 +43,7 @@ public final class Deletions {
     }
 
     private void retry() {
-        try (Trouble trouble = sender.watch(new Errand(Errand.Verb.DELETE, setAside.getFirst(), 1))) {
+        try (FailureStreak streak = sender.watch(new StoreRequest(StoreRequest.Verb.DELETE, setAside.getFirst(), 1))) {
             for (int size = Requests.KEYS_PER_DELETE; !setAside.isEmpty(); ) {
                 List<String> batch = setAside.stream().limit(size).toList();
                 try {
@@ -51,7 +51,7 @@ public final class Deletions {
                     batch.forEach(setAside::remove);
                     size = Math.min(Requests.KEYS_PER_DELETE, 2 * size);
                 } catch (BlobException e) {
-                    sender.onFailure(trouble, e);
+                    sender.onFailure(streak, e);
                     if (batch.size() == 1) setAside.addLast(batch.getFirst());
                     size = Math.max(1, batch.size() / 2);
                     sender.pause(PAUSE_MILLIS);
@@ -66,6 +66,8 @@ public final class Deletions {
 
     private void send(List<String> batch, int tries) {
         sender.givingUp((_, failures) -> failures >= tries)
-                .send(new Errand(Errand.Verb.DELETE, batch.getFirst(), batch.size()), store -> store.delete(batch));
+                .send(
+                        new StoreRequest(StoreRequest.Verb.DELETE, batch.getFirst(), batch.size()),
+                        store -> store.delete(batch));
     }
 }

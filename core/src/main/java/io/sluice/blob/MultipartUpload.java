@@ -23,7 +23,7 @@ record MultipartUpload(Sender sender, String key, Concatenation content, long pa
     private static final long MAX_PAUSE_MILLIS = 30_000;
 
     void store() {
-        try (Trouble restarts = sender.watch(errand(content.length()))) {
+        try (FailureStreak restarts = sender.watch(storeRequest(content.length()))) {
             for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(MAX_PAUSE_MILLIS, 2 * pause)) {
                 try {
                     uploadOnce();
@@ -40,7 +40,7 @@ record MultipartUpload(Sender sender, String key, Concatenation content, long pa
 
     private void uploadOnce() {
         Fibers fibers = sender.fibers();
-        Upload upload = new Upload(key, sender.send(errand(0), store -> store.startUpload(key)));
+        Upload upload = new Upload(key, sender.send(storeRequest(0), store -> store.startUpload(key)));
         // An outage must not cost the parts so far, so only a clear no ends a part.
         Sender partSender = orGivingUp((kind, failures) -> kind != Kind.UNKNOWN && failures >= REFUSALS);
         List<Concatenation> parts = new ArrayList<>();
@@ -49,8 +49,8 @@ record MultipartUpload(Sender sender, String key, Concatenation content, long pa
             Concatenation part = content.range(offset, Math.min(partBytes, content.length() - offset));
             parts.add(part);
             int number = parts.size();
-            sent.add(fibers.supply(
-                    () -> partSender.send(errand(part.length()), store -> store.uploadPart(upload, number, part))));
+            sent.add(fibers.supply(() ->
+                    partSender.send(storeRequest(part.length()), store -> store.uploadPart(upload, number, part))));
         }
         List<String> receipts = fibers.awaitAll(sent);
         requireIntact(parts);
@@ -78,7 +78,7 @@ record MultipartUpload(Sender sender, String key, Concatenation content, long pa
     private void complete(Upload upload, List<String> receipts) {
         try {
             orGivingUp((kind, failures) -> failures >= (kind == Kind.UNKNOWN ? FAILURES_TO_COMPLETE : REFUSALS))
-                    .send(errand(0), store -> store.completeUpload(upload, receipts));
+                    .send(storeRequest(0), store -> store.completeUpload(upload, receipts));
         } catch (BlobException e) {
             // A try whose reply was lost may have completed it, and the upload is then not found.
             if (!isStored()) throw e;
@@ -89,17 +89,17 @@ record MultipartUpload(Sender sender, String key, Concatenation content, long pa
 
     private boolean isStored() {
         return Requests.found(() -> sender.send(
-                new Errand(Errand.Verb.GET, key, 1),
+                new StoreRequest(StoreRequest.Verb.GET, key, 1),
                 store -> store.read(key, content.length() - 1, 1, (_, _, _) -> {})));
     }
 
     /** Starting again would only add to the load of a store that is throttling. */
-    private Sender orGivingUp(GiveUp also) {
+    private Sender orGivingUp(RetryLimit also) {
         return sender.givingUp((kind, failures) -> (kind != Kind.THROTTLED && also.after(kind, failures))
-                || sender.giveUp().after(kind, failures));
+                || sender.retryLimit().after(kind, failures));
     }
 
-    private Errand errand(long bytes) {
-        return new Errand(Errand.Verb.UPLOAD, key, bytes);
+    private StoreRequest storeRequest(long bytes) {
+        return new StoreRequest(StoreRequest.Verb.UPLOAD, key, bytes);
     }
 }

@@ -122,9 +122,9 @@ public final class RequestBudget {
     }
 
     /** S3 caps reads, writes and each prefix apart, and a proof must not wait behind requests that are all being refused. */
-    Pace paceOf(Errand errand, boolean hotKey) {
-        if (hotKey) return errand.verb() == Errand.Verb.GET ? hotReads : hotWrites;
-        return errand.verb() == Errand.Verb.GET ? reads : writes;
+    Pace paceOf(StoreRequest storeRequest, boolean hotKey) {
+        if (hotKey) return storeRequest.verb() == StoreRequest.Verb.GET ? hotReads : hotWrites;
+        return storeRequest.verb() == StoreRequest.Verb.GET ? reads : writes;
     }
 
     UrgentLines urgentLines() {

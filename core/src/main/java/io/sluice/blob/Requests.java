@@ -45,7 +45,7 @@ public final class Requests {
     }
 
     /** The same, but a request may end by throwing its latest failure. */
-    public Requests givingUp(GiveUp when) {
+    public Requests givingUp(RetryLimit when) {
         return new Requests(fibers, sender.givingUp(when), partBytes, hedging);
     }
 
@@ -60,13 +60,13 @@ public final class Requests {
     }
 
     /** Any one request, repeated until the answer is definite. */
-    public <T> T send(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
-        return sender.send(errand, request);
+    public <T> T send(StoreRequest storeRequest, Function<BlobStore, CompletableFuture<T>> request) {
+        return sender.send(storeRequest, request);
     }
 
     /** Any one request, with no second try even after a 503. */
-    public <T> T sendOnce(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
-        return sender.sendOnce(errand, request);
+    public <T> T sendOnce(StoreRequest storeRequest, Function<BlobStore, CompletableFuture<T>> request) {
+        return sender.sendOnce(storeRequest, request);
     }
 
     public @Nullable Blob get(String key) {
@@ -77,7 +77,7 @@ public final class Requests {
     /** Null if there is no such object. */
     public @Nullable Dated<Blob> getDated(String key) {
         try {
-            return sender.send(new Errand(Errand.Verb.GET, key, 0), hedge(null), store -> {
+            return sender.send(new StoreRequest(StoreRequest.Verb.GET, key, 0), hedge(null), store -> {
                 Moment sentAt = Moment.now(fibers);
                 CompletableFuture<Blob> sent = store.get(key);
                 return cancelling(sent, sent.thenApply(blob -> new Dated<>(blob, sentAt)));
@@ -92,7 +92,9 @@ public final class Requests {
     public BlobStore.@Nullable Start getStart(String key, int maxBytes) {
         try {
             return sender.send(
-                    new Errand(Errand.Verb.GET, key, maxBytes), hedge(null), store -> store.getStart(key, maxBytes));
+                    new StoreRequest(StoreRequest.Verb.GET, key, maxBytes),
+                    hedge(null),
+                    store -> store.getStart(key, maxBytes));
         } catch (BlobException e) {
             if (e.kind() == BlobException.Kind.NOT_FOUND) return null;
             throw e;
@@ -101,7 +103,7 @@ public final class Requests {
 
     /** Reads a range into the heap. */
     public byte[] read(String key, long offset, int length) {
-        return sender.send(new Errand(Errand.Verb.GET, key, length), hedge(null), store -> {
+        return sender.send(new StoreRequest(StoreRequest.Verb.GET, key, length), hedge(null), store -> {
             ByteBuffer buffer = ByteBuffer.allocate(length);
             return store.read(key, offset, length, buffer::put).thenApply(_ -> buffer.array());
         });
@@ -109,7 +111,7 @@ public final class Requests {
 
     /** Streams a range. Each try starts where the last one was cut. */
     public void read(String key, long end, Resumable target) {
-        sender.send(new Errand(Errand.Verb.GET, key, end - target.nextOffset()), store -> {
+        sender.send(new StoreRequest(StoreRequest.Verb.GET, key, end - target.nextOffset()), store -> {
             long from = target.nextOffset();
             AtomicLong cursor = new AtomicLong(from);
             BlobStore.Sink sink = (bytes, at, length) -> {
@@ -139,7 +141,7 @@ public final class Requests {
     /** The same in one request, which leaves no unfinished upload for anybody to clean up. */
     public void putWhole(String key, Body content) {
         sender.send(
-                new Errand(Errand.Verb.PUT, key, content.length()),
+                new StoreRequest(StoreRequest.Verb.PUT, key, content.length()),
                 hedge(store -> store.getStart(key, 1).thenApply(_ -> "")),
                 store -> {
                     CompletableFuture<String> sent = store.put(key, content, Condition.NONE);
@@ -171,7 +173,7 @@ public final class Requests {
     public Outcome write(String key, byte[] bytes, Condition condition) {
         sender.health().onConditionalWrite();
         waitWhileUnsafe();
-        try (Trouble oddRefusals = sender.watch(new Errand(Errand.Verb.PUT, key, bytes.length))) {
+        try (FailureStreak oddRefusals = sender.watch(new StoreRequest(StoreRequest.Verb.PUT, key, bytes.length))) {
             Outcome outcome = write(bytes, condition, oddRefusals);
             waitWhileUnsafe();
             return outcome;
@@ -182,8 +184,8 @@ public final class Requests {
         if (sender.health().unsafe() != null) sender.pause(Fibers.FOREVER);
     }
 
-    private Outcome write(byte[] bytes, Condition condition, Trouble oddRefusals) {
-        String key = oddRefusals.errand().key();
+    private Outcome write(byte[] bytes, Condition condition, FailureStreak oddRefusals) {
+        String key = oddRefusals.storeRequest().key();
         CompletableFuture<String> accepted = new CompletableFuture<>();
         Function<BlobStore, CompletableFuture<String>> put = store -> {
             CompletableFuture<String> sent = store.put(key, Body.of(bytes), condition);
@@ -199,7 +201,7 @@ public final class Requests {
             String refusal;
             try {
                 return new Outcome.Won(
-                        sender.send(oddRefusals.errand(), hedge(look), () -> failIfDecided(key, condition), put));
+                        sender.send(oddRefusals.storeRequest(), hedge(look), () -> failIfDecided(key, condition), put));
             } catch (BlobException e) {
                 if (!deniesCondition(e)) throw e;
                 refusal = e.kind() == BlobException.Kind.NOT_FOUND ? "404" : "412";
@@ -230,7 +232,7 @@ public final class Requests {
         long deadline = fibers.millis() + LOOK_PATIENCE_MILLIS;
         Blob stored;
         try {
-            stored = givingUp(GiveUp.AT_ONCE)
+            stored = givingUp(RetryLimit.AT_ONCE)
                     .onlyWhile(() -> fibers.millis() < deadline)
                     .get(key);
         } catch (BlobException | CancellationException _) {
@@ -250,14 +252,16 @@ public final class Requests {
     }
 
     /** For cleanup, whose steps come round at least this often. */
-    public <K> Chores<K> chores(long patienceMillis, long roundMillis) {
-        return new Chores<>(fibers, sender.health(), patienceMillis, roundMillis);
+    public <K> PeriodicSteps<K> steps(long patienceMillis, long roundMillis) {
+        return new PeriodicSteps<>(fibers, sender.health(), patienceMillis, roundMillis);
     }
 
     public void delete(List<String> keys) {
         for (int from = 0; from < keys.size(); from += KEYS_PER_DELETE) {
             List<String> batch = keys.subList(from, Math.min(keys.size(), from + KEYS_PER_DELETE));
-            sender.send(new Errand(Errand.Verb.DELETE, batch.getFirst(), batch.size()), store -> store.delete(batch));
+            sender.send(
+                    new StoreRequest(StoreRequest.Verb.DELETE, batch.getFirst(), batch.size()),
+                    store -> store.delete(batch));
         }
     }
 
@@ -273,7 +277,7 @@ public final class Requests {
         do {
             String from = continuation;
             BlobStore.Page page =
-                    sender.send(new Errand(Errand.Verb.LIST, prefix, 0), store -> store.list(prefix, from));
+                    sender.send(new StoreRequest(StoreRequest.Verb.LIST, prefix, 0), store -> store.list(prefix, from));
             entries.addAll(page.entries());
             continuation = page.continuation();
         } while (continuation != null);
@@ -281,16 +285,16 @@ public final class Requests {
     }
 
     public List<Upload> unfinishedUploads() {
-        return sender.send(new Errand(Errand.Verb.LIST_UPLOADS, "", 0), BlobStore::listUploads);
+        return sender.send(new StoreRequest(StoreRequest.Verb.LIST_UPLOADS, "", 0), BlobStore::listUploads);
     }
 
     public List<Upload> unfinishedUploadsOf(String key) {
-        return sender.send(new Errand(Errand.Verb.LIST_UPLOADS, key, 0), store -> store.listUploadsOf(key));
+        return sender.send(new StoreRequest(StoreRequest.Verb.LIST_UPLOADS, key, 0), store -> store.listUploadsOf(key));
     }
 
     public void abort(Upload upload) {
-        found(() ->
-                sender.send(new Errand(Errand.Verb.ABORT_UPLOAD, upload.key(), 0), store -> store.abortUpload(upload)));
+        found(() -> sender.send(
+                new StoreRequest(StoreRequest.Verb.ABORT_UPLOAD, upload.key(), 0), store -> store.abortUpload(upload)));
     }
 
     static boolean found(Runnable request) {

@@ -19,7 +19,7 @@ record Sender(
         Priority priority,
         long job,
         BooleanSupplier wanted,
-        GiveUp giveUp) {
+        RetryLimit retryLimit) {
     private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
     private static final long FIRST_PAUSE_MILLIS = 20;
     private static final long MAX_PAUSE_MILLIS = 1_000;
@@ -35,21 +35,21 @@ record Sender(
 
     static final long WANTED_CHECK_MILLIS = 500;
 
-    Sender givingUp(GiveUp when) {
+    Sender givingUp(RetryLimit when) {
         return new Sender(fibers, store, budget, health, priority, job, wanted, when);
     }
 
     Sender onlyWhile(BooleanSupplier also) {
         BooleanSupplier both = () -> wanted.getAsBoolean() && also.getAsBoolean();
-        return new Sender(fibers, store, budget, health, priority, job, both, giveUp);
+        return new Sender(fibers, store, budget, health, priority, job, both, retryLimit);
     }
 
-    <T> T send(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
-        return send(errand, null, request);
+    <T> T send(StoreRequest storeRequest, Function<BlobStore, CompletableFuture<T>> request) {
+        return send(storeRequest, null, request);
     }
 
-    <T> T send(Errand errand, @Nullable Hedge<T> hedge, Function<BlobStore, CompletableFuture<T>> request) {
-        return send(errand, hedge, () -> {}, request);
+    <T> T send(StoreRequest storeRequest, @Nullable Hedge<T> hedge, Function<BlobStore, CompletableFuture<T>> request) {
+        return send(storeRequest, hedge, () -> {}, request);
     }
 
     /**
@@ -58,7 +58,7 @@ record Sender(
      * @param whileStuck runs before each try of a request that keeps failing, and may end it by throwing
      */
     <T> T send(
-            Errand errand,
+            StoreRequest storeRequest,
             @Nullable Hedge<T> hedge,
             Runnable whileStuck,
             Function<BlobStore, CompletableFuture<T>> request) {
@@ -66,46 +66,50 @@ record Sender(
         long patience = priority == Priority.URGENT
                 ? Math.max(
                                 LEAST_PATIENCE_MILLIS,
-                                PATIENCE_IN_MEDIANS * health.latencyOf(errand).usualMillis())
-                        + errand.bytes() / SLOW_BYTES_PER_MILLI
+                                PATIENCE_IN_MEDIANS
+                                        * health.latencyOf(storeRequest).usualMillis())
+                        + storeRequest.bytes() / SLOW_BYTES_PER_MILLI
                 : Fibers.FOREVER;
         long pause = FIRST_PAUSE_MILLIS;
         long since = fibers.millis();
         int refusals = 0;
-        try (Trouble trouble = watch(errand);
-                Overdue<T> overdue = new Overdue<>()) {
+        try (FailureStreak streak = watch(storeRequest);
+                TimedOutTry<T> overdue = new TimedOutTry<>()) {
             for (int attempt = 1; ; attempt++) {
-                if (trouble.keepsFailing()) whileStuck.run();
+                if (streak.keepsFailing()) whileStuck.run();
                 BlobException failure;
                 boolean hot = refusals >= REFUSALS_OF_A_HOT_KEY;
                 try {
-                    CompletableFuture<T> answer = new Attempt<>(this, errand, request, attempt == 1 ? hedge : null, hot)
+                    CompletableFuture<T> answer = new Attempt<>(
+                                    this, storeRequest, request, attempt == 1 ? hedge : null, hot)
                             .run(patience, since, overdue);
                     if (answer != null) {
                         T result = fibers.await(answer);
-                        if (errand.stores()) onMoved(errand.bytes());
+                        if (storeRequest.stores()) onMoved(storeRequest.bytes());
                         return result;
                     }
                     failure = new BlobException(
-                            BlobException.Kind.UNKNOWN, errand.key() + ": no answer in " + patience + " ms", null);
+                            BlobException.Kind.UNKNOWN,
+                            storeRequest.key() + ": no answer in " + patience + " ms",
+                            null);
                     // A store that is merely slow must get the time to finish.
                     patience *= 2;
                 } catch (BlobException e) {
-                    if (errand.verb().canEndIn(e.kind())) throw e;
+                    if (storeRequest.verb().canEndIn(e.kind())) throw e;
                     failure = e.isDefinite() ? e.asOdd() : e;
                 }
                 if (failure.kind() == BlobException.Kind.THROTTLED) {
                     // A few tries that are seconds apart do not show that it starves.
-                    if (!hot && budget.isGivingWay()) trouble.forgetRefusals();
-                    trouble.onThrottled(String.valueOf(failure.getMessage()), fibers.millis());
+                    if (!hot && budget.isGivingWay()) streak.forgetRefusals();
+                    streak.onThrottled(String.valueOf(failure.getMessage()), fibers.millis());
                     refusals++;
-                    if (trouble.failures() > 0) giveUpIfDue(trouble, failure);
+                    if (streak.failures() > 0) giveUpIfDue(streak, failure);
                     if (!hot) {
                         fibers.sleep(fibers.random().nextLong(FIRST_PAUSE_MILLIS, 3 * FIRST_PAUSE_MILLIS));
                         continue;
                     }
                 } else {
-                    onFailure(trouble, failure);
+                    onFailure(streak, failure);
                 }
                 fibers.sleep(fibers.random().nextLong(pause / 2, pause));
                 pause = Math.min(MAX_PAUSE_MILLIS, pause * 2);
@@ -114,29 +118,30 @@ record Sender(
     }
 
     /** Exactly one request, whose failure is thrown. */
-    <T> T sendOnce(Errand errand, Function<BlobStore, CompletableFuture<T>> request) {
-        return fibers.await(Objects.requireNonNull(
-                new Attempt<>(this, errand, request, null, false).run(Fibers.FOREVER, null, new Overdue<>())));
+    <T> T sendOnce(StoreRequest storeRequest, Function<BlobStore, CompletableFuture<T>> request) {
+        return fibers.await(Objects.requireNonNull(new Attempt<>(this, storeRequest, request, null, false)
+                .run(Fibers.FOREVER, null, new TimedOutTry<>())));
     }
 
     void onMoved(long bytes) {
         health.onMoved(priority, bytes);
     }
 
-    Trouble watch(Errand errand) {
-        return new Trouble(health, errand, priority);
+    FailureStreak watch(StoreRequest storeRequest) {
+        return new FailureStreak(health, storeRequest, priority);
     }
 
     /** Notes a failed try, and throws if it is the last. */
-    void onFailure(Trouble trouble, BlobException failure) {
-        trouble.onFailure(String.valueOf(failure.getMessage()), fibers.millis());
-        giveUpIfDue(trouble, failure);
+    void onFailure(FailureStreak streak, BlobException failure) {
+        streak.onFailure(String.valueOf(failure.getMessage()), fibers.millis());
+        giveUpIfDue(streak, failure);
     }
 
-    private void giveUpIfDue(Trouble trouble, BlobException failure) {
-        int failures = trouble.failures();
-        if (giveUp.after(failure.kind(), failures))
-            throw new BlobException(failure.kind(), trouble.errand().verb() + " failed: " + failure.getMessage(), null);
+    private void giveUpIfDue(FailureStreak streak, BlobException failure) {
+        int failures = streak.failures();
+        if (retryLimit.after(failure.kind(), failures))
+            throw new BlobException(
+                    failure.kind(), streak.storeRequest().verb() + " failed: " + failure.getMessage(), null);
         if (failures >= 8 && Integer.bitCount(failures) == 1)
             LOG.warn("{} tries so far: {}", failures, failure.getMessage());
     }

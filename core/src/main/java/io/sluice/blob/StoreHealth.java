@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What this node has seen of the store lately. Each errand is judged by itself, so that those which succeed cannot hide
+ * What this node has seen of the store lately. Each request is judged by itself, so that those which succeed cannot hide
  * one that never does. For fibers only.
  */
 public final class StoreHealth {
@@ -24,7 +24,7 @@ public final class StoreHealth {
 
     private final Clock clock;
     /** Oldest first. */
-    private final Set<Trouble> troubles = new LinkedHashSet<>();
+    private final Set<FailureStreak> streaks = new LinkedHashSet<>();
 
     private final SortedMap<String, Long> damageUntil = new TreeMap<>();
     private final Latency reads;
@@ -57,8 +57,8 @@ public final class StoreHealth {
         slowness = finding;
     }
 
-    Latency latencyOf(Errand errand) {
-        return errand.stores() ? writes : reads;
+    Latency latencyOf(StoreRequest storeRequest) {
+        return storeRequest.stores() ? writes : reads;
     }
 
     /**
@@ -68,42 +68,43 @@ public final class StoreHealth {
      */
     public long failingMillis() {
         long now = clock.millis();
-        return troubles.stream()
-                .filter(trouble -> trouble.isUrgent()
-                        && (trouble.errand().stores() ? trouble.isOnlyHere() : !trouble.isThrottled()))
-                .mapToLong(trouble -> now - trouble.sinceMillis())
+        return streaks.stream()
+                .filter(streak -> streak.isUrgent()
+                        && (streak.storeRequest().stores() ? streak.isOnlyHere() : !streak.isThrottled()))
+                .mapToLong(streak -> now - streak.sinceMillis())
                 .reduce(unansweredSince < 0 ? 0 : now - unansweredSince, Math::max);
     }
 
     /** The urgent write that has been failing longest, if that is at least so long. */
-    public @Nullable Trouble stuckWrite(long millis) {
+    public @Nullable FailureStreak stuckWrite(long millis) {
         return stuckWrites(millis).findFirst().orElse(null);
     }
 
     /** All such writes, oldest first, but for those whose like has worked here. */
-    public List<Trouble> suspectWrites(long millis) {
-        return stuckWrites(millis).filter(trouble -> !trouble.hasLikeWorked()).toList();
+    public List<FailureStreak> suspectWrites(long millis) {
+        return stuckWrites(millis).filter(streak -> !streak.hasLikeWorked()).toList();
     }
 
     public boolean hasStuckWriteUnder(String prefix, long millis) {
-        return stuckWrites(millis).anyMatch(trouble -> trouble.errand().key().startsWith(prefix));
+        return stuckWrites(millis)
+                .anyMatch(streak -> streak.storeRequest().key().startsWith(prefix));
     }
 
-    private Stream<Trouble> stuckWrites(long millis) {
-        return troubles.stream()
-                .filter(trouble -> trouble.isUrgent() && trouble.errand().stores())
-                .filter(trouble -> clock.millis() - trouble.sinceMillis() >= millis);
+    private Stream<FailureStreak> stuckWrites(long millis) {
+        return streaks.stream()
+                .filter(streak -> streak.isUrgent() && streak.storeRequest().stores())
+                .filter(streak -> clock.millis() - streak.sinceMillis() >= millis);
     }
 
     /** For each kind of request that keeps failing, the oldest case and its cause. */
-    public Map<Errand.Verb, String> lastingTroubles() {
-        Map<Errand.Verb, String> byVerb = new EnumMap<>(Errand.Verb.class);
-        for (Trouble trouble : troubles) {
-            long millis = clock.millis() - trouble.sinceMillis();
-            if (millis < LASTING_MILLIS || (!trouble.isUrgent() && trouble.failures() < LASTING_FAILURES)) continue;
+    public Map<StoreRequest.Verb, String> lastingTroubles() {
+        Map<StoreRequest.Verb, String> byVerb = new EnumMap<>(StoreRequest.Verb.class);
+        for (FailureStreak streak : streaks) {
+            long millis = clock.millis() - streak.sinceMillis();
+            if (millis < LASTING_MILLIS || (!streak.isUrgent() && streak.failures() < LASTING_FAILURES)) continue;
             byVerb.computeIfAbsent(
-                    trouble.errand().verb(),
-                    verb -> "the blob store has failed " + verb + " for " + millis / 1_000 + " s: " + trouble.cause());
+                    streak.storeRequest().verb(),
+                    verb -> "the blob store has failed " + verb + " for " + millis / 1_000 + " s: " + streak.cause());
         }
         return byVerb;
     }
@@ -142,13 +143,13 @@ public final class StoreHealth {
 
     /** Whether requests for that key keep failing. */
     public boolean isFailing(String key) {
-        return troubles.stream()
-                .anyMatch(trouble -> trouble.errand().key().equals(key) && trouble.failures() >= LASTING_FAILURES);
+        return streaks.stream()
+                .anyMatch(streak -> streak.storeRequest().key().equals(key) && streak.failures() >= LASTING_FAILURES);
     }
 
     /** Whether a write of that key keeps failing, though this node can write the like. */
     public boolean failsAlone(String key) {
-        return troubles.stream().anyMatch(trouble -> trouble.errand().key().equals(key) && trouble.isOnlyThisKey());
+        return streaks.stream().anyMatch(streak -> streak.storeRequest().key().equals(key) && streak.isOnlyThisKey());
     }
 
     /** A running total. */
@@ -180,12 +181,12 @@ public final class StoreHealth {
         conditionalWrites++;
     }
 
-    void add(Trouble trouble) {
-        troubles.add(trouble);
+    void add(FailureStreak streak) {
+        streaks.add(streak);
     }
 
-    void remove(Trouble trouble) {
-        troubles.remove(trouble);
+    void remove(FailureStreak streak) {
+        streaks.remove(streak);
     }
 
     private void decay() {

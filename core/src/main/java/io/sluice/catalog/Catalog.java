@@ -34,7 +34,7 @@ public final class Catalog {
             long fence,
             SortedMap<String, IndexMetadata> indices,
             List<ShardId> deleted,
-            Holds holds,
+            RetentionHolds holds,
             StoredScripts scripts,
             StoredTemplates templates,
             List<Rebuild> rebuilds) {}
@@ -46,7 +46,7 @@ public final class Catalog {
                 0,
                 byName(indices.values()),
                 List.copyOf(deleted),
-                Holds.NONE,
+                RetentionHolds.NONE,
                 StoredScripts.NONE,
                 StoredTemplates.NONE,
                 List.of()));
@@ -86,7 +86,7 @@ public final class Catalog {
         return state.deleted;
     }
 
-    public Holds holds() {
+    public RetentionHolds holds() {
         return state.holds;
     }
 
@@ -190,7 +190,7 @@ public final class Catalog {
                 && !present.settings().path("snapshot").equals(next.settings().path("snapshot"));
     }
 
-    public Catalog with(Holds next) {
+    public Catalog with(RetentionHolds next) {
         return new Catalog(new State(
                 clusterUuid(), version(), fence(), indices(), deleted(), next, scripts(), templates(), rebuilds()));
     }
@@ -266,7 +266,7 @@ public final class Catalog {
     }
 
     /** Gives up a job, if it is still listed. */
-    public Catalog withFailed(Holds.Job job, String reason, long nowMillis) {
+    public Catalog withFailed(RetentionHolds.Job job, String reason, long nowMillis) {
         if (!holds().runs(job.id())) return this;
         return with(holds().ended(job.id(), SnapshotEntry.State.FAILED, reason, nowMillis))
                 .withUnwanted(job.prepared());
@@ -331,7 +331,7 @@ public final class Catalog {
                 in.number(),
                 byName(in.list(IndexMetadata::readFrom)),
                 List.copyOf(in.list(ShardId::readFrom)),
-                Holds.NONE,
+                RetentionHolds.NONE,
                 StoredScripts.NONE,
                 StoredTemplates.NONE,
                 List.of()));

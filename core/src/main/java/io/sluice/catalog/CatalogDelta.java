@@ -23,7 +23,7 @@ record CatalogDelta(
         long baseVersion,
         Catalog changed,
         List<String> removed,
-        @Nullable Holds holds,
+        @Nullable RetentionHolds holds,
         @Nullable StoredScripts scripts,
         @Nullable StoredTemplates templates) {
     static CatalogDelta between(Catalog base, Catalog next) {
@@ -70,7 +70,7 @@ record CatalogDelta(
         changed.writeTo(out.number(baseVersion));
         return out.list(changed.rebuilds(), Rebuild::writeTo)
                 .strings(removed)
-                .optional(holds, Holds::writeTo)
+                .optional(holds, RetentionHolds::writeTo)
                 .optional(scripts, StoredScripts::writeTo)
                 .optional(templates, StoredTemplates::writeTo)
                 .toBytes();
@@ -82,7 +82,7 @@ record CatalogDelta(
                 in.number(),
                 Catalog.readFrom(in).withRebuilds(in.list(Rebuild::readFrom).stream()),
                 in.strings(),
-                in.optional(Holds::readFrom),
+                in.optional(RetentionHolds::readFrom),
                 in.optional(StoredScripts::readFrom),
                 in.optional(StoredTemplates::readFrom));
     }

@@ -50,7 +50,7 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
             boolean hasRebuilds = !catalog.rebuilds().isEmpty();
             boolean writesTemplates = hasRebuilds || !catalog.templates().equals(StoredTemplates.NONE);
             boolean writesScripts = writesTemplates || !catalog.scripts().equals(StoredScripts.NONE);
-            if (writesScripts || !catalog.holds().equals(Holds.NONE))
+            if (writesScripts || !catalog.holds().equals(RetentionHolds.NONE))
                 catalog.holds().writeTo(out);
             if (writesScripts) catalog.scripts().writeTo(out);
             if (writesTemplates) catalog.templates().writeTo(out);
@@ -63,7 +63,7 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
         if (in.format() == 1) return FirstFormat.decode(in.bytes());
         Catalog catalog = Catalog.readFrom(in);
         List<Long> changes = in.list(Decoder::fixedLong);
-        if (in.remaining() > 0) catalog = catalog.with(Holds.readFrom(in));
+        if (in.remaining() > 0) catalog = catalog.with(RetentionHolds.readFrom(in));
         if (in.remaining() > 0) catalog = catalog.with(StoredScripts.readFrom(in));
         if (in.remaining() > 0) catalog = catalog.with(StoredTemplates.readFrom(in));
         if (in.remaining() > 0) catalog = catalog.withRebuilds(in.list(Rebuild::readFrom).stream());

@@ -2,8 +2,8 @@ package io.sluice.catalog;
 
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
-import io.sluice.blob.Chores;
 import io.sluice.blob.Deletions;
+import io.sluice.blob.PeriodicSteps;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Extent;
@@ -13,8 +13,8 @@ import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
 import io.sluice.format.Stored;
-import io.sluice.history.Chronicle;
 import io.sluice.history.HistoryEntry;
+import io.sluice.history.HistoryManifest;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ public final class DefinitionCleanup {
     private final Fibers fibers;
     private final Requests requests;
     private final CatalogService catalogs;
-    private final Chores<String> reads;
+    private final PeriodicSteps<String> reads;
     private final Deletions deletions;
 
     /** For each index, a version that all its shards have published. An old one is only lower. */
@@ -46,7 +46,7 @@ public final class DefinitionCleanup {
         this.fibers = fibers;
         this.requests = bucket.requests(Priority.CLEANUP, () -> true);
         this.catalogs = catalogs;
-        this.reads = requests.chores(Chores.SHORT_MILLIS, 0);
+        this.reads = requests.steps(PeriodicSteps.SHORT_MILLIS, 0);
         this.deletions = requests.deletions();
     }
 
@@ -106,7 +106,7 @@ public final class DefinitionCleanup {
 
     /** With no waypoint yet, the first may be on its way. A lost start may be put back. */
     private long oldestInHistory(ShardId shard) {
-        return Stream.ofNullable(Chronicle.read(fibers, requests, shard))
+        return Stream.ofNullable(HistoryManifest.read(fibers, requests, shard))
                 .filter(history -> !history.lacksStart())
                 .flatMap(history -> history.each(HistoryEntry.Waypoint.class))
                 .mapToLong(HistoryEntry.Waypoint::oldestMapping)

@@ -46,16 +46,18 @@ public record ScheduledSnapshot(
     public static String metadataFor(IndexMetadata index, Catalog catalog, long nowMillis) {
         ObjectNode metadata = Json.object();
         metadata.putObject(SCHEDULE).put(CLUSTER, catalog.clusterUuid()).put(INDEX, index.uuid());
-        return withRetention(metadata, nowMillis, Timetable.of(index.settings()).retentionMillis());
+        return withRetention(
+                metadata, nowMillis, SnapshotTimetable.of(index.settings()).retentionMillis());
     }
 
     /** Gives each snapshot the retention that its index has now. One that has no schedule and names no retention changes none. */
     public static Catalog withPresentRetentions(Catalog catalog) {
-        Holds holds = catalog.holds();
+        RetentionHolds holds = catalog.holds();
         for (ScheduledSnapshot snapshot : in(catalog)) {
             IndexMetadata index = catalog.byUuid(snapshot.indexUuid);
-            if (index == null || index.definition().damage() != null || !Timetable.isIn(index.settings())) continue;
-            long retention = Timetable.of(index.settings()).retentionMillis();
+            if (index == null || index.definition().damage() != null || !SnapshotTimetable.isIn(index.settings()))
+                continue;
+            long retention = SnapshotTimetable.of(index.settings()).retentionMillis();
             if (retention == snapshot.retentionMillis) continue;
             ObjectNode metadata = Definition.parse(snapshot.entry.metadata());
             holds = snapshot.relabelled(holds, withRetention(metadata, snapshot.sinceMillis, retention));
@@ -63,7 +65,7 @@ public record ScheduledSnapshot(
         return holds.equals(catalog.holds()) ? catalog : catalog.with(holds);
     }
 
-    public Holds outlivingIndex(Holds holds, long nowMillis, long forMillis) {
+    public RetentionHolds outlivingIndex(RetentionHolds holds, long nowMillis, long forMillis) {
         ObjectNode metadata = Definition.parse(entry.metadata());
         metadata.withObjectProperty(SCHEDULE).put(INDEX_DELETED, true);
         return relabelled(holds, withRetention(metadata, nowMillis, forMillis));
@@ -80,8 +82,8 @@ public record ScheduledSnapshot(
         return metadata.toString();
     }
 
-    private Holds relabelled(Holds holds, String metadata) {
-        return new Holds(
+    private RetentionHolds relabelled(RetentionHolds holds, String metadata) {
+        return new RetentionHolds(
                 holds.snapshots().stream()
                         .map(each -> each.uuid().equals(entry.uuid()) ? each.withMetadata(metadata) : each)
                         .toList(),

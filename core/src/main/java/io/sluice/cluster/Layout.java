@@ -21,7 +21,7 @@ public record Layout(
         String controller,
         SortedMap<String, Member> nodes,
         SortedMap<ShardId, Assignment> shards,
-        SortedMap<String, Stamp> lastOrders) {
+        SortedMap<String, LayoutVersion> lastOrders) {
     public static final Layout NONE = new Layout(0, 0, "", new TreeMap<>(), new TreeMap<>());
 
     /** For a cluster that has had no orders. */

@@ -20,16 +20,16 @@ import org.pcollections.TreePMap;
  * which may replace any older one.
  */
 public record LayoutDelta(
-        Stamp from,
-        Stamp to,
+        LayoutVersion from,
+        LayoutVersion to,
         String controller,
         SortedMap<String, Optional<Member>> nodes,
         SortedMap<ShardId, Optional<Assignment>> shards,
-        SortedMap<String, Optional<Stamp>> lastOrders) {
+        SortedMap<String, Optional<LayoutVersion>> lastOrders) {
     public static LayoutDelta whole(Layout layout) {
         return new LayoutDelta(
-                Stamp.NONE,
-                Stamp.of(layout),
+                LayoutVersion.NONE,
+                LayoutVersion.of(layout),
                 layout.controller(),
                 present(layout.nodes()),
                 present(layout.shards()),
@@ -38,8 +38,8 @@ public record LayoutDelta(
 
     /** Returns the same layout if this change is not newer, or does not start from it. */
     public Layout applyTo(Layout layout) {
-        Layout base = from.equals(Stamp.NONE) ? Layout.NONE : layout;
-        if (!to.isAfter(Stamp.of(layout)) || !from.equals(Stamp.of(base))) return layout;
+        Layout base = from.equals(LayoutVersion.NONE) ? Layout.NONE : layout;
+        if (!to.isAfter(LayoutVersion.of(layout)) || !from.equals(LayoutVersion.of(base))) return layout;
         return new Layout(
                 to.epoch(),
                 to.version(),
@@ -62,12 +62,12 @@ public record LayoutDelta(
     public static LayoutDelta fromBytes(byte[] bytes) {
         Decoder in = new Decoder(bytes);
         return new LayoutDelta(
-                Stamp.readFrom(in),
-                Stamp.readFrom(in),
+                LayoutVersion.readFrom(in),
+                LayoutVersion.readFrom(in),
                 in.string(),
                 readChanges(in, Decoder::string, LayoutDelta::readMember),
                 readChanges(in, ShardId::readFrom, LayoutDelta::readAssignment),
-                readChanges(in, Decoder::string, Stamp::readFrom));
+                readChanges(in, Decoder::string, LayoutVersion::readFrom));
     }
 
     public byte[] toBytes() {
@@ -77,7 +77,7 @@ public record LayoutDelta(
         out.string(controller);
         writeChanges(out, nodes, out::string, LayoutDelta::write);
         writeChanges(out, shards, shard -> shard.writeTo(out), LayoutDelta::write);
-        writeChanges(out, lastOrders, out::string, Stamp::writeTo);
+        writeChanges(out, lastOrders, out::string, LayoutVersion::writeTo);
         return out.toBytes();
     }
 

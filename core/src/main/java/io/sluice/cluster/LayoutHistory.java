@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class LayoutHistory {
     private static final int KEPT = 64;
 
-    private record Change(Stamp from, byte[] encoded) {}
+    private record Change(LayoutVersion from, byte[] encoded) {}
 
     private final Deque<Change> changes = new ArrayDeque<>();
     private Layout layout = Layout.NONE;
@@ -22,13 +22,13 @@ public final class LayoutHistory {
         whole = null;
     }
 
-    public boolean isAheadOf(Stamp stamp) {
-        return Stamp.of(layout).isAfter(stamp);
+    public boolean isAheadOf(LayoutVersion stamp) {
+        return LayoutVersion.of(layout).isAfter(stamp);
     }
 
-    public List<byte[]> since(Stamp stamp) {
+    public List<byte[]> since(LayoutVersion stamp) {
         if (!isAheadOf(stamp)) return List.of();
-        if (!stamp.equals(Stamp.NONE)) {
+        if (!stamp.equals(LayoutVersion.NONE)) {
             List<byte[]> missed = changes.stream()
                     .dropWhile(change -> !change.from().equals(stamp))
                     .map(Change::encoded)

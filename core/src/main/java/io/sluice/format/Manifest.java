@@ -5,11 +5,11 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/** A checkpoint's content: a {@link Snapshot} with the place of every file. It counts only once a head names it. */
+/** A checkpoint's content: a {@link CommitPoint} with the place of every file. It counts only once a head names it. */
 public record Manifest(
         ShardId shard,
         CheckpointId id,
@@ -25,8 +25,8 @@ public record Manifest(
 
     private static final int LEVEL = 1;
 
-    public Snapshot snapshot() {
-        return new Snapshot(
+    public CommitPoint commitPoint() {
+        return new CommitPoint(
                 files.stream().map(StoredFile::file).toList(), readerState, writerState, maxSeqNo, mappingVersion);
     }
 

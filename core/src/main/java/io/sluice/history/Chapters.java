@@ -56,6 +56,6 @@ public record Chapters(Fibers fibers, Requests requests, ChapterRoom room) {
     }
 
     private LogSlot read(String key) {
-        return Rereading.of(fibers, requests, key, LogSlot::decode).require();
+        return ConfirmedRead.of(fibers, requests, key, LogSlot::decode).require();
     }
 }

@@ -7,8 +7,8 @@ import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
-import io.sluice.shard.Annalist;
-import io.sluice.shard.Annalist.MappingId;
+import io.sluice.shard.HistoryContext;
+import io.sluice.shard.HistoryContext.MappingId;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,13 +45,13 @@ public sealed interface HistoryEntry {
     record Chapter(
             String key, long bytes, long firstMillis, long lastMillis, List<MappingUse> mappings, WriteSeries minutes)
             implements HistoryEntry {
-        public static Chapter of(String key, long bytes, List<LogSlot.Item> records, Annalist annalist) {
+        public static Chapter of(String key, long bytes, List<LogSlot.Item> records, HistoryContext historyContext) {
             List<MappingUse> mappings = new ArrayList<>();
             WriteSeries minutes = WriteSeries.by(WriteSeries.MINUTE_MILLIS);
             long first = Long.MAX_VALUE;
             long last = 0;
             for (LogSlot.Item record : records) {
-                Annalist.Gist gist = annalist.gistOf(record.payload());
+                HistoryContext.Gist gist = historyContext.gistOf(record.payload());
                 first = Math.min(first, record.stampMillis());
                 last = Math.max(last, record.stampMillis());
                 if (mappings.isEmpty() || !mappings.getLast().mapping().equals(gist.mapping()))

@@ -7,7 +7,7 @@ import io.sluice.runtime.Fibers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of the two keys that can hold a shard's {@link Chronicle}, as it was last read or written. For fibers only.
+ * One of the two keys that can hold a shard's {@link HistoryManifest}, as it was last read or written. For fibers only.
  *
  * @param unchanged null if the store would not say what it holds
  * @param content null unless it is whole
@@ -15,13 +15,13 @@ import org.jspecify.annotations.Nullable;
 public record HistoryPlace(
         String key,
         BlobStore.@Nullable Condition unchanged,
-        @Nullable Chronicle content) {
+        @Nullable HistoryManifest content) {
     public static HistoryPlace unknown(String key) {
         return new HistoryPlace(key, null, null);
     }
 
     public HistoryPlace read(Fibers fibers, Requests requests) {
-        Rereading<Chronicle> read = Rereading.of(fibers, requests, key, Chronicle::decode);
+        ConfirmedRead<HistoryManifest> read = ConfirmedRead.of(fibers, requests, key, HistoryManifest::decode);
         BlobStore.Blob blob = read.blob();
         return new HistoryPlace(
                 key,
@@ -30,9 +30,9 @@ public record HistoryPlace(
     }
 
     /** Null if it has changed since. */
-    public @Nullable HistoryPlace write(Fibers fibers, Requests requests, Chronicle history) {
+    public @Nullable HistoryPlace write(Fibers fibers, Requests requests, HistoryManifest history) {
         if (unchanged == null) throw new CorruptDataException(key + " cannot be read");
-        Chronicle next = history.withRevision(fibers.random().nextLong(Long.MAX_VALUE));
+        HistoryManifest next = history.withRevision(fibers.random().nextLong(Long.MAX_VALUE));
         return requests.write(key, fibers.call(next::encode), unchanged) instanceof Requests.Outcome.Won won
                 ? new HistoryPlace(key, new BlobStore.Condition.Matches(won.etag()), next)
                 : null;

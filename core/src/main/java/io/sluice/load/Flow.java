@@ -20,7 +20,7 @@ final class Flow {
     private static final int WEIGHT_OF_A_GUESS = 8;
 
     /** The caller is null in the flows of all who have few jobs waiting. */
-    record Key(@Nullable Caller caller, JobKind kind, int level) {}
+    record Key(@Nullable Caller caller, SearchJobKind kind, int level) {}
 
     final Key key;
     /** Jobs that have not started. */

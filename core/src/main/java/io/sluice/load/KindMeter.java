@@ -19,7 +19,7 @@ final class KindMeter {
     int waiting;
     long refused;
 
-    private final JobKind kind;
+    private final SearchJobKind kind;
     private double meanNanos;
     private double medianNanos;
     private int arrivals;
@@ -33,7 +33,7 @@ final class KindMeter {
     private double allowance;
     private long allowedUntil;
 
-    KindMeter(JobKind kind, long now) {
+    KindMeter(SearchJobKind kind, long now) {
         this.kind = kind;
         this.allowedUntil = now;
     }

@@ -48,18 +48,19 @@ public final class LoadMeter {
     }
 
     /** For a search that has just come. */
-    public synchronized Quote quote(boolean isCostly, Caller caller) {
+    public synchronized ExpectedWait expectedWait(boolean isCostly, Caller caller) {
         long now = nanos.getAsLong();
         settle(now);
         Quoted lane = isCostly ? costly : cheap;
-        long wait = Math.max(scheduler.waitNanos(JobKind.ofSearch(isCostly), caller), (long) owedNanos);
-        return new Quote(wait + duty.addedWaitNanos, lane.usualAfter(wait, now) + duty.addedWaitNanos);
+        long wait = Math.max(scheduler.waitNanos(SearchJobKind.ofSearch(isCostly), caller), (long) owedNanos);
+        return new ExpectedWait(wait + duty.addedWaitNanos, lane.usualAfter(wait, now) + duty.addedWaitNanos);
     }
 
     /** How hard searches are pressed: what a cheap one would wait now, or a part of what a costly one would, if that is more. */
     public long strainNanos() {
         return Math.max(
-                scheduler.longestWaitNanos(JobKind.ROUTED), scheduler.longestWaitNanos(JobKind.WIDE) / COSTLY_PATIENCE);
+                scheduler.longestWaitNanos(SearchJobKind.ROUTED),
+                scheduler.longestWaitNanos(SearchJobKind.WIDE) / COSTLY_PATIENCE);
     }
 
     /** Whether searches have been taking a part of its processors that is worth protecting. A client's polling does not. */

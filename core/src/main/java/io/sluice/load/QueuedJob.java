@@ -13,7 +13,7 @@ public abstract class QueuedJob {
         ENDED
     }
 
-    final JobKind kind;
+    final SearchJobKind kind;
     final Caller caller;
     State state = State.ENDED;
 
@@ -31,7 +31,7 @@ public abstract class QueuedJob {
 
     long chargedUntilNanos;
 
-    protected QueuedJob(JobKind kind, Caller caller) {
+    protected QueuedJob(SearchJobKind kind, Caller caller) {
         this.kind = kind;
         this.caller = caller;
     }

@@ -34,7 +34,7 @@ public final class SearchScheduler {
     private final int threads;
     private final LongSupplier nanos;
     private final WaitingJobs line;
-    private final SlowSeats seats;
+    private final RunningSlowJobs seats;
     private final List<QueuedJob> running = new ArrayList<>();
     private int paused;
     /** The furthest clock of a flow that was due. */
@@ -49,7 +49,7 @@ public final class SearchScheduler {
         this.nanos = nanos;
         HeavyCallers callers = new HeavyCallers();
         this.line = new WaitingJobs(threads, callers, nanos.getAsLong());
-        this.seats = new SlowSeats(threads, callers, shortOfMemory);
+        this.seats = new RunningSlowJobs(threads, callers, shortOfMemory);
     }
 
     public int threads() {
@@ -62,7 +62,7 @@ public final class SearchScheduler {
     }
 
     /** Whether such a job would be taken now. A no counts as a refusal. */
-    public synchronized boolean admits(JobKind kind, Caller caller) {
+    public synchronized boolean admits(SearchJobKind kind, Caller caller) {
         long now = nanos.getAsLong();
         line.reviewIfDue(now);
         return line.admits(line.firstFlowOf(kind, caller, now), caller, now);
@@ -276,14 +276,14 @@ public final class SearchScheduler {
     }
 
     /** How long such a job would wait for its first turn. */
-    public synchronized long waitNanos(JobKind kind, Caller caller) {
+    public synchronized long waitNanos(SearchJobKind kind, Caller caller) {
         if (running.size() < threads && !hasWaiting()) return 0;
         long now = nanos.getAsLong();
         return line.waitNanos(line.firstFlowOf(kind, caller, now), now);
     }
 
     /** The same for the caller who would wait longest, counting only queues that have formed. */
-    public synchronized long longestWaitNanos(JobKind kind) {
+    public synchronized long longestWaitNanos(SearchJobKind kind) {
         long longest = 0;
         for (Flow flow : line.flows()) {
             if (flow.key.kind() == kind && flow.key.level() == 0 && !flow.fresh.isEmpty())
@@ -302,11 +302,11 @@ public final class SearchScheduler {
     }
 
     /** Those that have not started. */
-    public synchronized int queued(JobKind kind) {
+    public synchronized int queued(SearchJobKind kind) {
         return line.meterOf(kind).waiting;
     }
 
-    public synchronized long refused(JobKind kind) {
+    public synchronized long refused(SearchJobKind kind) {
         return line.meterOf(kind).refused;
     }
 

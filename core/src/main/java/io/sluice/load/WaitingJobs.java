@@ -21,7 +21,7 @@ final class WaitingJobs {
     WaitingJobs(int threads, HeavyCallers callers, long now) {
         this.callers = callers;
         this.threads = threads;
-        this.meters = Stream.of(JobKind.values())
+        this.meters = Stream.of(SearchJobKind.values())
                 .map(kind -> new KindMeter(kind, now))
                 .toList();
         this.reviewedAt = now;
@@ -31,7 +31,7 @@ final class WaitingJobs {
         return flows.values();
     }
 
-    KindMeter meterOf(JobKind kind) {
+    KindMeter meterOf(SearchJobKind kind) {
         return meters.get(kind.ordinal());
     }
 
@@ -45,7 +45,7 @@ final class WaitingJobs {
         return sheds;
     }
 
-    Flow flowOf(JobKind kind, Caller caller, int level, long now) {
+    Flow flowOf(SearchJobKind kind, Caller caller, int level, long now) {
         Flow common = flowOf(new Flow.Key(null, kind, level), now);
         Caller name = callers.nameOf(caller, now);
         if (name == null) return common;
@@ -63,7 +63,7 @@ final class WaitingJobs {
         return known != null ? known : flows.computeIfAbsent(key, _ -> new Flow(key, now));
     }
 
-    Flow firstFlowOf(JobKind kind, Caller caller, long now) {
+    Flow firstFlowOf(SearchJobKind kind, Caller caller, long now) {
         return flowOf(kind, caller, 0, now);
     }
 
@@ -91,18 +91,18 @@ final class WaitingJobs {
 
     private boolean overflows(Flow flow, long now) {
         if (!flow.sheds(now)) return false;
-        JobKind kind = flow.key.kind();
+        SearchJobKind kind = flow.key.kind();
         // Nobody expects a slow job soon, and each that came back would be tried as a quick one again.
         boolean many = flow.key.level() == 0
                 ? meterOf(kind).waiting >= kind.alwaysQueued * threads
-                : flow.fresh.size() >= JobKind.ROUTED.alwaysQueued * threads;
+                : flow.fresh.size() >= SearchJobKind.ROUTED.alwaysQueued * threads;
         return many && flow.isLong(guessFor(flow), now);
     }
 
     private boolean displacesTheOtherKind(Flow flow, Caller caller, long now) {
-        JobKind kind = flow.key.kind();
-        if (kind == JobKind.FOLLOW_UP || flow.key.level() > 0) return false;
-        JobKind otherKind = JobKind.ofSearch(kind != JobKind.WIDE);
+        SearchJobKind kind = flow.key.kind();
+        if (kind == SearchJobKind.FOLLOW_UP || flow.key.level() > 0) return false;
+        SearchJobKind otherKind = SearchJobKind.ofSearch(kind != SearchJobKind.WIDE);
         Flow other = firstFlowOf(otherKind, caller, now);
         // Only while the other has enough waiting to keep the threads busy.
         return other.sheds(now) && isHalfFull(other, now) && meterOf(kind).displaces(meterOf(otherKind), threads, now);

@@ -33,7 +33,7 @@ final class Candidacy implements Poller.Caller {
     /** What a controller needs to store a verdict. */
     private static final long WRITE_MILLIS = 750;
 
-    private static final long MARK_MILLIS = Timing.ROLL_CHECK_EVERY + 2_000;
+    private static final long MARK_MILLIS = MembershipTimes.ROLL_CHECK_EVERY + 2_000;
     private static final long MOST_STORE_ALLOWANCE = 8_000;
 
     /** A candidate that has waited so long for the store stops canvassing, and so lets the next one stand. */
@@ -47,7 +47,7 @@ final class Candidacy implements Poller.Caller {
     private record Bid(Roll before, Roll roll, long markSeenAt) {}
 
     private final MemberContext node;
-    private final Subordinate subordinate;
+    private final FollowerState followerState;
     private final RollWatch watch;
     private final long startedAt;
     private @Nullable Poller poller;
@@ -56,9 +56,9 @@ final class Candidacy implements Poller.Caller {
     private @Nullable Bid bid;
     private boolean bidding;
 
-    Candidacy(MemberContext node, Subordinate subordinate, RollWatch watch) {
+    Candidacy(MemberContext node, FollowerState followerState, RollWatch watch) {
         this.node = node;
-        this.subordinate = subordinate;
+        this.followerState = followerState;
         this.watch = watch;
         this.startedAt = node.now();
     }
@@ -71,8 +71,9 @@ final class Candidacy implements Poller.Caller {
             node.fibers()
                     .sleep(
                             poller != null
-                                    ? Timing.TICK
-                                    : Math.clamp(turnAt() - node.now(), Timing.TICK, Timing.PROBE_EVERY));
+                                    ? MembershipTimes.TICK
+                                    : Math.clamp(
+                                            turnAt() - node.now(), MembershipTimes.TICK, MembershipTimes.PROBE_EVERY));
         }
     }
 
@@ -82,19 +83,19 @@ final class Candidacy implements Poller.Caller {
         if (last != null
                 && seen != null
                 && last.roll().equals(seen.roll())
-                && subordinate.highestEpoch() == last.roll().epoch())
+                && followerState.highestEpoch() == last.roll().epoch())
             return victory(last, seen.found().at());
-        boolean invited = subordinate.isInvited();
-        boolean stands = invited || (node.now() >= turnAt() && !subordinate.hearsBetterCandidate(rank() + 1));
+        boolean invited = followerState.isInvited();
+        boolean stands = invited || (node.now() >= turnAt() && !followerState.hearsBetterCandidate(rank() + 1));
         if (stands) watch.want();
-        if (!stands || seen == null || node.now() - seen.endedAt() > stuckMillis() || subordinate.isLeaving()) {
+        if (!stands || seen == null || node.now() - seen.endedAt() > stuckMillis() || followerState.isLeaving()) {
             stopCanvassing();
             return null;
         }
-        Roll roll = Objects.requireNonNullElse(seen.roll(), Roll.before(subordinate.foundingLevel()));
+        Roll roll = Objects.requireNonNullElse(seen.roll(), Roll.before(followerState.foundingLevel()));
         if (!node.settings().worksAt(roll.office().level())) return null;
-        if (roll.epoch() < subordinate.highestEpoch()
-                && seen.endedAt() - seen.tookMillis() <= subordinate.epochLearnedAt()) return null;
+        if (roll.epoch() < followerState.highestEpoch()
+                && seen.endedAt() - seen.tookMillis() <= followerState.epochLearnedAt()) return null;
         if (invited) return reachesEnough(roll) ? bid(seen, roll) : null;
         // Nodes that the roll does not name may be a thousand, and do not know of each other.
         boolean named = roll.entry(node.name()) != null;
@@ -104,35 +105,38 @@ final class Candidacy implements Poller.Caller {
         // A process has no say for its namesake, or two sets of them would depose each other for ever.
         Map<String, Roll.Entry> byName =
                 roll.processes().stream().collect(Collectors.toMap(Roll.Entry::name, entry -> entry));
-        Predicate<Response> misses = response -> {
+        Predicate<HeartbeatResponse> misses = response -> {
             Roll.Entry entry = byName.get(response.process().name());
             return !response.led() && entry != null && response.process().isOrSucceeds(entry);
         };
         long support = count(roll, misses);
-        long silence = processes == 2 && subordinate.wasProbedLate() ? Verdicts.PAIR_PATIENCE : Timing.SILENCE;
+        long silence = processes == 2 && followerState.wasProbedLate()
+                ? FailureDetector.PAIR_PATIENCE
+                : MembershipTimes.SILENCE;
         long dueAt = quietSince() + (isDead(roll) ? 0 : silence);
         if (processes == 0) return drawsLot(roll) ? bid(seen, roll) : null;
         if (outnumbers(roll, misses)) {
             // Rounds of Paxos that overlap undo each other, so each node backs only one candidate.
-            boolean backed = outnumbers(roll, misses.and(Response::backs));
+            boolean backed = outnumbers(roll, misses.and(HeartbeatResponse::backs));
             return (backed && node.now() >= dueAt) || hasWaited(dueAt, MARK_MILLIS) ? bid(seen, roll) : null;
         }
-        if (count(roll, Response::led) > 0) {
+        if (count(roll, HeartbeatResponse::led) > 0) {
             watch.onControllerAtWork();
             return null;
         }
         if (isAliveIn(roll)) {
-            long patience = WRITE_MILLIS + (support < 2 || 2 * support < processes ? Timing.MINORITY_DELAY : 0);
+            long patience =
+                    WRITE_MILLIS + (support < 2 || 2 * support < processes ? MembershipTimes.MINORITY_DELAY : 0);
             return hasWaited(dueAt, patience) ? bid(seen, roll) : null;
         }
         if (roll.challenge() != 0)
             return hasWaited(watch.markSeenAt(), MARK_MILLIS) && (named || drawsLot(roll)) ? bid(seen, roll) : null;
-        if (node.now() >= quietSince() + Timing.SILENCE && (named || drawsLot(roll)))
+        if (node.now() >= quietSince() + MembershipTimes.SILENCE && (named || drawsLot(roll)))
             replace(seen, roll.challenged(node.fibers().random().nextLong() | 1));
         return null;
     }
 
-    /** An heir that can be called but cannot call would count every other node out. */
+    /** A successor that can be called but cannot call would count every other node out. */
     private boolean reachesEnough(Roll roll) {
         canvass(roll);
         long others = count(roll, response -> !response.process().name().equals(node.name()));
@@ -140,7 +144,7 @@ final class Candidacy implements Poller.Caller {
     }
 
     /** Whether the members that answer so are more than the live ones that do not. */
-    private boolean outnumbers(Roll roll, Predicate<Response> answer) {
+    private boolean outnumbers(Roll roll, Predicate<HeartbeatResponse> answer) {
         return count(roll, answer)
                 > roll.liveEntries().stream()
                         .filter(entry -> !says(entry, answer))
@@ -148,17 +152,18 @@ final class Candidacy implements Poller.Caller {
     }
 
     private long quietSince() {
-        return Math.max(startedAt, Math.max(subordinate.ledAt(), watch.controllerSeenAt()));
+        return Math.max(startedAt, Math.max(followerState.ledAt(), watch.controllerSeenAt()));
     }
 
     /** Later ranks wait longer, and so mostly hear of a better candidate first. */
     private long turnAt() {
         RollWatch.Sighting seen = watch.latest();
-        if (seen != null && seen.roll() == null && subordinate.highestEpoch() == 0) return startedAt;
+        if (seen != null && seen.roll() == null && followerState.highestEpoch() == 0) return startedAt;
         int rank = rank();
         long delay = rank < DEPUTIES
-                ? Timing.PROBE_EVERY + (5 + 3L * rank) * Timing.TICK
-                : Timing.MISSED + 5 * Timing.TICK * (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rank));
+                ? MembershipTimes.PROBE_EVERY + (5 + 3L * rank) * MembershipTimes.TICK
+                : MembershipTimes.MISSED
+                        + 5 * MembershipTimes.TICK * (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(rank));
         // When an outage of the store ends, it ends for all.
         RollWatch.Sighting slowest = watch.slowest();
         return delay
@@ -168,7 +173,7 @@ final class Candidacy implements Poller.Caller {
     }
 
     private int rank() {
-        if (subordinate.rank() >= 0) return subordinate.rank();
+        if (followerState.rank() >= 0) return followerState.rank();
         RollWatch.Sighting seen = watch.latest();
         Roll roll = seen == null ? null : seen.roll();
         Roll.Entry own = roll == null ? null : roll.entry(node.name());
@@ -194,7 +199,7 @@ final class Candidacy implements Poller.Caller {
     /** A winner whose reply is late does not lead yet, and does not know of its epoch. */
     private boolean isDead(Roll roll) {
         String controller = roll.office().controller();
-        Contact contact = poller == null ? null : poller.contact(controller);
+        PeerContact contact = poller == null ? null : poller.contact(controller);
         if (controller.equals(node.name())) return false;
         return contact == null
                 ? controller.isEmpty()
@@ -202,16 +207,16 @@ final class Candidacy implements Poller.Caller {
                         || says(contact, response -> !response.led() && response.highestEpoch() != roll.epoch() - 1);
     }
 
-    private long count(Roll roll, Predicate<Response> answer) {
+    private long count(Roll roll, Predicate<HeartbeatResponse> answer) {
         return roll.processes().stream().filter(entry -> says(entry, answer)).count();
     }
 
-    private boolean says(Roll.Entry entry, Predicate<Response> answer) {
-        Contact contact = poller == null ? null : poller.contact(entry.name());
+    private boolean says(Roll.Entry entry, Predicate<HeartbeatResponse> answer) {
+        PeerContact contact = poller == null ? null : poller.contact(entry.name());
         return contact != null && says(contact, answer);
     }
 
-    private static boolean says(Contact contact, Predicate<Response> answer) {
+    private static boolean says(PeerContact contact, Predicate<HeartbeatResponse> answer) {
         return contact.answersNow() && contact.response != null && answer.test(contact.response);
     }
 
@@ -219,7 +224,7 @@ final class Candidacy implements Poller.Caller {
         if (poller == null || canvassedEpoch != roll.epoch()) {
             stopCanvassing();
             poller = new Poller(node);
-            poller.addAll(roll, subordinate.layout());
+            poller.addAll(roll, followerState.layout());
             poller.callFor(this);
             canvassedEpoch = roll.epoch();
         }
@@ -248,7 +253,7 @@ final class Candidacy implements Poller.Caller {
     }
 
     private @Nullable Victory bid(RollWatch.Sighting seen, Roll roll) {
-        long epoch = Math.max(roll.epoch(), subordinate.highestEpoch()) + 1;
+        long epoch = Math.max(roll.epoch(), followerState.highestEpoch()) + 1;
         Entries entries = new Entries(roll);
         entries.admit(node.self(), node.settings().highestLevel());
         // Or the side that it has outnumbered would outnumber it in turn, until its first write.
@@ -257,9 +262,9 @@ final class Candidacy implements Poller.Caller {
                 entries.setAlive(entry.name(), true);
         }
         // A roll that has been lost says nothing of the controller that this node knows of.
-        Roll before = roll.epoch() < subordinate.highestEpoch() ? roll.rivalled() : roll;
+        Roll before = roll.epoch() < followerState.highestEpoch() ? roll.rivalled() : roll;
         // A copied snapshot raises the level of a backup bucket's catalog, and not that of its roll.
-        int level = Math.max(roll.office().level(), subordinate.foundingLevel());
+        int level = Math.max(roll.office().level(), followerState.foundingLevel());
         Roll.Office office = new Roll.Office(node.name(), true, level);
         Bid next = new Bid(before, new Roll(epoch, 0, entries.list(), 0, roll.orders(), office), watch.markSeenAt());
         bid = next;
@@ -269,9 +274,10 @@ final class Candidacy implements Poller.Caller {
     private boolean replace(RollWatch.Sighting seen, Roll next) {
         long waitingSince = node.now();
         bidding = true;
-        long epoch = subordinate.highestEpoch();
+        long epoch = followerState.highestEpoch();
         CompletableFuture<Boolean> write = node.fibers()
-                .supply(() -> node.replaceRoll(seen.found(), next, () -> subordinate.highestEpoch() == epoch) != null);
+                .supply(() ->
+                        node.replaceRoll(seen.found(), next, () -> followerState.highestEpoch() == epoch) != null);
         boolean won = whileCanvassing(write, waitingSince);
         if (!won || next.challenge() != 0) whileCanvassing(node.fibers().run(watch::read), waitingSince);
         bidding = false;
@@ -279,7 +285,7 @@ final class Candidacy implements Poller.Caller {
     }
 
     private <T> T whileCanvassing(CompletableFuture<T> work, long since) {
-        while (!node.fibers().waitFor(work, Timing.TICK)) {
+        while (!node.fibers().waitFor(work, MembershipTimes.TICK)) {
             if (poller != null && node.now() - since < stuckMillis()) poller.probeThoseDue();
         }
         return node.fibers().await(work);
@@ -287,35 +293,35 @@ final class Candidacy implements Poller.Caller {
 
     /** Under throttling the next candidate would be no quicker, and would only get in the way. */
     private long stuckMillis() {
-        return node.bucket().budget().wasRefusedLately() ? Timing.THROTTLED_PATIENCE : STUCK_MILLIS;
+        return node.bucket().budget().wasRefusedLately() ? MembershipTimes.THROTTLED_PATIENCE : STUCK_MILLIS;
     }
 
     private Victory victory(Bid won, Moment at) {
         Poller current = poller == null ? new Poller(node) : poller;
-        current.addAll(won.roll(), subordinate.layout());
+        current.addAll(won.roll(), followerState.layout());
         poller = null;
         bid = null;
-        subordinate.learnOfEpoch(won.roll().epoch());
+        followerState.learnOfEpoch(won.roll().epoch());
         return new Victory(
                 won.before(), won.roll(), at, won.before().challenge() == 0 ? node.now() : won.markSeenAt(), current);
     }
 
     @Override
-    public Summons summon(Contact contact) {
-        return Summons.canvass(
+    public Heartbeat summon(PeerContact contact) {
+        return Heartbeat.canvass(
                 bidding ? 0 : rank() + 1,
                 contact.answering && contact.response != null ? contact.response.number() : 0);
     }
 
     @Override
-    public long gapMillis(Contact contact) {
-        return Timing.PROBE_EVERY;
+    public long gapMillis(PeerContact contact) {
+        return MembershipTimes.PROBE_EVERY;
     }
 
     @Override
-    public void onResponse(Contact contact, Response response, @Nullable Response previous) {
+    public void onResponse(PeerContact contact, HeartbeatResponse response, @Nullable HeartbeatResponse previous) {
         contact.wanted |= previous == null;
-        subordinate.learnOfEpoch(response.highestEpoch());
+        followerState.learnOfEpoch(response.highestEpoch());
     }
 
     @Override

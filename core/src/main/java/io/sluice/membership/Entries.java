@@ -104,13 +104,14 @@ final class Entries {
     }
 
     /** Call it often, but only once no earlier controller can vouch. */
-    void endContests(long now) {
+    void endScoreStates(long now) {
         for (Roll.Entry entry : byName.values().stream()
                 .filter(it -> it.contested() || it.incarnation() == 0)
                 .toList()) {
             if (!isStored(changedIn.getOrDefault(entry.name(), 0L))) continue;
-            if (now < contestEndsAt.computeIfAbsent(entry.name(), _ -> now + Timing.outlasting(Timing.NAME_LEASE)))
-                continue;
+            if (now
+                    < contestEndsAt.computeIfAbsent(
+                            entry.name(), _ -> now + MembershipTimes.outlasting(MembershipTimes.NAME_LEASE))) continue;
             contestEndsAt.remove(entry.name());
             changedIn.remove(entry.name());
             if (entry.incarnation() == 0) byName.remove(entry.name());

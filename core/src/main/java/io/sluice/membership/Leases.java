@@ -52,7 +52,7 @@ public final class Leases implements SharedCatalog.Footing {
 
     @Override
     public boolean knowsMembers() {
-        return isWithin(vouchedAt, Timing.VOUCH_LEASE);
+        return isWithin(vouchedAt, MembershipTimes.VOUCH_LEASE);
     }
 
     @Override
@@ -65,20 +65,20 @@ public final class Leases implements SharedCatalog.Footing {
      * from within that time.
      */
     public long soleForMillis() {
-        return isWithin(soleAt, Timing.NAME_LEASE) ? node.now() - soleSince : -1;
+        return isWithin(soleAt, MembershipTimes.NAME_LEASE) ? node.now() - soleSince : -1;
     }
 
     /** Whether the roll has named it lately, even if another process had the name just before. */
     public boolean holdsItsName() {
         // A later roll that lacks it does not cut that short. Its successor waits in any case, and the roll may only
         // have been lost.
-        return isWithin(namedAt, Timing.NAME_LEASE);
+        return isWithin(namedAt, MembershipTimes.NAME_LEASE);
     }
 
     /** Whether another process with its name may be serving, so that refreshes must wait. */
     public boolean mayHaveTwin() {
         Word last = word;
-        return last == null || !last.isSole() || !isWithin(last.at(), Timing.NAME_LEASE);
+        return last == null || !last.isSole() || !isWithin(last.at(), MembershipTimes.NAME_LEASE);
     }
 
     /** Whether it was last told that it must wait for an earlier process with its name. */
@@ -99,7 +99,7 @@ public final class Leases implements SharedCatalog.Footing {
 
     boolean isCountedAlive() {
         Word last = word;
-        return last != null && last.alive() && isWithin(last.at(), Timing.NAME_LEASE);
+        return last != null && last.alive() && isWithin(last.at(), MembershipTimes.NAME_LEASE);
     }
 
     long presentForMillis() {
@@ -117,9 +117,9 @@ public final class Leases implements SharedCatalog.Footing {
     }
 
     /** A probe may have waited out a pause in a buffer, so it counts only from the answer that it confirms. */
-    void onVouch(Summons.Vouch vouch, Moment answeredAt, Layout layout) {
+    void onVouch(Heartbeat.Vouch vouch, Moment answeredAt, Layout layout) {
         boolean alive = layout.isAlive(node.name());
-        if (alive && !isLiveMember()) node.surroundings().onReturn();
+        if (alive && !isLiveMember()) node.memberHost().onReturn();
         strays = vouch.strays() || vouch.layoutVersion() != layout.version();
         learnOfLevel(vouch.level());
         if (note(new Word(answeredAt, true, alive, vouch.contested()))) wasVouchedFor = true;
@@ -160,7 +160,7 @@ public final class Leases implements SharedCatalog.Footing {
 
     private void learnOfLevel(int reached) {
         if (reached <= level) return;
-        node.surroundings().onLevel(reached);
+        node.memberHost().onLevel(reached);
         level = reached;
     }
 
@@ -168,7 +168,8 @@ public final class Leases implements SharedCatalog.Footing {
         Word last = word;
         if (last != null && next.at().millis() < last.at().millis()) return false;
         // It may have been counted out and in again while it had no word.
-        if (!next.alive() || (last != null && !isWithin(last.at(), Timing.NAME_LEASE))) presentSince = node.now();
+        if (!next.alive() || (last != null && !isWithin(last.at(), MembershipTimes.NAME_LEASE)))
+            presentSince = node.now();
         if (next.isSole()) {
             // A process is let in again only once it has read that it is out, so a mere lapse hides no other.
             if ((last == null || !last.isSole()) && soleForMillis() < 0) soleSince = node.now();

@@ -27,9 +27,9 @@ record MemberContext(
         StoredRoll stored,
         Transport transport,
         AddressBook addresses,
-        Surroundings surroundings,
+        MemberHost memberHost,
         Set<String> redirected) {
-    /** From a controller or a candidate: a {@link Summons}, which is answered with a {@link Response}. */
+    /** From a controller or a candidate: a {@link Heartbeat}, which is answered with a {@link HeartbeatResponse}. */
     static final Transport.Action PROBE = action("probe");
 
     /** From a controller. It is never answered, so it fails the moment that the node's process ends. */
@@ -84,7 +84,7 @@ record MemberContext(
     }
 
     CompletableFuture<byte[]> call(String node, Transport.Action action, byte[] request) {
-        return transport.call(node, action, request, Duration.ofMillis(Timing.SILENCE));
+        return transport.call(node, action, request, Duration.ofMillis(MembershipTimes.SILENCE));
     }
 
     /** Calls a node where the roll has it. Its layout's address counts again from the controller's next probe. */

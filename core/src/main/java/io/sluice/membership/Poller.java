@@ -26,28 +26,28 @@ final class Poller {
     /** A first probe needs a handshake. Starting hundreds at once would get no answer from any for seconds. */
     private static final int GREETINGS_AT_ONCE = 32;
 
-    private static final long GREETING_MILLIS = 2 * Timing.TICK;
+    private static final long GREETING_MILLIS = 2 * MembershipTimes.TICK;
 
     /** So many nodes can be probed at no real cost, which covers all of a small cluster. */
     private static final int A_FEW = 16;
 
     /** A longer gap in the work is a pause of this process, in which it could not have heard anyone. */
-    private static final long LONGEST_STEP_MILLIS = Timing.PROBE_EVERY + 2 * Timing.TICK;
+    private static final long LONGEST_STEP_MILLIS = MembershipTimes.PROBE_EVERY + 2 * MembershipTimes.TICK;
 
     private static final Duration HOLD_TIMEOUT = Duration.ofMinutes(1);
 
     interface Caller {
-        Summons summon(Contact contact);
+        Heartbeat summon(PeerContact contact);
 
-        long gapMillis(Contact contact);
+        long gapMillis(PeerContact contact);
 
-        void onResponse(Contact contact, Response response, @Nullable Response previous);
+        void onResponse(PeerContact contact, HeartbeatResponse response, @Nullable HeartbeatResponse previous);
 
         void onRefusal();
     }
 
     private final MemberContext node;
-    private final Map<String, Contact> contacts = new LinkedHashMap<>();
+    private final Map<String, PeerContact> contacts = new LinkedHashMap<>();
     private @Nullable Caller caller;
     private long readAt;
     private long witnessed;
@@ -70,12 +70,12 @@ final class Poller {
         return witnessed;
     }
 
-    Collection<Contact> contacts() {
+    Collection<PeerContact> contacts() {
         return contacts.values();
     }
 
     @Nullable
-    Contact contact(String name) {
+    PeerContact contact(String name) {
         return contacts.get(name);
     }
 
@@ -96,8 +96,8 @@ final class Poller {
         others.forEach(entry -> add(entry.name(), entry.address(), entry.alive()));
     }
 
-    Contact add(String name, String address, boolean alive) {
-        Contact contact = contacts.computeIfAbsent(name, _ -> new Contact(name, address, !alive));
+    PeerContact add(String name, String address, boolean alive) {
+        PeerContact contact = contacts.computeIfAbsent(name, _ -> new PeerContact(name, address, !alive));
         contact.address = address;
         return contact;
     }
@@ -110,8 +110,8 @@ final class Poller {
         Caller current = caller;
         if (current == null) return;
         long now = now();
-        for (Contact contact : contacts.values()) {
-            if (contact.sentAt != Contact.NEVER
+        for (PeerContact contact : contacts.values()) {
+            if (contact.sentAt != PeerContact.NEVER
                     && !contact.inFlight
                     && now - contact.sentAt >= current.gapMillis(contact)) probeNow(contact);
         }
@@ -125,13 +125,13 @@ final class Poller {
                 .forEach(this::probeNow);
     }
 
-    void probeNow(Contact contact) {
+    void probeNow(PeerContact contact) {
         if (caller == null) return;
         contact.wanted = contact.inFlight;
         if (contact.inFlight) return;
         contact.inFlight = true;
         contact.sentAt = now();
-        if (contact.waitingSince == Contact.NEVER) contact.waitingSince = contact.sentAt;
+        if (contact.waitingSince == PeerContact.NEVER) contact.waitingSince = contact.sentAt;
         Moment askedAt = Moment.now(node.fibers());
         node.redirect(contact.name, contact.address);
         var _ = node.call(
@@ -146,19 +146,19 @@ final class Poller {
         long greetings = contacts.values().stream()
                 .filter(contact -> !contact.tried && now - contact.sentAt < GREETING_MILLIS)
                 .count();
-        for (Contact contact : contacts.values()) {
-            if (contact.sentAt == Contact.NEVER && greetings++ < GREETINGS_AT_ONCE) probeNow(contact);
+        for (PeerContact contact : contacts.values()) {
+            if (contact.sentAt == PeerContact.NEVER && greetings++ < GREETINGS_AT_ONCE) probeNow(contact);
         }
     }
 
-    private void onOutcome(Contact contact, Moment askedAt, byte[] reply, @Nullable Throwable failure) {
+    private void onOutcome(PeerContact contact, Moment askedAt, byte[] reply, @Nullable Throwable failure) {
         Caller current = caller;
         if (current == null || !contact.equals(contacts.get(contact.name))) return;
         boolean first = !contact.tried;
         contact.tried = true;
         if (failure == null) {
-            Response previous = contact.answering ? contact.response : null;
-            Response response = Response.fromBytes(reply, contact.response);
+            HeartbeatResponse previous = contact.answering ? contact.response : null;
+            HeartbeatResponse response = HeartbeatResponse.fromBytes(reply, contact.response);
             noteAnswer(contact, response, askedAt);
             current.onResponse(contact, response, previous);
         } else {
@@ -173,9 +173,9 @@ final class Poller {
         if (first) greet(now());
     }
 
-    private void noteAnswer(Contact contact, Response response, Moment askedAt) {
+    private void noteAnswer(PeerContact contact, HeartbeatResponse response, Moment askedAt) {
         long now = now();
-        if (!contact.gone && contact.refusals == 0 && now - contact.waitingSince > Verdicts.LATE) {
+        if (!contact.gone && contact.refusals == 0 && now - contact.waitingSince > FailureDetector.LATE) {
             contact.lateBy = now - contact.waitingSince;
             contact.lateAt = now;
         }
@@ -186,18 +186,18 @@ final class Poller {
         contact.refusals = 0;
         contact.heardAt = now;
         contact.answeredProbeSentAt = contact.sentAt;
-        contact.waitingSince = Contact.NEVER;
+        contact.waitingSince = PeerContact.NEVER;
         if (contact.holdsPrimaries() && !contact.held) hold(contact);
     }
 
-    private void askForWitnesses(Contact contact) {
+    private void askForWitnesses(PeerContact contact) {
         contact.refusedAt = now();
         if (contact.gone) return;
         contact.wanted = true;
         probeAFew();
     }
 
-    private void hold(Contact contact) {
+    private void hold(PeerContact contact) {
         contact.held = true;
         var _ = node.transport()
                 .call(contact.name, MemberContext.HOLD, MemberContext.EMPTY, HOLD_TIMEOUT)

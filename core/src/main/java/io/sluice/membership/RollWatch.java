@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class RollWatch {
     private static final long FIRST_GAP_MILLIS = 250;
     private static final long CANDIDATE_GAP_MILLIS = 500;
-    private static final long LONGEST_GAP_MILLIS = Timing.NAME_LEASE / 2;
+    private static final long LONGEST_GAP_MILLIS = MembershipTimes.NAME_LEASE / 2;
     private static final long SLOW_READ_MILLIS = 500;
 
     /** Longer than any wait that a slow read adds to, so that a store which stays slow ends those waits too. */
@@ -29,7 +29,7 @@ final class RollWatch {
 
     private final MemberContext node;
     private final Leases leases;
-    private final Subordinate subordinate;
+    private final FollowerState followerState;
     private final Signal wake;
     private @Nullable Sighting latest;
     private @Nullable Sighting slowest;
@@ -40,10 +40,10 @@ final class RollWatch {
     private long namesake;
     private long namesakeSeenAt;
 
-    RollWatch(MemberContext node, Leases leases, Subordinate subordinate) {
+    RollWatch(MemberContext node, Leases leases, FollowerState followerState) {
         this.node = node;
         this.leases = leases;
-        this.subordinate = subordinate;
+        this.followerState = followerState;
         this.wake = new Signal(node.fibers());
     }
 
@@ -80,7 +80,8 @@ final class RollWatch {
 
     void run() {
         // Spread out, since all the nodes lose their controller at once.
-        long patience = Timing.VOUCH_LEASE + node.fibers().random().nextLong(Timing.LONGEST_PROBE_GAP);
+        long patience =
+                MembershipTimes.VOUCH_LEASE + node.fibers().random().nextLong(MembershipTimes.LONGEST_PROBE_GAP);
         long gap = FIRST_GAP_MILLIS;
         while (true) {
             boolean wanted = node.now() < wantedUntil && !node.bucket().budget().underPressure();
@@ -112,21 +113,21 @@ final class RollWatch {
         Roll roll = found.roll();
         leases.onRoll(roll, found.at());
         if (roll == null) return;
-        subordinate.onRollRead(roll.epoch());
+        followerState.onRollRead(roll.epoch());
         Roll last = before == null ? null : before.roll();
         if (last == null || roll.challenge() != last.challenge()) markSeenAt = node.now();
         // Only a controller changes the version, and an old sighting does not say when it did.
         boolean recent = before != null && startedAt - before.endedAt() <= 2 * LONGEST_GAP_MILLIS;
         if (recent && (last == null || roll.epoch() != last.epoch() || roll.version() != last.version()))
             onControllerAtWork();
-        if (subordinate.isLed() || !requireFit(roll)) return;
+        if (followerState.isLed() || !requireFit(roll)) return;
         join(roll);
     }
 
     private boolean requireFit(Roll roll) {
         MemberSettings settings = node.settings();
         if (!settings.worksAt(roll.office().level())) {
-            node.surroundings()
+            node.memberHost()
                     .onExpelled("the cluster is at feature level "
                             + roll.office().level() + ", and this release works at " + settings.lowestLevel() + " to "
                             + settings.highestLevel() + ". Run a release that has that level.");
@@ -162,17 +163,17 @@ final class RollWatch {
         node.self().writeTo(request);
         boolean settled = node.now() >= settledAt;
         var _ = node.call(controller.name(), MemberContext.JOIN, request.toBytes())
-                .thenApply(Reception::fromBytes)
+                .thenApply(JoinHandler::fromBytes)
                 .thenAcceptAsync(
-                        reception -> {
-                            if (reception.hearsEnough()) onControllerAtWork();
-                            if (rival != null && settled && reception.nameInUse()) giveWayTo(rival);
+                        joinHandler -> {
+                            if (joinHandler.hearsEnough()) onControllerAtWork();
+                            if (rival != null && settled && joinHandler.nameInUse()) giveWayTo(rival);
                         },
                         node.fibers()::start);
     }
 
     private void giveWayTo(Roll.Entry rival) {
-        node.surroundings()
+        node.memberHost()
                 .onExpelled("a running node at " + rival.address() + " is already named [" + node.name() + "]");
     }
 }

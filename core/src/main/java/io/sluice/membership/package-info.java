@@ -6,9 +6,9 @@
  * then <i>bids</i>. The controller <i>probes</i> every member, and while it is sure to be the only one it <i>vouches</i> for them,
  * which spares them reads of the bucket.
  *
- * <p>Safety is in {@code Mandate}, {@code Entries}, {@code Leases} and {@code OrderDesk}, which follow {@code office.pml},
+ * <p>Safety is in {@code ControllerLease}, {@code Entries}, {@code Leases} and {@code OrderService}, which follow {@code office.pml},
  * {@code names.pml} and {@code orders.pml}. The rest may be wrong, at a cost in time. Read
- * {@link io.sluice.membership.Participant} first. All is for fibers only, unless it says otherwise.
+ * {@link io.sluice.membership.ClusterMember} first. All is for fibers only, unless it says otherwise.
  */
 @NullMarked
 package io.sluice.membership;

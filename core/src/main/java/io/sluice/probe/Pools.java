@@ -5,8 +5,8 @@ import io.sluice.blob.BlobException.Kind;
 import io.sluice.blob.BlobStore.Body;
 import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStore.Upload;
-import io.sluice.blob.Errand;
 import io.sluice.blob.Requests;
+import io.sluice.blob.StoreRequest;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import java.util.List;
@@ -60,13 +60,13 @@ final class Pools {
 
     /** An upload that starts after the PUT follows it into its pool. No request is sent twice, so none lands out of turn. */
     private Outcome trial(String key, boolean putFirst) {
-        Errand errand = new Errand(Errand.Verb.UPLOAD, key, 0);
+        StoreRequest storeRequest = new StoreRequest(StoreRequest.Verb.UPLOAD, key, 0);
         try {
             if (putFirst) put(key);
-            Upload upload = new Upload(key, requests.sendOnce(errand, store -> store.startUpload(key)));
+            Upload upload = new Upload(key, requests.sendOnce(storeRequest, store -> store.startUpload(key)));
             try {
                 if (!putFirst) put(key);
-                return complete(errand, upload, putFirst);
+                return complete(storeRequest, upload, putFirst);
             } finally {
                 requests.abort(upload);
             }
@@ -75,21 +75,22 @@ final class Pools {
         }
     }
 
-    private Outcome complete(Errand errand, Upload upload, boolean putFirst) {
+    private Outcome complete(StoreRequest storeRequest, Upload upload, boolean putFirst) {
         try {
-            requests.sendOnce(errand, store -> store.completeUploadIfAbsent(upload, null));
+            requests.sendOnce(storeRequest, store -> store.completeUploadIfAbsent(upload, null));
         } catch (BlobException e) {
             if (e.kind() == Kind.CONDITION_FAILED) return Outcome.OBJECT_SEEN;
             if (e.kind() == Kind.UNKNOWN || e.kind() == Kind.THROTTLED) throw e;
         }
         if (putFirst) return Outcome.OTHER_STORE;
         // Which of two errors a store gives proves nothing, and a false verdict would stop every write.
-        String receipt = requests.sendOnce(errand, store -> store.uploadPart(upload, 1, FILLER));
-        requests.sendOnce(errand, store -> store.completeUploadIfAbsent(upload, receipt));
+        String receipt = requests.sendOnce(storeRequest, store -> store.uploadPart(upload, 1, FILLER));
+        requests.sendOnce(storeRequest, store -> store.completeUploadIfAbsent(upload, receipt));
         return Outcome.OBJECT_REPLACED;
     }
 
     private void put(String key) {
-        requests.sendOnce(new Errand(Errand.Verb.PUT, key, 1), store -> store.put(key, FILLER, Condition.NONE));
+        requests.sendOnce(
+                new StoreRequest(StoreRequest.Verb.PUT, key, 1), store -> store.put(key, FILLER, Condition.NONE));
     }
 }

@@ -6,8 +6,8 @@ import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.BlobStore.Condition;
-import io.sluice.blob.Errand;
 import io.sluice.blob.Requests;
+import io.sluice.blob.StoreRequest;
 import io.sluice.runtime.Fibers;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -59,8 +59,8 @@ record Race(List<String> winners, int judged) {
                     .fixedLong(fibers.random().nextLong())
                     .toBytes();
             HeldBody body = new HeldBody(bytes, new CompletableFuture<>(), go);
-            Errand errand = new Errand(Errand.Verb.PUT, key, bytes.length);
-            writes.add(fibers.supply(() -> requests.sendOnce(errand, store -> store.put(key, body, condition))));
+            StoreRequest storeRequest = new StoreRequest(StoreRequest.Verb.PUT, key, bytes.length);
+            writes.add(fibers.supply(() -> requests.sendOnce(storeRequest, store -> store.put(key, body, condition))));
             linedUp.add(CompletableFuture.anyOf(body.held(), writes.getLast()));
         }
         fibers.waitFor(CompletableFuture.allOf(linedUp.toArray(CompletableFuture<?>[]::new)), Fibers.FOREVER);

@@ -5,8 +5,8 @@ import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
-import io.sluice.blob.Errand;
 import io.sluice.blob.Priority;
+import io.sluice.blob.StoreRequest;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.format.Keys;
@@ -107,7 +107,7 @@ final class SecondSite {
         try {
             bucket.requests(Priority.URGENT, () -> true)
                     .sendOnce(
-                            new Errand(Errand.Verb.PUT, key, body.length()),
+                            new StoreRequest(StoreRequest.Verb.PUT, key, body.length()),
                             store -> store.put(key, body, BlobStore.Condition.ABSENT));
             return Outcome.CREATED;
         } catch (BlobException e) {

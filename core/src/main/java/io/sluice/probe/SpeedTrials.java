@@ -1,8 +1,8 @@
 package io.sluice.probe;
 
 import io.sluice.blob.Bucket;
-import io.sluice.blob.Errand;
 import io.sluice.blob.StoreHealth;
+import io.sluice.blob.StoreRequest;
 import io.sluice.format.Keys;
 import io.sluice.runtime.Fibers;
 import java.util.HashSet;
@@ -29,7 +29,7 @@ final class SpeedTrials {
     private final Bucket bucket;
     private final StoreHealth health;
     private final WriteTrials trials;
-    private final Errand likeASlot;
+    private final StoreRequest likeASlot;
     private final Set<String> asked = new HashSet<>();
 
     SpeedTrials(Fibers fibers, Bucket bucket, WriteTrials trials, String node) {
@@ -37,7 +37,7 @@ final class SpeedTrials {
         this.bucket = bucket;
         this.health = bucket.health();
         this.trials = trials;
-        this.likeASlot = new Errand(Errand.Verb.PUT, Keys.log(node, 0), 1);
+        this.likeASlot = new StoreRequest(StoreRequest.Verb.PUT, Keys.log(node, 0), 1);
     }
 
     void run() {

@@ -10,10 +10,10 @@ import io.sluice.blob.BlobStore.Condition;
 import io.sluice.blob.BlobStore.Upload;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Concatenation;
-import io.sluice.blob.Errand;
-import io.sluice.blob.GiveUp;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.blob.RetryLimit;
+import io.sluice.blob.StoreRequest;
 import io.sluice.format.Keys;
 import io.sluice.runtime.Fibers;
 import java.io.ByteArrayInputStream;
@@ -48,7 +48,7 @@ public final class StartCheck {
 
     private StartCheck(Fibers fibers, Bucket bucket) {
         this.fibers = fibers;
-        this.requests = bucket.requests(Priority.URGENT, () -> !failed).givingUp(GiveUp.IF_REFUSED);
+        this.requests = bucket.requests(Priority.URGENT, () -> !failed).givingUp(RetryLimit.IF_REFUSED);
     }
 
     /**
@@ -115,7 +115,8 @@ public final class StartCheck {
     private void requireRefused(String key, Condition condition, String header) {
         try {
             requests.send(
-                    new Errand(Errand.Verb.PUT, key, 0), store -> store.put(key, Body.of(bytes("wrong")), condition));
+                    new StoreRequest(StoreRequest.Verb.PUT, key, 0),
+                    store -> store.put(key, Body.of(bytes("wrong")), condition));
         } catch (BlobException e) {
             if (e.kind() == Kind.CONDITION_FAILED) return;
             throw e;
@@ -154,7 +155,8 @@ public final class StartCheck {
 
     private void checksums() {
         String key = newKey();
-        requireChecked(new Errand(Errand.Verb.PUT, key, 0), store -> store.put(key, damaged(), Condition.NONE));
+        requireChecked(
+                new StoreRequest(StoreRequest.Verb.PUT, key, 0), store -> store.put(key, damaged(), Condition.NONE));
     }
 
     private void uploads() {
@@ -164,29 +166,29 @@ public final class StartCheck {
         requests.putInParts(key, content);
         if (!Arrays.equals(requests.read(key, 2, 3), bytes("par")))
             throw unfit("the blob store returns the wrong range of an object");
-        if (requests.send(new Errand(Errand.Verb.GET, key, 0), store -> store.keepsVersionsOf(key)))
+        if (requests.send(new StoreRequest(StoreRequest.Verb.GET, key, 0), store -> store.keepsVersionsOf(key)))
             throw unfit(
                     "the bucket has versioning on, so it would keep a million old heads every 12 days and cleanup would free nothing. Suspend versioning");
     }
 
     private void refusedUploads() {
         String key = newKey();
-        Errand errand = new Errand(Errand.Verb.UPLOAD, key, 0);
-        Upload upload = new Upload(key, requests.send(errand, store -> store.startUpload(key)));
-        requireChecked(errand, store -> store.uploadPart(upload, 1, damaged()));
+        StoreRequest storeRequest = new StoreRequest(StoreRequest.Verb.UPLOAD, key, 0);
+        Upload upload = new Upload(key, requests.send(storeRequest, store -> store.startUpload(key)));
+        requireChecked(storeRequest, store -> store.uploadPart(upload, 1, damaged()));
         requests.abort(upload);
     }
 
-    private void requireChecked(Errand errand, Function<BlobStore, CompletableFuture<String>> sendDamaged) {
+    private void requireChecked(StoreRequest storeRequest, Function<BlobStore, CompletableFuture<String>> sendDamaged) {
         try {
             requests.givingUp((kind, _) -> kind != Kind.UNKNOWN && kind != Kind.THROTTLED)
-                    .send(errand, sendDamaged);
+                    .send(storeRequest, sendDamaged);
         } catch (BlobException e) {
             // Stores differ in their word for it. One that refuses sound bodies too fails another check.
             if (e.kind() == Kind.DAMAGED || e.kind() == Kind.REFUSED) return;
             throw e;
         }
-        throw unfit("the blob store ignores checksums: it accepted " + errand.verb()
+        throw unfit("the blob store ignores checksums: it accepted " + storeRequest.verb()
                 + " with a wrong x-amz-checksum-crc32c. A write could be acknowledged and be unreadable");
     }
 

@@ -6,11 +6,11 @@ import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Concatenation;
-import io.sluice.blob.Errand;
-import io.sluice.blob.GiveUp;
+import io.sluice.blob.FailureStreak;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
-import io.sluice.blob.Trouble;
+import io.sluice.blob.RetryLimit;
+import io.sluice.blob.StoreRequest;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.format.Keys;
@@ -60,8 +60,9 @@ public final class WriteTrials {
                 TRY,
                 (_, request) -> fibers.supply(() -> {
                     Decoder in = new Decoder(request);
-                    Errand errand = new Errand(in.choice(Errand.Verb.values()), in.string(), in.number());
-                    return new Encoder().flag(worksAtOnce(errand)).toBytes();
+                    StoreRequest storeRequest =
+                            new StoreRequest(in.choice(StoreRequest.Verb.values()), in.string(), in.number());
+                    return new Encoder().flag(worksAtOnce(storeRequest)).toBytes();
                 }));
         transport.register(
                 KNOCK,
@@ -75,38 +76,39 @@ public final class WriteTrials {
         fibers.start(new SpeedTrials(fibers, bucket, this, cluster.localNode())::run);
         while (true) {
             fibers.sleep(LOOK_EVERY_MILLIS);
-            for (Trouble suspect : bucket.health().suspectWrites(STUCK_MILLIS)) {
+            for (FailureStreak suspect : bucket.health().suspectWrites(STUCK_MILLIS)) {
                 String kind = kindOf(suspect);
-                if (convalescingKeys.contains(suspect.errand().key())) suspect.onWorkedElsewhere(true);
+                if (convalescingKeys.contains(suspect.storeRequest().key())) suspect.onWorkedElsewhere(true);
                 else if (kindsOnTrial.add(kind)) fibers.start(() -> holdTrials(kind));
             }
         }
     }
 
-    private static String kindOf(Trouble trouble) {
-        String key = trouble.errand().key();
+    private static String kindOf(FailureStreak streak) {
+        String key = streak.storeRequest().key();
         return Keys.parseSegmentKey(key) != null ? "segments" : key.split("/", 2)[0];
     }
 
-    private List<Trouble> suspects(String kind, long millis) {
+    private List<FailureStreak> suspects(String kind, long millis) {
         return bucket.health().suspectWrites(millis).stream()
-                .filter(trouble -> kindOf(trouble).equals(kind))
-                .filter(trouble -> !convalescingKeys.contains(trouble.errand().key()))
+                .filter(streak -> kindOf(streak).equals(kind))
+                .filter(streak ->
+                        !convalescingKeys.contains(streak.storeRequest().key()))
                 .toList();
     }
 
     private void holdTrials(String kind) {
-        Set<Trouble> tried = new HashSet<>();
+        Set<FailureStreak> tried = new HashSet<>();
         Set<String> asked = new HashSet<>();
         long gap = LOOK_EVERY_MILLIS;
         while (true) {
-            List<Trouble> suspects = suspects(kind, STUCK_MILLIS);
+            List<FailureStreak> suspects = suspects(kind, STUCK_MILLIS);
             if (suspects.isEmpty()) break;
-            Trouble stuck = nextSuspect(suspects, tried);
+            FailureStreak stuck = nextSuspect(suspects, tried);
             if (!stuck.isOnlyHere() && acquits(stuck, nextPeer(asked))) {
                 gap = LOOK_EVERY_MILLIS;
             } else {
-                if (stuck.isOnlyHere()) convalesce(stuck.errand());
+                if (stuck.isOnlyHere()) convalesce(stuck.storeRequest());
                 fibers.sleep(gap);
                 gap = Math.min(LONGEST_GAP_MILLIS, 2 * gap);
             }
@@ -116,12 +118,12 @@ public final class WriteTrials {
     }
 
     /** Each has its turn: the oldest, and then the newest, which are the likeliest to have another cause. */
-    private static Trouble nextSuspect(List<Trouble> suspects, Set<Trouble> tried) {
-        for (Trouble suspect : suspects) {
+    private static FailureStreak nextSuspect(List<FailureStreak> suspects, Set<FailureStreak> tried) {
+        for (FailureStreak suspect : suspects) {
             if (suspect.isOnlyHere()) return suspect;
         }
-        List<Trouble> due = awaitingTurn(suspects, tried);
-        Trouble next = due.contains(suspects.getFirst()) ? due.getFirst() : due.getLast();
+        List<FailureStreak> due = awaitingTurn(suspects, tried);
+        FailureStreak next = due.contains(suspects.getFirst()) ? due.getFirst() : due.getLast();
         tried.add(next);
         return next;
     }
@@ -147,11 +149,11 @@ public final class WriteTrials {
     }
 
     /** Tries the like on both nodes, and says whether that has cleared this one. */
-    private boolean acquits(Trouble stuck, @Nullable String peer) {
-        List<Trouble> failing = suspects(kindOf(stuck), 0);
-        if (peer == null || !worksOn(peer, stuck.errand())) return false;
-        boolean failsHere = !worksAtOnce(stuck.errand());
-        String key = stuck.errand().key();
+    private boolean acquits(FailureStreak stuck, @Nullable String peer) {
+        List<FailureStreak> failing = suspects(kindOf(stuck), 0);
+        if (peer == null || !worksOn(peer, stuck.storeRequest())) return false;
+        boolean failsHere = !worksAtOnce(stuck.storeRequest());
+        String key = stuck.storeRequest().key();
         if (isOfCatalog(key)) {
             if (admitsWritesOf(peer, key)) stuck.onWorkedElsewhere(failsHere);
             // One peer's failure clears nobody, since the store may admit the next.
@@ -162,7 +164,7 @@ public final class WriteTrials {
             return false;
         }
         // A failover claims many shards at once, and they cannot wait for a trial each.
-        failing.forEach(Trouble::onLikeWorked);
+        failing.forEach(FailureStreak::onLikeWorked);
         return true;
     }
 
@@ -176,14 +178,14 @@ public final class WriteTrials {
         return key.equals(Keys.CATALOG) || key.startsWith(Keys.DEFINITIONS);
     }
 
-    boolean worksOn(String peer, Errand errand) {
+    boolean worksOn(String peer, StoreRequest storeRequest) {
         return ask(
                 peer,
                 TRY,
                 new Encoder()
-                        .number(errand.verb().ordinal())
-                        .string(errand.key().replace(Keys.WRITERS + cluster.localNode(), Keys.WRITERS + peer))
-                        .number(errand.size()));
+                        .number(storeRequest.verb().ordinal())
+                        .string(storeRequest.key().replace(Keys.WRITERS + cluster.localNode(), Keys.WRITERS + peer))
+                        .number(storeRequest.size()));
     }
 
     /** Many peers are asked, so a key that mostly fails for all would soon let a single write through. */
@@ -209,7 +211,7 @@ public final class WriteTrials {
             String target = stored == null ? key + ".trial" : key;
             byte[] bytes = stored == null ? new byte[1] : stored.bytes();
             requests.send(
-                    new Errand(Errand.Verb.PUT, target, bytes.length),
+                    new StoreRequest(StoreRequest.Verb.PUT, target, bytes.length),
                     store -> store.put(target, BlobStore.Body.of(bytes), NEVER));
             return false;
         } catch (BlobException e) {
@@ -220,16 +222,16 @@ public final class WriteTrials {
     }
 
     /** A node that has lost its primaries writes nothing, and would look well. So it tries on until a write works. */
-    private void convalesce(Errand errand) {
-        String key = keyLike(errand);
+    private void convalesce(StoreRequest storeRequest) {
+        String key = keyLike(storeRequest);
         convalescingKeys.add(key);
-        imitate(errand, key, bucket.requests(Priority.URGENT, () -> true));
+        imitate(storeRequest, key, bucket.requests(Priority.URGENT, () -> true));
         convalescingKeys.remove(key);
     }
 
-    boolean worksAtOnce(Errand errand) {
+    boolean worksAtOnce(StoreRequest storeRequest) {
         try {
-            imitate(errand, keyLike(errand), briefly());
+            imitate(storeRequest, keyLike(storeRequest), briefly());
             return true;
         } catch (BlobException | CancellationException _) {
             return false;
@@ -239,19 +241,19 @@ public final class WriteTrials {
     private Requests briefly() {
         long deadline = fibers.millis() + TIMEOUT.toMillis();
         return bucket.requests(Priority.URGENT, () -> fibers.millis() < deadline)
-                .givingUp(GiveUp.AT_ONCE);
+                .givingUp(RetryLimit.AT_ONCE);
     }
 
     /** The key ends as the real one does, since stores and proxies have rules by name. */
-    private String keyLike(Errand errand) {
-        return Keys.newProbe(fibers.random()) + "/" + errand.key();
+    private String keyLike(StoreRequest storeRequest) {
+        return Keys.newProbe(fibers.random()) + "/" + storeRequest.key();
     }
 
-    private void imitate(Errand errand, String key, Requests requests) {
+    private void imitate(StoreRequest storeRequest, String key, Requests requests) {
         Concatenation content = new Concatenation();
-        content.add(new byte[Math.clamp(errand.size(), 1, MAX_BYTES)]);
+        content.add(new byte[Math.clamp(storeRequest.size(), 1, MAX_BYTES)]);
         try {
-            if (errand.verb() == Errand.Verb.UPLOAD) requests.putInParts(key, content);
+            if (storeRequest.verb() == StoreRequest.Verb.UPLOAD) requests.putInParts(key, content);
             else requests.putWhole(key, content);
         } finally {
             keys.discard(key);

@@ -10,8 +10,8 @@ import io.sluice.id.ShardId;
 import io.sluice.replication.follow.Copy;
 import io.sluice.replication.follow.Follower;
 import io.sluice.replication.message.NodeContext;
-import io.sluice.replication.publish.Claim;
-import io.sluice.replication.publish.Tenure;
+import io.sluice.replication.publish.PrimaryTerm;
+import io.sluice.replication.publish.WonTerm;
 import io.sluice.replication.publish.Writer;
 import io.sluice.replication.takeover.ShardLog;
 import io.sluice.replication.takeover.Takeover;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's attempt to hold one shard as primary: the takeover, then the tenure. */
+/** This node's attempt to hold one shard as primary: the takeover, then the primary term. */
 final class PrimaryRole implements Takeover.Order {
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryRole.class);
     private static final long COPY_POLL_MILLIS = 50;
@@ -52,7 +52,7 @@ final class PrimaryRole implements Takeover.Order {
     /** A term of its own that it replaces without an order. */
     private long resumedTerm;
 
-    private @Nullable Tenure tenure;
+    private @Nullable PrimaryTerm primaryTerm;
     private @Nullable Writer claimant;
 
     PrimaryRole(
@@ -110,12 +110,12 @@ final class PrimaryRole implements Takeover.Order {
 
     void onLayout() {
         // A deletion must not wait for a controller to drop the shard, or it would seal this node's writer.
-        if (tenure != null && (order() == null || node.host().isDeleted(shard))) tenure.release();
+        if (primaryTerm != null && (order() == null || node.host().isDeleted(shard))) primaryTerm.release();
         layouts.announce();
     }
 
     NodeStatus.PrimaryStatus status() {
-        if (tenure != null) return tenure.status();
+        if (primaryTerm != null) return primaryTerm.status();
         // That write is followed to its end. The store may fail it for this node only, so another should try meanwhile.
         boolean cannotClaim = node.bucket().health().failsAlone(Keys.owner(shard));
         return new NodeStatus.PrimaryStatus(
@@ -193,12 +193,12 @@ final class PrimaryRole implements Takeover.Order {
         }
         try {
             return Objects.requireNonNull(claimant)
-                    .hold(new Claim(shard, owner.term(), owner.base(), base, copy.storage(), log), opened -> {
-                        tenure = opened;
+                    .hold(new WonTerm(shard, owner.term(), owner.base(), base, copy.storage(), log), opened -> {
+                        primaryTerm = opened;
                         onLayout();
                     });
         } finally {
-            tenure = null;
+            primaryTerm = null;
         }
     }
 

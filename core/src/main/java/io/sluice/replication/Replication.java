@@ -10,7 +10,7 @@ import io.sluice.replication.follow.Copy;
 import io.sluice.replication.follow.Follower;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
-import io.sluice.replication.publish.Farewells;
+import io.sluice.replication.publish.PlannedStops;
 import io.sluice.replication.publish.Writer;
 import io.sluice.replication.publish.WriterFigures;
 import io.sluice.replication.takeover.Seals;
@@ -68,19 +68,19 @@ public final class Replication {
                         (from, _) -> node.fibers().supply(() -> {
                             Writer running = runningWriter();
                             return new Encoder()
-                                    .flag(running == null || Farewells.accept(node, running, from))
+                                    .flag(running == null || PlannedStops.accept(node, running, from))
                                     .toBytes();
                         }));
-        new TenureRequests(node, shard -> {
+        new PrimaryTermRequests(node, shard -> {
                     Writer running = runningWriter();
-                    return running == null ? null : running.tenure(shard);
+                    return running == null ? null : running.primaryTerm(shard);
                 })
                 .register();
         node.cluster().onChange(_ -> node.fibers().start(this::followLayout));
         followLayout();
     }
 
-    /** The last step of a planned stop: see {@link Farewells}. No writer drops a node that the layout still has alive. */
+    /** The last step of a planned stop: see {@link PlannedStops}. No writer drops a node that the layout still has alive. */
     public void leave() {
         if (roles.isEmpty() && !node.cluster().layout().isAlive(node.name())) follower.leave();
     }

@@ -39,5 +39,5 @@ public interface Primary {
     void close() throws IOException;
 
     /** A snapshot whose files stay readable until it is released. */
-    record Capture(Snapshot snapshot, Runnable release) {}
+    record Capture(CommitPoint commitPoint, Runnable release) {}
 }

@@ -29,7 +29,7 @@ public interface PrimaryLink {
      */
     CompletableFuture<Void> awaitVisible(long seqNo, boolean publishNow);
 
-    /** Completes when a merged segment may enter a snapshot. A large one is on the replicas by then. */
+    /** Completes when a merged segment may enter a commit point. A large one is on the replicas by then. */
     CompletableFuture<Void> admitMerge(List<IndexFile> segment);
 
     /** Follows each {@link #admitMerge}, once every capture that begins has the segment, or none ever will. */

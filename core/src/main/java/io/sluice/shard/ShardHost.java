@@ -5,7 +5,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** A node's disk and indexing side, as replication sees it. Methods may block, and run on worker threads. */
-public interface ShardHost extends Annalist {
+public interface ShardHost extends HistoryContext {
     /** Opens the shard's folder, keeping whatever it holds. A shard is open at most once at a time. */
     ShardStorage open(ShardId shard) throws IOException;
 
@@ -17,7 +17,7 @@ public interface ShardHost extends Annalist {
      *
      * @param base null for a new shard
      */
-    Primary promote(ShardId shard, long term, @Nullable Snapshot base, PrimaryLink link) throws IOException;
+    Primary promote(ShardId shard, long term, @Nullable CommitPoint base, PrimaryLink link) throws IOException;
 
     /** Gives the shard a borrowed file without a download, if another shard on this disk has it, and says whether it has. */
     default boolean share(ShardId shard, IndexFile borrowed) throws IOException {

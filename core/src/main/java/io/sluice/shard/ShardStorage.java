@@ -30,7 +30,7 @@ public interface ShardStorage {
     void warm(List<IndexFile> segment) throws IOException;
 
     /** Swaps the reader atomically. Every file is here, and the id is after the one served so far. */
-    void serve(CheckpointId id, Snapshot snapshot) throws IOException;
+    void serve(CheckpointId id, CommitPoint commitPoint) throws IOException;
 
     /** Deletes files and partial downloads that are not named here, once no reader and no primary uses them. */
     void keepOnly(Set<String> fileNames) throws IOException;

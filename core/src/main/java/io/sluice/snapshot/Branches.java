@@ -3,12 +3,12 @@ package io.sluice.snapshot;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
-import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Owner;
-import io.sluice.history.Retrospect;
-import io.sluice.history.WayBack;
+import io.sluice.history.HistorySummary;
+import io.sluice.history.RewindPlan;
 import io.sluice.runtime.Fibers;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 public final class Branches {
     private final Fibers fibers;
     private final CatalogService catalogs;
-    private final Jobs jobs;
+    private final SnapshotJobs jobs;
     private final Snapshots snapshots;
 
     /**
@@ -42,7 +42,7 @@ public final class Branches {
 
     private record Past(IndexMetadata source, List<Restoration.Origin> shards) {}
 
-    Branches(Fibers fibers, CatalogService catalogs, Jobs jobs, Snapshots snapshots) {
+    Branches(Fibers fibers, CatalogService catalogs, SnapshotJobs jobs, Snapshots snapshots) {
         this.fibers = fibers;
         this.catalogs = catalogs;
         this.jobs = jobs;
@@ -50,9 +50,9 @@ public final class Branches {
     }
 
     /** One for each shard. The index has a retention. */
-    public CompletableFuture<List<Retrospect>> retrospects(IndexMetadata index, Retrospect.Span span) {
+    public CompletableFuture<List<HistorySummary>> summarys(IndexMetadata index, HistorySummary.Span span) {
         return snapshots.offFiber(
-                () -> snapshots.primaries().whileExists(index, catalogs).retrospects(index, span));
+                () -> snapshots.primaries().whileExists(index, catalogs).summarys(index, span));
     }
 
     /** Completes once the new index is in the catalog. It has every write that was acknowledged before this call. */
@@ -73,15 +73,15 @@ public final class Branches {
     /** Completes once the new index is in the catalog. Its first primaries then replay the chapters. */
     public CompletableFuture<Rewound> rewind(IndexMetadata source, long instantMillis, Offshoot target) {
         return snapshots.offFiber(() -> {
-            List<WayBack.Found> ways = new ArrayList<>();
+            List<RewindPlan.Found> ways = new ArrayList<>();
             CatalogService.Change change = branch(source, target, job -> {
-                for (WayBack way : snapshots
+                for (RewindPlan way : snapshots
                         .primariesFor(job)
                         .whileExists(source, catalogs)
                         .waysBack(source, instantMillis)) {
                     switch (way) {
-                        case WayBack.Found found -> ways.add(found);
-                        case WayBack.Lacking lacking ->
+                        case RewindPlan.Found found -> ways.add(found);
+                        case RewindPlan.Lacking lacking ->
                             throw SluiceException.illegalArgument("cannot rewind [" + source.name() + "][" + ways.size()
                                     + "] to " + Instant.ofEpochMilli(instantMillis) + ": " + lacking.reason());
                     }
@@ -106,9 +106,10 @@ public final class Branches {
         });
     }
 
-    private CatalogService.Change branch(IndexMetadata source, Offshoot target, Function<Holds.Job, Past> find) {
+    private CatalogService.Change branch(
+            IndexMetadata source, Offshoot target, Function<RetentionHolds.Job, Past> find) {
         long now = fibers.wallMillis();
-        Holds.Job job = JobScopes.limit(
+        RetentionHolds.Job job = JobScopes.limit(
                 jobs.newJob(source.copy(target.name(), target.uuid(), now).shardIds()),
                 JobScopes.andLenders(source.uuid(), catalogs.current().holds()));
         UnaryOperator<Catalog> start = catalog -> {
@@ -119,7 +120,8 @@ public final class Branches {
             Past past = find.apply(job);
             IndexMetadata index = past.source().copy(target.name(), target.uuid(), now);
             UnaryOperator<Catalog> add = fibers.call(() -> target.adding().apply(index));
-            Holds.Loan loan = new Restoration(fibers, snapshots.requestsFor(job)).prepare(past.shards(), index);
+            RetentionHolds.Loan loan =
+                    new Restoration(fibers, snapshots.requestsFor(job)).prepare(past.shards(), index);
             return catalog -> {
                 Catalog next = add.apply(catalog);
                 return next.with(next.holds().with(loan));

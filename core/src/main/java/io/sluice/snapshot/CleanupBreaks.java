@@ -5,7 +5,7 @@ package io.sluice.snapshot;
  * longer than any one can, so one that is stuck never causes it alone.
  */
 final class CleanupBreaks {
-    static final long LONGEST_SPELL_MILLIS = Jobs.LONGEST_MILLIS * 3 / 2;
+    static final long LONGEST_SPELL_MILLIS = SnapshotJobs.LONGEST_MILLIS * 3 / 2;
 
     private final long breakMillis;
     private long busySince = Long.MAX_VALUE;

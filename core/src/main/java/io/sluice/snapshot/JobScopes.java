@@ -1,8 +1,8 @@
 package io.sluice.snapshot;
 
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
 import java.util.HashSet;
@@ -21,12 +21,12 @@ final class JobScopes {
 
     private JobScopes() {}
 
-    static Holds.Job limit(Holds.Job job, Stream<String> indexUuids) {
+    static RetentionHolds.Job limit(RetentionHolds.Job job, Stream<String> indexUuids) {
         String id = Stream.concat(Stream.of(job.id()), indexUuids.distinct()).collect(Collectors.joining(SEPARATOR));
-        return new Holds.Job(id, job.node(), job.prepared());
+        return new RetentionHolds.Job(id, job.node(), job.prepared());
     }
 
-    static Stream<String> andLenders(String indexUuid, Holds holds) {
+    static Stream<String> andLenders(String indexUuid, RetentionHolds holds) {
         return Stream.concat(
                 Stream.of(indexUuid),
                 holds.loans().stream()
@@ -40,9 +40,9 @@ final class JobScopes {
 
     /** Those of the shards' objects that no job under way can need. */
     static List<String> outside(Catalog catalog, List<String> keys) {
-        Holds holds = catalog.holds();
+        RetentionHolds holds = catalog.holds();
         Set<String> held = new HashSet<>();
-        for (Holds.Job job : holds.jobs()) {
+        for (RetentionHolds.Job job : holds.jobs()) {
             List<String> parts = List.of(job.id().split(SEPARATOR, -1));
             // An earlier release began it, and did not say.
             if (parts.size() == 1 && !holds.lists(job.id())) return List.of();

@@ -8,7 +8,7 @@ import io.sluice.catalog.DefinitionChange;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.format.Keys;
 import io.sluice.format.Stored;
-import io.sluice.history.WayBack;
+import io.sluice.history.RewindPlan;
 import io.sluice.runtime.Fibers;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -24,7 +24,7 @@ record PastDefinitions(Fibers fibers, Requests requests, IndexMetadata source) {
     private static final Comparator<Definition.Id> BY_VERSION = Comparator.comparingLong(Definition.Id::version);
 
     /** Gives the target the definitions that the records name, and returns the source as it was, under a version of its own. */
-    IndexMetadata lend(List<WayBack.Found> ways, long instantMillis, String targetUuid) {
+    IndexMetadata lend(List<RewindPlan.Found> ways, long instantMillis, String targetUuid) {
         List<Definition.Id> named = ways.stream()
                 .flatMap(way -> way.mappings().stream())
                 .map(id -> new Definition.Id(id.version(), id.tag()))

@@ -2,11 +2,11 @@ package io.sluice.snapshot;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
-import io.sluice.blob.Chores;
+import io.sluice.blob.PeriodicSteps;
 import io.sluice.blob.Requests;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
-import io.sluice.catalog.Holds;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
@@ -35,7 +35,7 @@ public final class Pins {
     private final Map<String, KeySet> bySnapshot = new HashMap<>();
     private final Map<ShardId, Reading> byBorrower = new HashMap<>();
 
-    private final Chores<String> reads;
+    private final PeriodicSteps<String> reads;
 
     private record Reading(KeySet keys, long atMillis) {}
 
@@ -43,7 +43,7 @@ public final class Pins {
         this.fibers = fibers;
         this.requests = requests;
         this.borrowedLastsMillis = GRACES_PER_READ_OF_BORROWED * graceMillis;
-        this.reads = requests.chores(Chores.SHORT_MILLIS, graceMillis);
+        this.reads = requests.steps(PeriodicSteps.SHORT_MILLIS, graceMillis);
     }
 
     /**
@@ -54,7 +54,7 @@ public final class Pins {
     public List<String> unpinned(List<String> garbage) {
         if (garbage.isEmpty()) return garbage;
         Catalog catalog = readCatalog();
-        Holds holds = catalog.holds();
+        RetentionHolds holds = catalog.holds();
         List<String> free = outside(holds, JobScopes.outside(catalog, garbage));
         // A restored shard may have given an object back just after a snapshot of it pinned that object.
         return free.isEmpty()
@@ -64,14 +64,14 @@ public final class Pins {
                 : List.of();
     }
 
-    private List<String> outside(Holds holds, List<String> garbage) {
+    private List<String> outside(RetentionHolds holds, List<String> garbage) {
         bySnapshot.keySet().removeIf(uuid -> !holds.lists(uuid));
         byBorrower.values().removeIf(reading -> fibers.millis() - reading.atMillis() >= borrowedLastsMillis);
         List<String> free = new ArrayList<>(garbage);
         for (SnapshotEntry entry : holds.snapshots()) {
             if (entry.state() == SnapshotEntry.State.SUCCESS && !free.isEmpty()) free.removeIf(pinnedBy(entry.uuid()));
         }
-        for (Holds.Loan loan : holds.loans()) {
+        for (RetentionHolds.Loan loan : holds.loans()) {
             Map<Integer, Predicate<String>> byShard = new HashMap<>();
             free.removeIf(key -> {
                 ShardId lender =

@@ -8,8 +8,8 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.history.Retrospect;
-import io.sluice.history.WayBack;
+import io.sluice.history.HistorySummary;
+import io.sluice.history.RewindPlan;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
 import io.sluice.transport.Transport;
@@ -74,18 +74,18 @@ public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView clust
         return byUuid;
     }
 
-    List<WayBack> waysBack(IndexMetadata index, long instantMillis) {
+    List<RewindPlan> waysBack(IndexMetadata index, long instantMillis) {
         return fibers.map(
                 index.shardIds(),
                 AT_ONCE,
-                shard -> ask(index.name(), shard, WAY_BACK, out -> out.number(instantMillis), WayBack::readFrom));
+                shard -> ask(index.name(), shard, WAY_BACK, out -> out.number(instantMillis), RewindPlan::readFrom));
     }
 
-    List<Retrospect> retrospects(IndexMetadata index, Retrospect.Span span) {
+    List<HistorySummary> summarys(IndexMetadata index, HistorySummary.Span span) {
         return fibers.map(
                 index.shardIds(),
                 span.isInMinutes() ? AT_ONCE : READING_AT_ONCE,
-                shard -> ask(index.name(), shard, RETROSPECT, span::writeTo, Retrospect::readFrom));
+                shard -> ask(index.name(), shard, RETROSPECT, span::writeTo, HistorySummary::readFrom));
     }
 
     private <T> T ask(
@@ -119,7 +119,7 @@ public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView clust
                 workingAt = fibers.millis();
             }
         }
-        throw Jobs.failure("[" + index + "][" + shard.number() + "] has had no active primary for "
+        throw SnapshotJobs.failure("[" + index + "][" + shard.number() + "] has had no active primary for "
                 + WITHOUT_PRIMARY_MILLIS / 1000 + " s");
     }
 

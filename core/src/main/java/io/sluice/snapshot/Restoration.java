@@ -2,8 +2,8 @@ package io.sluice.snapshot;
 
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
-import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.format.BegunMark;
 import io.sluice.format.Bundle;
 import io.sluice.format.Head;
@@ -46,7 +46,7 @@ final class Restoration {
     }
 
     /** Returns the loan that must enter the catalog with the index. */
-    Holds.Loan prepare(List<Origin> origins, IndexMetadata index) {
+    RetentionHolds.Loan prepare(List<Origin> origins, IndexMetadata index) {
         List<String> lenders =
                 fibers.map(index.shardIds(), AT_ONCE, shard -> prepare(origins.get(shard.number()), shard)).stream()
                         .flatMap(borrowed -> borrowed.keys().stream())
@@ -55,7 +55,7 @@ final class Restoration {
                                 .indexUuid())
                         .distinct()
                         .toList();
-        return new Holds.Loan(index.uuid(), lenders);
+        return new RetentionHolds.Loan(index.uuid(), lenders);
     }
 
     /** The term goes on from the snapshot's, since the names of index files are made from it. */

@@ -1,11 +1,11 @@
 package io.sluice.snapshot;
 
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.ScheduledSnapshot;
 import io.sluice.catalog.SnapshotEntry.State;
-import io.sluice.catalog.Timetable;
+import io.sluice.catalog.SnapshotTimetable;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Expiry;
 import java.time.Duration;
@@ -47,7 +47,7 @@ final class SnapshotRetention {
     /** Without those that have expired, and those that have failed and are to be tried again. */
     synchronized Catalog pruned(Catalog stored) {
         Catalog catalog = ScheduledSnapshot.withPresentRetentions(stored);
-        Holds holds = catalog.holds();
+        RetentionHolds holds = catalog.holds();
         Set<String> haveNewer = new HashSet<>();
         for (ScheduledSnapshot snapshot : ScheduledSnapshot.in(catalog).reversed()) {
             if (snapshot.is(State.FAILED) && watchedMillis(snapshot) >= retryMillis)
@@ -67,6 +67,6 @@ final class SnapshotRetention {
 
     private static boolean mayHaveSchedule(IndexMetadata index) {
         return index.definition().damage() != null
-                || Timetable.of(index.settings()).intervalMillis() > 0;
+                || SnapshotTimetable.of(index.settings()).intervalMillis() > 0;
     }
 }

@@ -1,13 +1,13 @@
 package io.sluice.snapshot;
 
-import io.sluice.blob.Notice;
+import io.sluice.blob.HealthNotice;
 import io.sluice.blob.StoreHealth;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.ScheduledSnapshot;
 import io.sluice.catalog.SnapshotEntry.State;
-import io.sluice.catalog.Timetable;
+import io.sluice.catalog.SnapshotTimetable;
 import io.sluice.error.SluiceException;
 import io.sluice.runtime.Fibers;
 import java.time.Instant;
@@ -36,9 +36,9 @@ public final class SnapshotSchedule {
     private final Fibers fibers;
     private final CatalogService catalogs;
     private final Snapshots snapshots;
-    private final Notice overdue;
+    private final HealthNotice overdue;
     private final SnapshotRetention retention;
-    private final Arrears arrears;
+    private final OverdueSnapshots overdueSnapshots;
     private final CleanupBreaks breaks;
 
     /** The names of those that are due and wait, which the log has told of. */
@@ -49,9 +49,9 @@ public final class SnapshotSchedule {
         this.fibers = fibers;
         this.catalogs = catalogs;
         this.snapshots = snapshots;
-        this.overdue = new Notice(health, Jobs.LONGEST_MILLIS);
+        this.overdue = new HealthNotice(health, SnapshotJobs.LONGEST_MILLIS);
         this.retention = new SnapshotRetention(fibers, graceMillis);
-        this.arrears = new Arrears(fibers);
+        this.overdueSnapshots = new OverdueSnapshots(fibers);
         this.breaks = new CleanupBreaks(2 * graceMillis);
     }
 
@@ -66,7 +66,7 @@ public final class SnapshotSchedule {
 
     private static long keptBy(Catalog catalog) {
         return scheduledIn(catalog).stream()
-                .mapToLong(index -> Timetable.of(index.settings()).kept() + 1)
+                .mapToLong(index -> SnapshotTimetable.of(index.settings()).kept() + 1)
                 .sum();
     }
 
@@ -74,7 +74,7 @@ public final class SnapshotSchedule {
     private static List<IndexMetadata> scheduledIn(Catalog catalog) {
         return catalog.indices().values().stream()
                 .filter(index -> index.definition().damage() == null
-                        && Timetable.of(index.settings()).intervalMillis() > 0
+                        && SnapshotTimetable.of(index.settings()).intervalMillis() > 0
                         && catalog.rebuildInto(index.uuid()) == null)
                 .toList();
     }
@@ -85,9 +85,9 @@ public final class SnapshotSchedule {
         Catalog known = catalogs.current();
         if (isController && !retention.pruned(known).holds().equals(known.holds()))
             fibers.waitFor(catalogs.update(retention::pruned), Fibers.FOREVER);
-        arrears.onRound();
+        overdueSnapshots.onRound();
         if (isController) takeThoseDue(catalogs.current());
-        overdue.show(arrears.problem());
+        overdue.show(overdueSnapshots.problem());
     }
 
     private void takeThoseDue(Catalog catalog) {
@@ -102,9 +102,10 @@ public final class SnapshotSchedule {
             List<ScheduledSnapshot> good =
                     all.stream().filter(each -> each.is(State.SUCCESS)).toList();
             if (!isDue(index, good, now)) continue;
-            arrears.onDue(index, good.isEmpty() ? "" : good.getLast().entry().uuid());
+            overdueSnapshots.onDue(
+                    index, good.isEmpty() ? "" : good.getLast().entry().uuid());
             if (!all.isEmpty() && all.getLast().is(State.FAILED))
-                arrears.onFailure(index, all.getLast().entry().failure());
+                overdueSnapshots.onFailure(index, all.getLast().entry().failure());
             if (!isDue(index, all, now)) continue;
             String name = freeName(nameOf(index, now), catalog);
             if (!onBreak && all.stream().noneMatch(each -> each.is(State.IN_PROGRESS))) take(name, index, catalog);
@@ -119,7 +120,7 @@ public final class SnapshotSchedule {
     /** One that was taken while a clock was ahead has the name of a period to come, and does not stand for that. */
     private boolean isDue(IndexMetadata index, List<ScheduledSnapshot> taken, long now) {
         if (taken.isEmpty()) return true;
-        long interval = Timetable.of(index.settings()).intervalMillis();
+        long interval = SnapshotTimetable.of(index.settings()).intervalMillis();
         if (retention.watchedMillis(taken.getLast()) >= interval) return true;
         long periodsSince = now / interval - taken.getLast().entry().startMillis() / interval;
         if (periodsSince >= 0) return periodsSince > 0;
@@ -129,7 +130,7 @@ public final class SnapshotSchedule {
 
     /** The last part tells the index from others that have had its name, here or in a cluster that shares a backup bucket. */
     private static String nameOf(IndexMetadata index, long now) {
-        long interval = Timetable.of(index.settings()).intervalMillis();
+        long interval = SnapshotTimetable.of(index.settings()).intervalMillis();
         return index.name() + "-" + PERIOD.format(Instant.ofEpochMilli(now - now % interval)) + "-"
                 + HexFormat.of().toHexDigits(index.uuid().hashCode());
     }
@@ -152,7 +153,7 @@ public final class SnapshotSchedule {
                 fibers.await(snapshots.take(name, choice, metadata, true).ended());
             } catch (SluiceException e) {
                 LOG.warn("could not take the scheduled snapshot [{}]: {}", name, e.reason());
-                arrears.onFailure(index, e.reason());
+                overdueSnapshots.onFailure(index, e.reason());
             }
         });
     }

@@ -3,8 +3,8 @@ package io.sluice.snapshot;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
-import io.sluice.blob.Chores;
 import io.sluice.blob.Deletions;
+import io.sluice.blob.PeriodicSteps;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.blob.StoreHealth;
@@ -13,8 +13,8 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.GlobalState;
-import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.SluiceException;
@@ -49,7 +49,7 @@ public final class Snapshots {
     private final CatalogService catalogs;
     private final Transport transport;
     private final ClusterView cluster;
-    private final Jobs jobs;
+    private final SnapshotJobs jobs;
 
     /** The first completes once the catalog lists the snapshot, and the second once it has succeeded or failed. */
     public record Taking(CompletableFuture<Void> listed, CompletableFuture<SnapshotEntry> ended) {}
@@ -63,7 +63,7 @@ public final class Snapshots {
         this.catalogs = catalogs;
         this.transport = transport;
         this.cluster = cluster;
-        this.jobs = new Jobs(fibers, catalogs, transport, cluster.localNode());
+        this.jobs = new SnapshotJobs(fibers, catalogs, transport, cluster.localNode());
     }
 
     /** As below, where no client has asked for it. */
@@ -93,7 +93,7 @@ public final class Snapshots {
             boolean withGlobalState,
             ChangeTerms terms,
             CompletableFuture<Void> listed) {
-        Holds.Job job = jobs.newJob(List.of());
+        RetentionHolds.Job job = jobs.newJob(List.of());
         long now = fibers.wallMillis();
         List<IndexMetadata> indices = new CopyOnWriteArrayList<>();
         UnaryOperator<Catalog> start = catalog -> {
@@ -132,11 +132,11 @@ public final class Snapshots {
         throw listed.isDone() && !catalogs.current().holds().lists(job.id()) ? missing(name) : explain(failure);
     }
 
-    private void store(Holds.Job job, List<IndexMetadata> indices, boolean withGlobalState) {
+    private void store(RetentionHolds.Job job, List<IndexMetadata> indices, boolean withGlobalState) {
         Map<String, List<PinnedShard>> pinned = primariesFor(job).pin(indices);
         // Read after the checkpoints were made, so that each mapping has every field that they use.
         Catalog latest = fibers.await(catalogs.refresh());
-        Jobs.requireListed(latest, job);
+        SnapshotJobs.requireListed(latest, job);
         List<SnapshotContent.Index> held = indices.stream()
                 .map(index -> new SnapshotContent.Index(
                         // An alias may since have moved to an index that was not chosen, as at a rebuild's switch.
@@ -149,7 +149,7 @@ public final class Snapshots {
         PinList.store(fibers, requestsFor(job), job.id(), content);
     }
 
-    PrimaryCalls primariesFor(Holds.Job job) {
+    PrimaryCalls primariesFor(RetentionHolds.Job job) {
         return new PrimaryCalls(fibers, transport, cluster, job.id(), () -> jobs.isWanted(job));
     }
 
@@ -163,7 +163,7 @@ public final class Snapshots {
     }
 
     /** A client is waiting, so a store that keeps failing ends the job, with the cause. */
-    Requests requestsFor(Holds.Job job) {
+    Requests requestsFor(RetentionHolds.Job job) {
         StoreHealth health = bucket.health();
         return bucket.requests(Priority.URGENT, () -> jobs.isWanted(job))
                 .givingUp((_, _) -> health.stuckWrite(STORE_PATIENCE_MILLIS) != null
@@ -199,7 +199,7 @@ public final class Snapshots {
             return add.apply(catalog);
         };
         return offFiber(() -> {
-            Holds.Job job = JobScopes.limit(
+            RetentionHolds.Job job = JobScopes.limit(
                     jobs.newJob(indices.stream()
                             .flatMap(restored -> restored.index().shardIds().stream())
                             .toList()),
@@ -213,13 +213,14 @@ public final class Snapshots {
             };
             return jobs.run(job, trial, terms, () -> {
                 Restoration restoration = new Restoration(fibers, requestsFor(job));
-                List<Holds.Loan> loans = indices.stream()
+                List<RetentionHolds.Loan> loans = indices.stream()
                         .map(restored -> restoration.prepare(
                                 Restoration.Origin.at(restored.source().shards()), restored.index()))
                         .toList();
                 return catalog -> {
                     Catalog next = checked.apply(catalog);
-                    for (Holds.Loan loan : loans) next = next.with(next.holds().with(loan));
+                    for (RetentionHolds.Loan loan : loans)
+                        next = next.with(next.holds().with(loan));
                     return next;
                 };
             });
@@ -229,8 +230,8 @@ public final class Snapshots {
     /** The fiber that, while this node is the controller, gives up jobs whose nodes have died, keeps the schedules and cleans up. */
     public void tend(BooleanSupplier isController, long graceMillis) {
         Requests requests = bucket.requests(Priority.CLEANUP, () -> true);
-        Chores<String> chores = requests.chores(0, graceMillis);
-        Chores<String> lists = requests.chores(Chores.SHORT_MILLIS, graceMillis);
+        PeriodicSteps<String> steps = requests.steps(0, graceMillis);
+        PeriodicSteps<String> lists = requests.steps(PeriodicSteps.SHORT_MILLIS, graceMillis);
         Deletions deletions = requests.deletions();
         SnapshotSchedule schedule = new SnapshotSchedule(fibers, catalogs, this, bucket.health(), graceMillis);
         for (long sweptAt = fibers.millis(), rounds = 0; ; ) {
@@ -241,7 +242,7 @@ public final class Snapshots {
             if (fibers.millis() - sweptAt < graceMillis) continue;
             sweptAt = fibers.millis();
             long round = rounds++;
-            chores.run("snapshots", () -> {
+            steps.run("snapshots", () -> {
                 List<String> keys = requests.list(Keys.SNAPSHOTS);
                 sweep(keys, deletions);
                 mendPinLists(Set.copyOf(keys), round, requests, lists);
@@ -256,7 +257,7 @@ public final class Snapshots {
     }
 
     /** Stores the lists of pins that are missing, and those among this round's share that are damaged. Nothing else reads them. */
-    private void mendPinLists(Set<String> keys, long round, Requests requests, Chores<String> lists) {
+    private void mendPinLists(Set<String> keys, long round, Requests requests, PeriodicSteps<String> lists) {
         List<String> uuids = catalogs.current().holds().snapshots().stream()
                 .filter(entry -> entry.state() == SnapshotEntry.State.SUCCESS)
                 .map(SnapshotEntry::uuid)
@@ -285,8 +286,9 @@ public final class Snapshots {
 
     private static RuntimeException explain(RuntimeException failure) {
         if (failure instanceof SluiceException) return failure;
-        if (failure instanceof CancellationException) return Jobs.failure("the blob store did not answer in time");
-        if (failure instanceof BlobException) return Jobs.failure(String.valueOf(failure.getMessage()));
+        if (failure instanceof CancellationException)
+            return SnapshotJobs.failure("the blob store did not answer in time");
+        if (failure instanceof BlobException) return SnapshotJobs.failure(String.valueOf(failure.getMessage()));
         return new SluiceException(500, "snapshot_exception", String.valueOf(failure.getMessage()));
     }
 

@@ -20,7 +20,7 @@ public final class FakeView implements ClusterView {
     }
 
     public void accept(Layout next) {
-        if (!Stamp.of(next).isAfter(Stamp.of(layout))) return;
+        if (!LayoutVersion.of(next).isAfter(LayoutVersion.of(layout))) return;
         layout = next;
         listeners.forEach(listener -> listener.accept(next));
     }

@@ -18,39 +18,39 @@ class LoadMeterTest {
 
     @Test
     void aQuoteCountsTheJobsAheadAndHowLongTheFirstHasRun() {
-        work(1_000, 10, JobKind.WIDE);
-        assertThat(meter.quote(true, Caller.NONE).nowNanos()).isZero();
-        for (int i = 0; i < 9; i++) start(JobKind.WIDE);
-        assertThat(meter.quote(true, Caller.NONE).nowNanos()).isBetween(39 * MILLI, 40 * MILLI);
+        work(1_000, 10, SearchJobKind.WIDE);
+        assertThat(meter.expectedWait(true, Caller.NONE).nowNanos()).isZero();
+        for (int i = 0; i < 9; i++) start(SearchJobKind.WIDE);
+        assertThat(meter.expectedWait(true, Caller.NONE).nowNanos()).isBetween(39 * MILLI, 40 * MILLI);
         now += 300 * MILLI;
-        assertThat(meter.quote(true, Caller.NONE).nowNanos()).isBetween(339 * MILLI, 340 * MILLI);
-        assertThat(meter.quote(false, Caller.NONE).nowNanos()).isZero();
+        assertThat(meter.expectedWait(true, Caller.NONE).nowNanos()).isBetween(339 * MILLI, 340 * MILLI);
+        assertThat(meter.expectedWait(false, Caller.NONE).nowNanos()).isZero();
     }
 
     @Test
     void aWriterQuotesWaitsOnceSearchesTakeOverHalfItsProcessors() {
         meter.setDuty(Duty.WRITING);
-        work(100, 10, JobKind.WIDE);
-        assertThat(meter.quote(false, Caller.NONE).nowNanos()).isZero();
-        work(50, 10, JobKind.WIDE, JobKind.ROUTED);
-        assertThat(meter.quote(false, Caller.NONE).nowNanos()).isEqualTo(500 * MILLI);
+        work(100, 10, SearchJobKind.WIDE);
+        assertThat(meter.expectedWait(false, Caller.NONE).nowNanos()).isZero();
+        work(50, 10, SearchJobKind.WIDE, SearchJobKind.ROUTED);
+        assertThat(meter.expectedWait(false, Caller.NONE).nowNanos()).isEqualTo(500 * MILLI);
         now += 500 * MILLI;
-        assertThat(meter.quote(false, Caller.NONE).nowNanos()).isZero();
+        assertThat(meter.expectedWait(false, Caller.NONE).nowNanos()).isZero();
     }
 
     @Test
     void aWriterThatStandsInGivesCostlySearchesEveryProcessor() {
         meter.setDuty(Duty.STANDING_IN);
-        work(100, 10, JobKind.WIDE, JobKind.WIDE);
-        assertThat(meter.quote(true, Caller.NONE).nowNanos()).isZero();
+        work(100, 10, SearchJobKind.WIDE, SearchJobKind.WIDE);
+        assertThat(meter.expectedWait(true, Caller.NONE).nowNanos()).isZero();
     }
 
     @Test
     void aNodeCountsAsSearchedOnlyWhileSearchesAreRealWork() {
-        work(20, 1, JobKind.ROUTED);
+        work(20, 1, SearchJobKind.ROUTED);
         now += 1_000 * MILLI;
         assertThat(meter.isSearched()).isFalse();
-        work(200, 1, JobKind.ROUTED);
+        work(200, 1, SearchJobKind.ROUTED);
         now += 1_000 * MILLI;
         assertThat(meter.isSearched()).isTrue();
         now += 1_000 * MILLI;
@@ -60,7 +60,7 @@ class LoadMeterTest {
     @Test
     void aNodeThatTakesOfficeTurnsSearchesAwayWhileIdle() {
         meter.setDuty(Duty.TAKING_OFFICE);
-        assertThat(meter.quote(false, Caller.NONE).nowNanos()).isGreaterThan(10 * Quote.NOTICEABLE_NANOS);
+        assertThat(meter.expectedWait(false, Caller.NONE).nowNanos()).isGreaterThan(10 * ExpectedWait.NOTICEABLE_NANOS);
     }
 
     @Test
@@ -77,7 +77,7 @@ class LoadMeterTest {
                 .isEqualTo(Map.of(shard, new ShardCost(200, 600)));
     }
 
-    private void work(int jobs, long millis, JobKind... kinds) {
+    private void work(int jobs, long millis, SearchJobKind... kinds) {
         for (int i = 0; i < jobs; i++) {
             List<QueuedJob> started = Stream.of(kinds).map(this::start).toList();
             now += millis * MILLI;
@@ -85,7 +85,7 @@ class LoadMeterTest {
         }
     }
 
-    private QueuedJob start(JobKind kind) {
+    private QueuedJob start(SearchJobKind kind) {
         QueuedJob job = new QueuedJob(kind, Caller.NONE) {
             @Override
             protected void onTurn() {}

@@ -22,13 +22,13 @@ final class QueueRig {
         int refused;
         Supplier<Caller> caller = () -> Caller.NONE;
 
-        private final JobKind kind;
+        private final SearchJobKind kind;
         private final double meanMillis;
         private final List<Long> took = new ArrayList<>();
         private int idleConnections;
         private boolean once;
 
-        private Client(JobKind kind, double meanMillis) {
+        private Client(SearchJobKind kind, double meanMillis) {
             this.kind = kind;
             this.meanMillis = meanMillis;
         }
@@ -120,7 +120,7 @@ final class QueueRig {
     private final Set<Job> started = new HashSet<>();
     private final Deque<Job> evicted = new ArrayDeque<>();
 
-    Client client(JobKind kind, double meanMillis) {
+    Client client(SearchJobKind kind, double meanMillis) {
         clients.add(new Client(kind, meanMillis));
         return clients.getLast();
     }

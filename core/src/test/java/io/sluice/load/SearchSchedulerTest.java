@@ -1,7 +1,7 @@
 package io.sluice.load;
 
-import static io.sluice.load.JobKind.ROUTED;
-import static io.sluice.load.JobKind.WIDE;
+import static io.sluice.load.SearchJobKind.ROUTED;
+import static io.sluice.load.SearchJobKind.WIDE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.load.QueueRig.Client;
@@ -51,7 +51,7 @@ class SearchSchedulerTest {
 
     @ParameterizedTest
     @CsvSource({"ROUTED, 500, 16", "WIDE, 500, 16", "ROUTED, 500, 64", "ROUTED, 60000, 4"})
-    void slowSearchesGiveWayThoughNothingTellsTheirCallerApart(JobKind kind, int millis, int connections) {
+    void slowSearchesGiveWayThoughNothingTellsTheirCallerApart(SearchJobKind kind, int millis, int connections) {
         load(0.5, 0.3);
         rig.run(5);
         rig.client(kind, millis).on(connections);
@@ -127,7 +127,7 @@ class SearchSchedulerTest {
     @Test
     void aLaterStepOfASearchIsNotRefused() {
         load(3, 0.3);
-        Client fetches = rig.client(JobKind.FOLLOW_UP, 0.2).sending(300);
+        Client fetches = rig.client(SearchJobKind.FOLLOW_UP, 0.2).sending(300);
         rig.run(5);
         assertThat(fetches.refused).isZero();
         assertThat(fetches.millis(99)).isLessThan(10);

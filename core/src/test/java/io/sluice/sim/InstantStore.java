@@ -2,7 +2,7 @@ package io.sluice.sim;
 
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
-import io.sluice.blob.Errand.Verb;
+import io.sluice.blob.StoreRequest.Verb;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

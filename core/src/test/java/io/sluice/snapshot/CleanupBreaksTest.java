@@ -9,10 +9,11 @@ class CleanupBreaksTest {
 
     @Test
     void jobsThatAreStuckOneAtATimeCauseNoBreak() {
-        for (long start = 0; start < 5 * Jobs.LONGEST_MILLIS; start += Jobs.LONGEST_MILLIS + 2) {
+        for (long start = 0; start < 5 * SnapshotJobs.LONGEST_MILLIS; start += SnapshotJobs.LONGEST_MILLIS + 2) {
             assertThat(breaks.isOn(start, true)).isFalse();
-            assertThat(breaks.isOn(start + Jobs.LONGEST_MILLIS, true)).isFalse();
-            assertThat(breaks.isOn(start + Jobs.LONGEST_MILLIS + 1, false)).isFalse();
+            assertThat(breaks.isOn(start + SnapshotJobs.LONGEST_MILLIS, true)).isFalse();
+            assertThat(breaks.isOn(start + SnapshotJobs.LONGEST_MILLIS + 1, false))
+                    .isFalse();
         }
     }
 

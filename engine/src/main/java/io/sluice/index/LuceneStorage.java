@@ -13,11 +13,11 @@ import io.sluice.index.reader.CheckpointReader;
 import io.sluice.index.reader.ReaderState;
 import io.sluice.index.reader.SegmentCores;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Crowding;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -90,16 +90,16 @@ public final class LuceneStorage implements ShardStorage {
      * Opens a writer that goes on from {@code base}, whose files are all here, or from nothing. It closes the writer
      * before it. A term may have only one writer ever, on any node, since file names come from it.
      */
-    public ShardWriter openWriter(long term, @Nullable Snapshot base, Analyzer analyzer, PrimaryLink link)
+    public ShardWriter openWriter(long term, @Nullable CommitPoint base, Analyzer analyzer, PrimaryLink link)
             throws IOException {
         synchronized (writerLock) {
             if (term <= lastWriterTerm) {
                 throw new IllegalArgumentException("term " + term + " is not after term " + lastWriterTerm);
             }
             IOUtils.close(writer);
-            Snapshot start = base != null
+            CommitPoint start = base != null
                     ? base
-                    : new Snapshot(List.of(), new ReaderState(List.of()).encode(), new byte[0], -1, 0);
+                    : new CommitPoint(List.of(), new ReaderState(List.of()).encode(), new byte[0], -1, 0);
             try (Views.View served = views.acquire();
                     CheckpointReader reader = openReader(start, served)) {
                 ShardWriter opened = new ShardWriter(
@@ -122,9 +122,9 @@ public final class LuceneStorage implements ShardStorage {
         }
     }
 
-    private CheckpointReader openReader(Snapshot snapshot, Views.@Nullable View previous) throws IOException {
+    private CheckpointReader openReader(CommitPoint commitPoint, Views.@Nullable View previous) throws IOException {
         try {
-            return CheckpointReader.open(snapshot, previous == null ? null : previous.reader(), folder, cores);
+            return CheckpointReader.open(commitPoint, previous == null ? null : previous.reader(), folder, cores);
         } catch (IOException | CorruptDataException e) {
             audit.doubtAll(e);
             throw e;
@@ -167,17 +167,17 @@ public final class LuceneStorage implements ShardStorage {
     }
 
     @Override
-    public void serve(CheckpointId id, Snapshot snapshot) throws IOException {
-        if (views.current() == null) pageInLargeSegments(snapshot);
+    public void serve(CheckpointId id, CommitPoint commitPoint) throws IOException {
+        if (views.current() == null) pageInLargeSegments(commitPoint);
         synchronized (swapLock) {
             boolean restores = views.current() == null && id.equals(lastServed);
             if (!id.isAfter(lastServed) && !restores) {
                 throw new IllegalArgumentException("checkpoint " + id + " is not after " + lastServed);
             }
-            CheckpointReader next = openReader(snapshot, views.current());
-            for (IndexFile file : snapshot.files()) folder.keep(file.name());
+            CheckpointReader next = openReader(commitPoint, views.current());
+            for (IndexFile file : commitPoint.files()) folder.keep(file.name());
             lastServed = id;
-            views.serve(id, snapshot.maxSeqNo(), next);
+            views.serve(id, commitPoint.maxSeqNo(), next);
         }
     }
 
@@ -185,8 +185,8 @@ public final class LuceneStorage implements ShardStorage {
      * A large shard's download pushes its own start out of memory, and a reboot all of it. Little time is added to a download,
      * but a restart is in a hurry, so what it found on the disk is paged in while it serves.
      */
-    private void pageInLargeSegments(Snapshot snapshot) throws IOException {
-        for (IndexFile file : snapshot.files()) {
+    private void pageInLargeSegments(CommitPoint commitPoint) throws IOException {
+        for (IndexFile file : commitPoint.files()) {
             if (!file.name().endsWith(SegmentFiles.DATA)
                     || file.length() < resources.limits().pagedInBytes()) continue;
             Runnable pageIn = () -> {

@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Analyzers;
-import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedText;
@@ -60,7 +60,7 @@ public final class AnalyzeRequest {
         List<String> texts = options.texts("text");
         if (texts.stream().mapToLong(text -> text.length() + 1).sum() > MAX_LENGTH)
             throw options.error("takes at most " + MAX_LENGTH + " characters");
-        Meter meter = Meter.forTexts(memory);
+        AnalysisMeter meter = AnalysisMeter.forTexts(memory);
         Analysis analysis = meter.run(() -> analysis(schema, options));
         options.finish();
         ObjectNode response = Json.object();
@@ -104,7 +104,7 @@ public final class AnalyzeRequest {
         int base = 0;
         for (String text : texts) {
             try (TokenStream stream =
-                    analysis.analyzer().tokenStream("", Meter.current().timed(new StringReader(text)))) {
+                    analysis.analyzer().tokenStream("", AnalysisMeter.current().timed(new StringReader(text)))) {
                 CharTermAttribute term = stream.addAttribute(CharTermAttribute.class);
                 OffsetAttribute offsets = stream.addAttribute(OffsetAttribute.class);
                 PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
@@ -114,7 +114,7 @@ public final class AnalyzeRequest {
                 while (stream.incrementToken()) {
                     if (tokens.size() == MAX_TOKENS)
                         throw SluiceException.illegalArgument("[_analyze] shows at most " + MAX_TOKENS + " tokens");
-                    Meter.current()
+                    AnalysisMeter.current()
                             .addBytes(BYTES_FOR_A_TOKEN + (long) COPIES_OF_A_TOKEN * Character.BYTES * term.length());
                     position += increment.getPositionIncrement();
                     ObjectNode token = tokens.addObject()

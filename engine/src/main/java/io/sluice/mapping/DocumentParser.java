@@ -12,7 +12,7 @@ import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.SourceVector;
 import io.sluice.json.Json;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.MeteredPattern;
 import io.sluice.mapping.field.GeoPoint;
 import io.sluice.mapping.field.Mapped;
@@ -62,7 +62,7 @@ public final class DocumentParser {
     private final Map<String, JsonNode> additions = new LinkedHashMap<>();
     private final Set<CutInput> cutInputs = new LinkedHashSet<>();
     private final boolean lenient;
-    private final Meter meter = Meter.current();
+    private final AnalysisMeter meter = AnalysisMeter.current();
     /** Until then a node of 0.4.0 may have to replay the document, so it must be one that 0.4.0 takes. */
     private final boolean atLevelTwo = Formats.atLevelTwo();
 
@@ -113,7 +113,7 @@ public final class DocumentParser {
     }
 
     private static DocumentParser read(Schema schema, String id, byte[] source, boolean lenient) {
-        if (!Meter.isRunning()) return meterOfItsOwn().run(() -> read(schema, id, source, lenient));
+        if (!AnalysisMeter.isRunning()) return meterOfItsOwn().run(() -> read(schema, id, source, lenient));
         try (JsonParser json = Json.MAPPER.getFactory().createParser(source)) {
             if (!(json instanceof UTF8StreamJsonParser) || json.nextToken() != JsonToken.START_OBJECT) {
                 throw SluiceException.mapping("failed to parse: a document must be a JSON object in UTF-8");
@@ -138,9 +138,10 @@ public final class DocumentParser {
     }
 
     /** For a caller that only asks whether a document fits. The primary that indexes it measures its plain texts. */
-    private static Meter meterOfItsOwn() {
+    private static AnalysisMeter meterOfItsOwn() {
         MemoryClaim alone = MemoryLedger.forWholeHeap().requests().open();
-        return Meter.forNewDocument(new Meter.Shared(Long.MAX_VALUE), made -> alone.add(made - alone.bytes()));
+        return AnalysisMeter.forNewDocument(
+                new AnalysisMeter.Shared(Long.MAX_VALUE), made -> alone.add(made - alone.bytes()));
     }
 
     private void nested(MappedObject object, MappedObject.Nesting nesting) throws IOException {

@@ -7,7 +7,7 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.field.IndexRules;
 import io.sluice.memory.MemoryLedger;
 import java.lang.ref.SoftReference;
@@ -219,7 +219,7 @@ public final class Schemas {
             return new Compiled(
                     definition, Schema.of(other.schema().rules(), definition.mappings()), other.analysisBytes());
         AtomicLong bytes = new AtomicLong();
-        IndexRules rules = Meter.weighing(bytes::addAndGet, () -> IndexRules.of(definition.settings()));
+        IndexRules rules = AnalysisMeter.weighing(bytes::addAndGet, () -> IndexRules.of(definition.settings()));
         return new Compiled(definition, Schema.of(rules, definition.mappings()), bytes.get());
     }
 }

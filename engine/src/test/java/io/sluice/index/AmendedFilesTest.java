@@ -8,7 +8,7 @@ import io.sluice.id.CheckpointId;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.Position;
 import io.sluice.index.reader.ReaderState;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -34,9 +34,9 @@ class AmendedFilesTest extends ShardTestBase {
         expected.put("item" + item, "{\"version\":" + version + "}");
     }
 
-    private static ReaderState.Segment onlySegment(Snapshot snapshot) {
+    private static ReaderState.Segment onlySegment(CommitPoint commitPoint) {
         List<ReaderState.Segment> segments =
-                ReaderState.decode(snapshot.readerState()).segments();
+                ReaderState.decode(commitPoint.readerState()).segments();
         assertThat(segments).hasSize(1);
         return segments.getFirst();
     }
@@ -52,9 +52,9 @@ class AmendedFilesTest extends ShardTestBase {
         long sent = -bucket.bytesFetched();
         for (int checkpoint = 0; checkpoint < checkpoints; checkpoint++) {
             for (int i = 0; i < each; i++) amend(random.nextInt(docs));
-            Snapshot snapshot = refresh();
-            sent += snapshot.readerState().length;
-            List<ReaderState.RowFile> files = onlySegment(snapshot).amended().files();
+            CommitPoint commitPoint = refresh();
+            sent += commitPoint.readerState().length;
+            List<ReaderState.RowFile> files = onlySegment(commitPoint).amended().files();
             assertThat(files).hasSizeLessThan(8);
             assertThat(files.stream().mapToInt(ReaderState.RowFile::rows).sum()).isLessThanOrEqualTo(2 * docs);
         }
@@ -155,12 +155,12 @@ class AmendedFilesTest extends ShardTestBase {
     void aStateWhoseAmendmentsDoNotAddUpIsRefused() throws IOException {
         put(0, 10);
         amend(3);
-        Snapshot good = refresh();
+        CommitPoint good = refresh();
         ReaderState.Segment segment = onlySegment(good);
         var tooMany = new ReaderState.Amended(
                 2, version + 1, List.of(), segment.amended().recent());
-        Snapshot bad =
-                new Snapshot(good.files(), new ReaderState(List.of(segment.with(tooMany))).encode(), new byte[0], 0, 0);
+        CommitPoint bad = new CommitPoint(
+                good.files(), new ReaderState(List.of(segment.with(tooMany))).encode(), new byte[0], 0, 0);
         assertThatThrownBy(() -> replica.serve(new CheckpointId(1, 2), bad)).isInstanceOf(CorruptDataException.class);
         assertThat(Shards.documents(replica)).isEqualTo(expected);
     }

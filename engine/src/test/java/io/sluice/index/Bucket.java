@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -25,17 +25,17 @@ public final class Bucket {
     private final AtomicLong bytesFetched = new AtomicLong();
 
     /** Uploads the writer's next capture. It fails if a name comes back with other bytes. */
-    Snapshot publish(LuceneStorage storage, ShardWriter writer) throws IOException {
+    CommitPoint publish(LuceneStorage storage, ShardWriter writer) throws IOException {
         return publish(storage, writer.capture());
     }
 
-    Snapshot publish(LuceneStorage storage, ShardWriter.Capture capture) throws IOException {
+    CommitPoint publish(LuceneStorage storage, ShardWriter.Capture capture) throws IOException {
         try {
             for (IndexFile file : capture.files()) upload(storage, file);
         } finally {
             capture.release().run();
         }
-        return new Snapshot(capture.files(), capture.readerState(), new byte[0], 0, 0);
+        return new CommitPoint(capture.files(), capture.readerState(), new byte[0], 0, 0);
     }
 
     public void upload(LuceneStorage storage, IndexFile file) throws IOException {
@@ -74,10 +74,10 @@ public final class Bucket {
         }
     }
 
-    public void follow(LuceneStorage storage, CheckpointId id, Snapshot snapshot) throws IOException {
-        fetch(storage, snapshot.files());
-        storage.serve(id, snapshot);
-        storage.keepOnly(namesOf(snapshot.files()));
+    public void follow(LuceneStorage storage, CheckpointId id, CommitPoint commitPoint) throws IOException {
+        fetch(storage, commitPoint.files());
+        storage.serve(id, commitPoint);
+        storage.keepOnly(namesOf(commitPoint.files()));
     }
 
     long bytesFetched() {

@@ -10,7 +10,7 @@ import io.sluice.index.document.StoredDocument;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -31,7 +31,7 @@ class CrowdedCopyTest extends ShardTestBase {
 
     @Test
     void aCopyWhoseSegmentsDoNotFitTheHeapFailsAloneAndOpensOnceTheyAreMerged() throws IOException {
-        Snapshot wide = withWideSegments(2);
+        CommitPoint wide = withWideSegments(2);
         IndexResources small = new IndexResources(new MemoryLedger(512 << 10));
         LuceneStorage copy = LuceneStorage.open(root.resolve("small"), small, damage::add);
         try (small) {
@@ -39,7 +39,7 @@ class CrowdedCopyTest extends ShardTestBase {
             assertThat(small.segmentMemory().problem()).isNull();
 
             writer.forceMerge(1);
-            Snapshot merged = refresh();
+            CommitPoint merged = refresh();
             bucket.follow(copy, latest, merged);
             assertThat(small.segmentMemory().problem()).contains("open segments take");
         } finally {
@@ -50,7 +50,7 @@ class CrowdedCopyTest extends ShardTestBase {
 
     @Test
     void aCopysFirstSegmentIsNotSpared() throws IOException {
-        Snapshot wide = withWideSegments(1);
+        CommitPoint wide = withWideSegments(1);
         IndexResources small = node(512 << 10);
         LuceneStorage first = copyOn(small, "first");
         LuceneStorage second = copyOn(small, "second");
@@ -60,7 +60,7 @@ class CrowdedCopyTest extends ShardTestBase {
 
     @Test
     void requestsLeaveACopyRoomToOpenAndAreThenRefusedInItsPlace() throws IOException {
-        Snapshot wide = withWideSegments(1);
+        CommitPoint wide = withWideSegments(1);
         MemoryLedger ledger = new MemoryLedger(4 << 20);
         ledger.account("catalog").force(2 << 20);
         MemoryClaim crowd = ledger.requests().open();
@@ -75,7 +75,7 @@ class CrowdedCopyTest extends ShardTestBase {
 
     @Test
     void segmentsWithinTheirOwnLimitAreNotOpenedIntoAHeapThatOthersHaveFilled() throws IOException {
-        Snapshot wide = withWideSegments(2);
+        CommitPoint wide = withWideSegments(2);
         MemoryLedger ledger = new MemoryLedger(4 << 20);
         ledger.account("catalog").force(3_400_000);
         LuceneStorage copy = copyOn(node(ledger), "small");
@@ -87,7 +87,7 @@ class CrowdedCopyTest extends ShardTestBase {
 
     @Test
     void aCopyWaitsForTheRoomThatRequestsUnderWayHold() throws IOException {
-        Snapshot wide = withWideSegments(2);
+        CommitPoint wide = withWideSegments(2);
         MemoryLedger ledger = new MemoryLedger(4 << 20);
         ledger.account("catalog").force(2_400_000);
         MemoryClaim crowd = ledger.requests().open();
@@ -107,19 +107,19 @@ class CrowdedCopyTest extends ShardTestBase {
     /** Its old segments go only once the merged one is open. */
     @Test
     void aCopyOnAFullNodeStillTakesAMerge() throws IOException {
-        Snapshot wide = withWideSegments(2);
+        CommitPoint wide = withWideSegments(2);
         IndexResources small = node(1_650_000);
         LuceneStorage copy = copyOn(small, "small");
         bucket.follow(copy, latest, wide);
         writer.forceMerge(1);
-        Snapshot merged = refresh();
+        CommitPoint merged = refresh();
         bucket.follow(copy, latest, merged);
         assertThat(Shards.documents(copy)).hasSize(2);
     }
 
     @Test
     void aNewPrimaryOnACrowdedNodeDoesNotKeepItsSegmentsOpenTwice() throws IOException {
-        Snapshot wide = withWideSegments(1);
+        CommitPoint wide = withWideSegments(1);
         IndexResources small = node(2 << 20);
         LuceneStorage copy = copyOn(small, "small");
         bucket.follow(copy, latest, wide);
@@ -131,7 +131,7 @@ class CrowdedCopyTest extends ShardTestBase {
 
     @Test
     void aNewPrimaryThatDoesNotFitFailsAlone() throws IOException {
-        Snapshot wide = withWideSegments(1);
+        CommitPoint wide = withWideSegments(1);
         IndexResources small = node(1 << 20);
         LuceneStorage copy = copyOn(small, "small");
         bucket.follow(copy, latest, wide);
@@ -181,7 +181,7 @@ class CrowdedCopyTest extends ShardTestBase {
     }
 
     /** Each takes about 440,000 bytes. */
-    private Snapshot withWideSegments(int count) throws IOException {
+    private CommitPoint withWideSegments(int count) throws IOException {
         for (int n = 0; n < count; n++) {
             writer.put(
                     new StoredDocument("item" + n, null, 1, n, 1, IndexedBy.UNKNOWN, new byte[] {'{', '}'}),

@@ -7,7 +7,7 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Formats;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.reader.ReaderState;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DeletesTest extends ShardTestBase {
-    private static ReaderState.Segment firstSegment(Snapshot snapshot) {
-        return ReaderState.decode(snapshot.readerState()).segments().getFirst();
+    private static ReaderState.Segment firstSegment(CommitPoint commitPoint) {
+        return ReaderState.decode(commitPoint.readerState()).segments().getFirst();
     }
 
     @Test
@@ -27,10 +27,10 @@ class DeletesTest extends ShardTestBase {
         // With no routing key, doc ids follow the order of writing, so each gap below takes one byte.
         for (int i = 0; i < 1000; i++)
             writer.put(Unmapped.document("item" + i, null, 1, i, 1, new byte[0]), List.of(), true);
-        Snapshot before = refresh();
+        CommitPoint before = refresh();
         for (int i = 0; i < 20; i++) writer.delete("item" + i * 7);
         for (int i = 0; i < 1000; i++) writer.capture().release().run();
-        Snapshot after = refresh();
+        CommitPoint after = refresh();
         assertThat(after.files()).isEqualTo(before.files());
         assertThat(after.readerState().length - before.readerState().length).isEqualTo(20);
         assertThat(Shards.documents(replica)).hasSize(980);
@@ -42,17 +42,17 @@ class DeletesTest extends ShardTestBase {
         // No merge may drop the deletes.
         link.onMerge = _ -> new CompletableFuture<>();
         putRange(0, size, "red");
-        Snapshot snapshot = refresh();
+        CommitPoint commitPoint = refresh();
         Set<String> bitmaps = new HashSet<>();
         int deleted = 0;
         for (int term = 2; term <= 3; term++) {
             writer.close();
-            bucket.fetch(primary, snapshot.files());
-            writer = primary.openWriter(term, snapshot, Shards.ANALYZER, link);
+            bucket.fetch(primary, commitPoint.files());
+            writer = primary.openWriter(term, commitPoint, Shards.ANALYZER, link);
             for (int round = 0; round < 60; round++) {
                 for (int i = 0; i < 50; i++) writer.delete("item" + deleted++ * 7919 % size);
-                snapshot = refresh();
-                ReaderState.Segment segment = firstSegment(snapshot);
+                commitPoint = refresh();
+                ReaderState.Segment segment = firstSegment(commitPoint);
                 assertThat(segment.delta().length).isLessThan(3000);
                 if (segment.bitmap() != null) bitmaps.add(segment.bitmap());
             }
@@ -62,7 +62,7 @@ class DeletesTest extends ShardTestBase {
                 .mapToObj(i -> "item" + i * 7919 % size)
                 .collect(Collectors.toSet());
         assertThat(Shards.documents(replica).keySet().equals(expected)).isTrue();
-        bucket.follow(primary, latest, snapshot);
+        bucket.follow(primary, latest, commitPoint);
         assertThat(Shards.documents(primary).keySet().equals(expected)).isTrue();
         assertThat(Shards.filesIn(root.resolve("primary")).stream().filter(name -> name.endsWith(".del")))
                 .hasSize(1);
@@ -71,7 +71,7 @@ class DeletesTest extends ShardTestBase {
     @Test
     void aStateThatDoesNotAddUpIsRefused() throws IOException {
         putRange(0, 10, "red");
-        Snapshot good = refresh();
+        CommitPoint good = refresh();
         String name = firstSegment(good).name();
         for (byte[] state : List.of(
                 new byte[] {(byte) (Formats.CURRENT + 1), 0},
@@ -79,7 +79,7 @@ class DeletesTest extends ShardTestBase {
                         .encode(),
                 new ReaderState(List.of(ReaderState.Segment.asWritten(name).withDeletes(1, null, new byte[] {10})))
                         .encode())) {
-            Snapshot bad = new Snapshot(good.files(), state, new byte[0], 0, 0);
+            CommitPoint bad = new CommitPoint(good.files(), state, new byte[0], 0, 0);
             assertThatThrownBy(() -> replica.serve(new CheckpointId(1, 2), bad))
                     .isInstanceOf(CorruptDataException.class);
         }

@@ -8,8 +8,8 @@ import io.sluice.format.StoredFile;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.document.MetadataFields;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;
-import io.sluice.shard.Snapshot;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,12 +32,12 @@ final class EarlierSegmentsTest {
             LuceneStorage storage = LuceneStorage.open(root, resources, _ -> {});
             try (Closeable _ = storage::close) {
                 for (StoredFile file : manifest.files()) OldSegmentRotTest.receive(storage, file, bucket);
-                storage.serve(manifest.id(), manifest.snapshot());
+                storage.serve(manifest.id(), manifest.commitPoint());
                 assertAllAreParents(storage);
                 Map<String, String> expected = Shards.documents(storage);
                 assertThat(expected).isNotEmpty();
 
-                ShardWriter writer = storage.openWriter(9, manifest.snapshot(), Shards.ANALYZER, new FakeLink());
+                ShardWriter writer = storage.openWriter(9, manifest.commitPoint(), Shards.ANALYZER, new FakeLink());
                 Shards.put(writer, "new", 1, "words");
                 expected.put("new", "words");
                 writer.flush();
@@ -45,7 +45,7 @@ final class EarlierSegmentsTest {
                 ShardWriter.Capture merged = writer.capture();
                 storage.serve(
                         new CheckpointId(9, 1_000),
-                        new Snapshot(merged.files(), merged.readerState(), new byte[0], 0, 0));
+                        new CommitPoint(merged.files(), merged.readerState(), new byte[0], 0, 0));
                 assertAllAreParents(storage);
                 assertThat(Shards.documents(storage)).isEqualTo(expected);
             }

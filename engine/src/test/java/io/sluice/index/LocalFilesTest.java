@@ -10,10 +10,10 @@ import io.sluice.index.document.MetadataFields;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.folder.FileRecords;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -262,10 +262,10 @@ class LocalFilesTest {
             LuceneStorage shard = LuceneStorage.open(folder.resolve("shard"), idle, damage::add);
             ShardWriter writer = shard.openWriter(1, null, Shards.ANALYZER, new FakeLink());
             Shards.put(writer, "a", 1, "{}");
-            Snapshot snapshot = new Bucket().publish(shard, writer);
-            new Bucket().follow(shard, new CheckpointId(1, 1), snapshot);
-            Path segment =
-                    folder.resolve("shard").resolve(snapshot.files().getFirst().name());
+            CommitPoint commitPoint = new Bucket().publish(shard, writer);
+            new Bucket().follow(shard, new CheckpointId(1, 1), commitPoint);
+            Path segment = folder.resolve("shard")
+                    .resolve(commitPoint.files().getFirst().name());
             int at = new String(Files.readAllBytes(segment), StandardCharsets.ISO_8859_1).indexOf("SluiceLeanPostings");
             Shards.rot(segment, at, () -> idle.audits().forEach(FileAudit::watch));
             try (ShardView view = Shards.view(shard)) {

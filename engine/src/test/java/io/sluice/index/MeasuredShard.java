@@ -4,10 +4,10 @@ import io.sluice.id.CheckpointId;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.reader.ReaderState;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,7 +39,7 @@ final class MeasuredShard implements Closeable {
     private final LuceneStorage primary;
     private final Map<String, Double> totals = new LinkedHashMap<>();
     private final byte[] buffer = new byte[1 << 20];
-    private @Nullable Snapshot snapshot;
+    private @Nullable CommitPoint commitPoint;
     private long number;
     private long mergeNanosBefore;
     private long releaseNanosBefore;
@@ -69,8 +69,8 @@ final class MeasuredShard implements Closeable {
         List<ShardWriter.Capture> captured = new ArrayList<>();
         time("capture", () -> captured.add(writer.capture()));
         ShardWriter.Capture capture = captured.getFirst();
-        Snapshot next = new Snapshot(capture.files(), capture.readerState(), new byte[0], 0, 0);
-        snapshot = next;
+        CommitPoint next = new CommitPoint(capture.files(), capture.readerState(), new byte[0], 0, 0);
+        commitPoint = next;
         time("replica", () -> {
             for (IndexFile file : next.files()) {
                 if (!replica.has(file)) copy(file);
@@ -113,7 +113,7 @@ final class MeasuredShard implements Closeable {
         add("merge ms", (cpuNanosOf("merge-") - mergeNanosBefore) / 1e6);
         add("release ms", (cpuNanosOf("index-release-") - releaseNanosBefore) / 1e6);
         totals.forEach((what, total) -> System.out.printf("%s %.2f, ", what, total / refreshes));
-        Snapshot base = Objects.requireNonNull(snapshot);
+        CommitPoint base = Objects.requireNonNull(commitPoint);
         long start = System.nanoTime();
         replica.openWriter(2, base, analyzer, new FakeLink())
                 .capture()

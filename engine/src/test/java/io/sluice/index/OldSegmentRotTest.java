@@ -96,7 +96,7 @@ final class OldSegmentRotTest {
                 LuceneStorage storage = LuceneStorage.open(folder, resources, _ -> {});
                 try (Closeable _ = storage::close) {
                     for (StoredFile file : manifest.files()) receive(storage, file, bucket);
-                    storage.serve(manifest.id(), manifest.snapshot());
+                    storage.serve(manifest.id(), manifest.commitPoint());
                     for (StoredFile file : manifest.files()) {
                         if (file.file().name().endsWith(".cfs"))
                             refused +=

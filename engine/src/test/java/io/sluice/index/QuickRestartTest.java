@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.id.CheckpointId;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.IndexFile;
-import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -32,7 +32,7 @@ final class QuickRestartTest {
             new IndexResources(new IndexResources.Limits(1 << 20, 1 << 30, Duration.ofDays(1), 0));
     private final List<IOException> damage = new CopyOnWriteArrayList<>();
     private LuceneStorage storage;
-    private Snapshot snapshot;
+    private CommitPoint commitPoint;
     private IndexFile segment;
     private Path path;
     private Map<String, String> right;
@@ -42,9 +42,9 @@ final class QuickRestartTest {
         storage = LuceneStorage.open(folder, resources, damage::add);
         ShardWriter writer = storage.openWriter(1, null, Shards.ANALYZER, new FakeLink());
         for (int i = 0; i < 3; i++) Shards.put(writer, "item" + i, 1, "{\"n\":" + i + "}");
-        snapshot = new Bucket().publish(storage, writer);
-        new Bucket().follow(storage, FIRST, snapshot);
-        segment = snapshot.files().getFirst();
+        commitPoint = new Bucket().publish(storage, writer);
+        new Bucket().follow(storage, FIRST, commitPoint);
+        segment = commitPoint.files().getFirst();
         path = folder.resolve(segment.name());
         right = Shards.documents(storage);
     }
@@ -64,7 +64,7 @@ final class QuickRestartTest {
     void aWholeSegmentIsServedUnread() throws IOException {
         restart();
         assertThat(storage.has(segment)).isTrue();
-        storage.serve(FIRST, snapshot);
+        storage.serve(FIRST, commitPoint);
         assertThat(Shards.documents(storage)).isEqualTo(right);
         assertThat(storage.bytesChecked()).isZero();
     }
@@ -98,7 +98,7 @@ final class QuickRestartTest {
     private boolean servesRightly() throws IOException {
         if (!storage.has(segment)) return false;
         try {
-            storage.serve(FIRST, snapshot);
+            storage.serve(FIRST, commitPoint);
             assertThat(Shards.documents(storage)).isEqualTo(right);
             return true;
         } catch (IOException _) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.id.CheckpointId;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;
-import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -44,7 +44,7 @@ class RandomHistoryTest {
     private final List<Node> nodes = new ArrayList<>();
     private Map<String, String> written = new HashMap<>();
     private Map<String, String> published = Map.of();
-    private @Nullable Snapshot snapshot;
+    private @Nullable CommitPoint commitPoint;
     private CheckpointId latest = CheckpointId.NONE;
     private long term;
     private long version;
@@ -110,9 +110,9 @@ class RandomHistoryTest {
     }
 
     private ShardWriter promote(Node node) throws IOException {
-        if (snapshot != null) bucket.fetch(node.storage, snapshot.files());
+        if (commitPoint != null) bucket.fetch(node.storage, commitPoint.files());
         written = new HashMap<>(published);
-        return node.storage.openWriter(++term, snapshot, Shards.ANALYZER, link);
+        return node.storage.openWriter(++term, commitPoint, Shards.ANALYZER, link);
     }
 
     private void write(ShardWriter writer, Random random, int operations) throws IOException {
@@ -144,14 +144,14 @@ class RandomHistoryTest {
     }
 
     private void publish(Node primary, ShardWriter writer) throws IOException {
-        snapshot = bucket.publish(primary.storage, writer);
+        commitPoint = bucket.publish(primary.storage, writer);
         published = new HashMap<>(written);
         latest = new CheckpointId(term, latest.number() + 1);
     }
 
     private void follow(Node node) throws IOException {
-        if (snapshot == null || !latest.isAfter(node.served)) return;
-        bucket.follow(node.storage, latest, snapshot);
+        if (commitPoint == null || !latest.isAfter(node.served)) return;
+        bucket.follow(node.storage, latest, commitPoint);
         node.served = latest;
         assertThat(Shards.documents(node.storage).equals(published))
                 .as("documents at %s", latest)
@@ -175,7 +175,7 @@ class RandomHistoryTest {
     }
 
     private void checkNothingLeaks() throws IOException {
-        Set<String> needed = Bucket.namesOf(Objects.requireNonNull(snapshot).files());
+        Set<String> needed = Bucket.namesOf(Objects.requireNonNull(commitPoint).files());
         for (Node node : nodes) {
             follow(node);
             Shards.eventually(() -> assertThat(Shards.filesIn(node.folder)).isEqualTo(needed));

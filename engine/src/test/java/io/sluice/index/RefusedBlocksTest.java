@@ -14,8 +14,8 @@ import io.sluice.json.Json;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;
-import io.sluice.shard.Snapshot;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -80,7 +80,7 @@ class RefusedBlocksTest {
                 ShardWriter.Capture capture = writer.capture();
                 storage.serve(
                         new CheckpointId(1, checkpoint),
-                        new Snapshot(capture.files(), capture.readerState(), new byte[0], seqNo, 1));
+                        new CommitPoint(capture.files(), capture.readerState(), new byte[0], seqNo, 1));
                 capture.release().run();
                 try (ShardView view = storage.acquire()) {
                     Map<String, String> found = new TreeMap<>();

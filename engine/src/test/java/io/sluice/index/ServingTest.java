@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.id.CheckpointId;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
-import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -52,10 +52,10 @@ class ServingTest extends ShardTestBase {
     @Test
     void aViewKeepsItsCheckpointAndFilesUntilItCloses() throws IOException {
         putRange(0, 10, "old");
-        Snapshot first = refresh();
+        CommitPoint first = refresh();
         ShardView held = Shards.view(replica);
         putRange(0, 10, "new");
-        Snapshot second = refresh();
+        CommitPoint second = refresh();
 
         assertThat(Shards.documents(held).values()).containsOnly("old");
         assertThat(replica.oldestInUse()).isEqualTo(new CheckpointId(1, 1));
@@ -69,26 +69,26 @@ class ServingTest extends ShardTestBase {
     @Test
     void aSearchOutlivesItsShardWithoutHarmingTheNextOne() throws IOException {
         putRange(0, 10, "old");
-        Snapshot snapshot = refresh();
+        CommitPoint commitPoint = refresh();
         try (ShardView held = Shards.view(replica)) {
             replica.keepOnly(Set.of());
             replica.close();
             IOUtils.rm(root.resolve("replica"));
             assertThat(replica.acquire()).isNull();
             replica = LuceneStorage.open(root.resolve("replica"), resources, damage::add);
-            bucket.follow(replica, latest, snapshot);
+            bucket.follow(replica, latest, commitPoint);
             assertThat(Shards.documents(held)).hasSize(10);
         }
         assertThat(Shards.documents(replica)).hasSize(10);
-        assertThat(Shards.filesIn(root.resolve("replica"))).isEqualTo(Bucket.namesOf(snapshot.files()));
+        assertThat(Shards.filesIn(root.resolve("replica"))).isEqualTo(Bucket.namesOf(commitPoint.files()));
     }
 
     @Test
     void aCopyNeverGoesBackOrServesWithAFileMissing() throws IOException {
         putRange(0, 10, "old");
-        Snapshot first = refresh();
+        CommitPoint first = refresh();
         putRange(10, 20, "new");
-        Snapshot unfetched = bucket.publish(primary, writer);
+        CommitPoint unfetched = bucket.publish(primary, writer);
         assertThatThrownBy(() -> replica.serve(latest, first)).isInstanceOf(IllegalArgumentException.class);
         assertThatThrownBy(() -> replica.serve(new CheckpointId(1, 2), unfetched))
                 .isInstanceOf(NoSuchFileException.class);
@@ -161,16 +161,16 @@ class ServingTest extends ShardTestBase {
     @Test
     void theCopyBesideThePrimaryDownloadsNothingAndShowsOnlyWhatIsPublished() throws IOException {
         putRange(0, 10, "published");
-        Snapshot snapshot = bucket.publish(primary, writer);
+        CommitPoint commitPoint = bucket.publish(primary, writer);
         putRange(0, 5, "unpublished");
         writer.forceMerge(1);
         writer.flush();
-        bucket.follow(primary, new CheckpointId(1, 1), snapshot);
+        bucket.follow(primary, new CheckpointId(1, 1), commitPoint);
         assertThat(bucket.bytesFetched()).isZero();
         assertThat(Shards.documents(primary).values()).hasSize(10).containsOnly("published");
         writer.close();
         assertThat(Shards.documents(primary).values()).hasSize(10).containsOnly("published");
-        assertThat(Shards.filesIn(root.resolve("primary"))).isEqualTo(Bucket.namesOf(snapshot.files()));
+        assertThat(Shards.filesIn(root.resolve("primary"))).isEqualTo(Bucket.namesOf(commitPoint.files()));
     }
 
     @Test
@@ -186,15 +186,15 @@ class ServingTest extends ShardTestBase {
     @Test
     void damageWithdrawsTheCopyUntilTheFileIsFetchedAgain() throws IOException {
         putRange(0, 100, "red");
-        Snapshot snapshot = refresh();
-        IndexFile data = snapshot.files().getFirst();
+        CommitPoint commitPoint = refresh();
+        IndexFile data = commitPoint.files().getFirst();
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         Shards.flipBit(root.resolve("replica").resolve(data.name()), data.length() / 2);
         Shards.eventually(() -> assertThat(damage).hasSize(1));
         assertThat(replica.acquire()).isNull();
 
         long fetched = bucket.bytesFetched();
-        bucket.follow(replica, latest, snapshot);
+        bucket.follow(replica, latest, commitPoint);
         assertThat(bucket.bytesFetched() - fetched).isEqualTo(data.length());
         assertThat(Shards.documents(replica).values()).hasSize(100).containsOnly("red");
     }

@@ -2,8 +2,8 @@ package io.sluice.index;
 
 import io.sluice.id.CheckpointId;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;
-import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,10 +47,10 @@ abstract class ShardTestBase {
     }
 
     /** Publishes a checkpoint, and has the replica serve it. */
-    Snapshot refresh() throws IOException {
-        Snapshot snapshot = bucket.publish(primary, writer);
+    CommitPoint refresh() throws IOException {
+        CommitPoint commitPoint = bucket.publish(primary, writer);
         latest = new CheckpointId(1, latest.number() + 1);
-        bucket.follow(replica, latest, snapshot);
-        return snapshot;
+        bucket.follow(replica, latest, commitPoint);
+        return commitPoint;
     }
 }

@@ -11,8 +11,8 @@ import io.sluice.index.document.StoredDocuments;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.reader.ReaderState;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
-import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -96,13 +96,13 @@ class ShardWriterTest extends ShardTestBase {
             return null;
         });
 
-        Snapshot snapshot = bucket.publish(primary, writer.capture(() -> {
+        CommitPoint commitPoint = bucket.publish(primary, writer.capture(() -> {
             Thread.ofPlatform().daemon().start(meanwhile);
             assertThat(meanwhile).succeedsWithin(Duration.ofSeconds(30));
         }));
 
         latest = new CheckpointId(1, 2);
-        bucket.follow(replica, latest, snapshot);
+        bucket.follow(replica, latest, commitPoint);
         assertThat(Shards.documents(replica))
                 .isEqualTo(Map.of("item0", "old", "item1", "old", "item2", "old", "item3", "old"));
         refresh();
@@ -274,10 +274,10 @@ class ShardWriterTest extends ShardTestBase {
     @Test
     void aPromotedWriterLetsGoOfItsBase() throws IOException {
         writeSegments(3);
-        Snapshot base = refresh();
+        CommitPoint base = refresh();
         writer = replica.openWriter(2, base, Shards.ANALYZER, link);
         writer.forceMerge(1);
-        Snapshot merged = bucket.publish(replica, writer);
+        CommitPoint merged = bucket.publish(replica, writer);
         bucket.follow(replica, new CheckpointId(2, 1), merged);
         Shards.eventually(
                 () -> assertThat(Shards.filesIn(root.resolve("replica"))).isEqualTo(Bucket.namesOf(merged.files())));

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.id.CheckpointId;
 import io.sluice.index.codec.stored.DictionaryFiles;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
-import io.sluice.shard.Snapshot;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +30,7 @@ final class SharedDictionaryTest extends ShardTestBase {
                 .as("the segment that trains it holds it")
                 .isEmpty();
         put(5, 150);
-        Snapshot base = refresh();
+        CommitPoint base = refresh();
         assertThat(dictionariesOf(base)).hasSize(1);
         assertThat(Shards.documents(replica)).isEqualTo(written);
 
@@ -38,7 +38,7 @@ final class SharedDictionaryTest extends ShardTestBase {
         writer = replica.openWriter(2, base, Shards.ANALYZER, link);
         replica.keepOnly(Set.of());
         put(5, 150);
-        Snapshot taken = bucket.publish(replica, writer);
+        CommitPoint taken = bucket.publish(replica, writer);
         assertThat(dictionariesOf(taken)).isEqualTo(dictionariesOf(base));
         LuceneStorage late = LuceneStorage.open(root.resolve("late"), resources, damage::add);
         try (Closeable _ = late::close) {
@@ -46,7 +46,7 @@ final class SharedDictionaryTest extends ShardTestBase {
             assertThat(Shards.documents(late)).isEqualTo(written);
 
             writer.forceMerge(1);
-            Snapshot merged = bucket.publish(replica, writer);
+            CommitPoint merged = bucket.publish(replica, writer);
             assertThat(dictionariesOf(merged)).isEmpty();
             bucket.follow(late, new CheckpointId(2, 2), merged);
             assertThat(Shards.documents(late)).isEqualTo(written);
@@ -67,8 +67,8 @@ final class SharedDictionaryTest extends ShardTestBase {
         }
     }
 
-    private static List<IndexFile> dictionariesOf(Snapshot snapshot) {
-        return snapshot.files().stream()
+    private static List<IndexFile> dictionariesOf(CommitPoint commitPoint) {
+        return commitPoint.files().stream()
                 .filter(file -> file.name().endsWith(DictionaryFiles.SUFFIX))
                 .toList();
     }

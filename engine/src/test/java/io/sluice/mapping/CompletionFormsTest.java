@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.field.MappedCompletion;
 import org.junit.jupiter.api.Test;
 
@@ -62,9 +62,9 @@ final class CompletionFormsTest {
     @Test
     void aPrefixIsSearchedInAllItsFormsOrRefused() {
         var field = (MappedCompletion) schema().field("hint");
-        assertThat(field.formsOfPrefix("áo ".repeat(13), Meter.forTexts(_ -> {})))
+        assertThat(field.formsOfPrefix("áo ".repeat(13), AnalysisMeter.forTexts(_ -> {})))
                 .hasSize(1 << 13);
-        assertThatThrownBy(() -> field.formsOfPrefix("áo ".repeat(14), Meter.forTexts(_ -> {})))
+        assertThatThrownBy(() -> field.formsOfPrefix("áo ".repeat(14), AnalysisMeter.forTexts(_ -> {})))
                 .hasMessageContaining("over 10000 forms of the prefix");
     }
 

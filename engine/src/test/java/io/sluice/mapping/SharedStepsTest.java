@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.ThreadMXBean;
 import io.sluice.json.Json;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -45,7 +45,7 @@ class SharedStepsTest {
     }
 
     private static Schema compileNew(ObjectNode settings) {
-        return Meter.forDefinition(16 << 20).run(() -> Schema.of(settings, Json.object()));
+        return AnalysisMeter.forDefinition(16 << 20).run(() -> Schema.of(settings, Json.object()));
     }
 
     private static List<String> tokens(Schema schema, String analyzer) {

@@ -13,9 +13,9 @@ import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.SourceEdits;
 import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.IndexFile;
-import io.sluice.shard.Snapshot;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -98,7 +98,7 @@ public final class RigShard implements Closeable {
         merged = false;
         storage.serve(
                 new CheckpointId(1, ++checkpoint),
-                new Snapshot(capture.files(), capture.readerState(), new byte[0], seqNo, 1));
+                new CommitPoint(capture.files(), capture.readerState(), new byte[0], seqNo, 1));
         storage.keepOnly(capture.files().stream().map(IndexFile::name).collect(Collectors.toSet()));
         capture.release().run();
     }

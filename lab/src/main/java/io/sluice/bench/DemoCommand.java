@@ -6,8 +6,8 @@ import io.sluice.bench.measure.Results;
 import io.sluice.bench.measure.Timing;
 import io.sluice.client.NodeOptions;
 import io.sluice.launch.ClusterOptions;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.LocalCluster;
-import io.sluice.launch.Member;
 import io.sluice.launch.PortBlock;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,7 +74,7 @@ public final class DemoCommand implements Callable<Integer> {
                     RATES.updates(), RATES.searches());
             LagView view = new LagView(
                     System.out,
-                    cluster.nodes().stream().map(Member::name).toList(),
+                    cluster.nodes().stream().map(ClusterProcess::name).toList(),
                     bench.topology,
                     LagView.onTerminal());
             Period period = new Period(bench, RATES, Duration.ZERO, BenchCommand.soon());

@@ -4,7 +4,7 @@ import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Timing;
 import io.sluice.bench.traffic.Part;
-import io.sluice.bench.verify.Answer;
+import io.sluice.bench.verify.CheckedAnswer;
 import io.sluice.bench.verify.MarkerBoard;
 import io.sluice.bench.verify.WrongAnswer;
 import io.sluice.client.Client;
@@ -152,7 +152,7 @@ final class MarkerLane {
     private void polled(Shard shard, MarkerBoard board, String node, Reply reply) {
         long now = System.nanoTime();
         try {
-            Answer answer = Answer.complete(reply);
+            CheckedAnswer answer = CheckedAnswer.complete(reply);
             board.polled(
                     node,
                     answer.hits().hits().stream()

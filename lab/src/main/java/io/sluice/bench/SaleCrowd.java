@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Results;
 import io.sluice.bench.sale.Crowd;
-import io.sluice.bench.sale.Demand;
-import io.sluice.bench.sale.FrontDoor;
+import io.sluice.bench.sale.LoadBalancer;
 import io.sluice.bench.sale.PinnedCluster;
-import io.sluice.bench.sale.Spell;
+import io.sluice.bench.sale.SaleDemand;
+import io.sluice.bench.sale.SteadyPeriod;
 import io.sluice.bench.traffic.Seeds;
 import io.sluice.bench.traffic.UpdateStream;
 import io.sluice.client.Request;
@@ -42,7 +42,7 @@ final class SaleCrowd implements Crowd {
 
     private final Bench bench;
     private final PinnedCluster cluster;
-    private final FrontDoor door;
+    private final LoadBalancer door;
     private final List<SaleSearches> searchers;
     private final ShopUpdates listingUpdates;
     private final Topology listings;
@@ -57,7 +57,7 @@ final class SaleCrowd implements Crowd {
     SaleCrowd(
             Bench bench,
             PinnedCluster cluster,
-            FrontDoor door,
+            LoadBalancer door,
             List<SaleSearches> searchers,
             ShopUpdates listingUpdates,
             Writer timeline) {
@@ -70,11 +70,11 @@ final class SaleCrowd implements Crowd {
         this.listings = new Topology(bench.admin, SaleSearches.LISTINGS, bench.market.shards());
         listings.refresh().await();
         bench.markerLoop.ask(() -> door.check(bench.markerLoop.client())).await();
-        bench.markerLoop.every(FrontDoor.CHECK_EVERY, () -> door.check(bench.markerLoop.client()));
+        bench.markerLoop.every(LoadBalancer.CHECK_EVERY, () -> door.check(bench.markerLoop.client()));
     }
 
     @Override
-    public Spell send(String name, Demand demand, Duration length, @Nullable String troubledNode)
+    public SteadyPeriod send(String name, SaleDemand demand, Duration length, @Nullable String troubledNode)
             throws IOException, InterruptedException {
         listings.tick();
         Sending spell = new Sending(length);
@@ -100,7 +100,7 @@ final class SaleCrowd implements Crowd {
         results.add(elsewhere.thenApply(others -> others.plus(spell.atTroubled.finish(Json.object()))));
         Map<String, Double> usedCores = watch(name, spell, length.toSeconds());
         double requests = bench.sampler.growth().getOrDefault("blob.requests", 0L);
-        return new Spell(demand, results.getLast(), elsewhere, usedCores, requests / length.toSeconds());
+        return new SteadyPeriod(demand, results.getLast(), elsewhere, usedCores, requests / length.toSeconds());
     }
 
     @Override

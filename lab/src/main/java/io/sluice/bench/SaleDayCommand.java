@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.bench.ShopIndex.Making;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Results;
-import io.sluice.bench.sale.FrontDoor;
+import io.sluice.bench.sale.LoadBalancer;
 import io.sluice.bench.sale.PinnedCluster;
 import io.sluice.bench.sale.SaleDay;
 import io.sluice.bench.sale.SaleOptions;
@@ -70,7 +70,7 @@ final class SaleDayCommand implements Callable<Integer> {
         ShopUpdates updates = loadListings(bench.admin, shop, catalog);
         bench.awaitLoaded();
 
-        FrontDoor door = new FrontDoor(cluster.processes().nodes(), options.leastBusy);
+        LoadBalancer door = new LoadBalancer(cluster.processes().nodes(), options.leastBusy);
         int loops = Runtime.getRuntime().availableProcessors();
         List<SaleSearches> searchers = bench.searchLoops(loops).stream()
                 .map(loop -> new SaleSearches(bench, loop, door, catalog, CHECKED_BY_THE_MODEL / loops))

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.bench.measure.Count;
 import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Timing;
-import io.sluice.bench.sale.FrontDoor;
+import io.sluice.bench.sale.LoadBalancer;
 import io.sluice.bench.shop.SearchKind;
 import io.sluice.bench.shop.ShopCatalog;
 import io.sluice.bench.shop.ShopSearch;
@@ -40,7 +40,7 @@ final class SaleSearches {
     /** An even sample of the search box's answers, for the model. */
     final List<SeenSearch> kept = new ArrayList<>();
 
-    private final FrontDoor door;
+    private final LoadBalancer door;
     private final ShopCatalog catalog;
     private final SearchLane lane;
     private final SearchStream standard;
@@ -50,7 +50,7 @@ final class SaleSearches {
     private final int mostKept;
     private int read;
 
-    SaleSearches(Bench bench, Loop loop, FrontDoor door, ShopCatalog catalog, int mostKept) {
+    SaleSearches(Bench bench, Loop loop, LoadBalancer door, ShopCatalog catalog, int mostKept) {
         this.loop = loop;
         this.door = door;
         this.catalog = catalog;
@@ -70,7 +70,7 @@ final class SaleSearches {
         do drawn = standard.next();
         while (drawn.scope() != Search.Scope.ROUTED);
         Search search = drawn;
-        FrontDoor.Backend node = door.pick();
+        LoadBalancer.Backend node = door.pick();
         Meter meter = meters.of(node.name);
         meter.count(Count.SEARCHES_SENT, dueNanos, 1);
         return send(node, "/" + lane.index() + "/_search?routing=" + search.routing(), search.body())
@@ -79,7 +79,7 @@ final class SaleSearches {
 
     Future<?> searchBox(long dueNanos, Meters meters) {
         ShopSearch search = shoppers.next();
-        FrontDoor.Backend node = door.pick();
+        LoadBalancer.Backend node = door.pick();
         Meter meter = meters.of(node.name);
         meter.count(Count.SEARCHES_SENT, dueNanos, 1);
         meter.count(Count.SEARCHES_CATALOG_SENT, dueNanos, 1);
@@ -100,7 +100,7 @@ final class SaleSearches {
 
     /** It counts as routed. The model knows only whole catalogs, so its answer is not checked. */
     Future<?> aimed(List<Integer> shards, long dueNanos, Meters meters) {
-        FrontDoor.Backend node = door.pick();
+        LoadBalancer.Backend node = door.pick();
         Meter meter = meters.of(node.name);
         meter.count(Count.SEARCHES_SENT, dueNanos, 1);
         String path = WHOLE + "&preference=_shards:" + shards.get(random.nextInt(shards.size()));
@@ -108,7 +108,7 @@ final class SaleSearches {
                 .andThen(reply -> record(reply.result(), Timing.ROUTED, dueNanos, meter));
     }
 
-    private Future<Reply> send(FrontDoor.Backend node, String path, String body) {
+    private Future<Reply> send(LoadBalancer.Backend node, String path, String body) {
         return door.search(loop.client(), node, new Request("POST", path, body, TIMEOUT, true));
     }
 

@@ -5,8 +5,8 @@ import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.Timing;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.bench.traffic.Search;
-import io.sluice.bench.verify.Answer;
 import io.sluice.bench.verify.AnswerCheck;
+import io.sluice.bench.verify.CheckedAnswer;
 import io.sluice.bench.verify.WrongAnswer;
 import io.sluice.client.Client;
 import io.sluice.client.Endpoint;
@@ -65,7 +65,7 @@ record SearchLane(
             return;
         }
         try {
-            Answer answer = reply.read(Answer.class);
+            CheckedAnswer answer = reply.read(CheckedAnswer.class);
             if (!answer.complete()) {
                 unanswered(search, Count.SEARCHES_PARTIAL, dueNanos, meter);
                 meter.error("partial search", reply.status(), reply::summary);

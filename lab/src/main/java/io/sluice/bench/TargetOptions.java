@@ -4,8 +4,8 @@ import io.sluice.blob.s3.StoreCredentials;
 import io.sluice.client.Access;
 import io.sluice.client.Endpoint;
 import io.sluice.client.NodeOptions;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.LocalCluster;
-import io.sluice.launch.Member;
 import io.sluice.security.Security;
 import java.net.URI;
 import java.util.List;
@@ -27,7 +27,7 @@ final class TargetOptions {
     List<Endpoint> stores() {
         LocalCluster cluster = servers.cluster();
         Stream<URI> urls = storeUrl == null && cluster != null
-                ? cluster.members(Member.Role.STORE).stream().map(member -> URI.create(member.url()))
+                ? cluster.members(ClusterProcess.Role.STORE).stream().map(member -> URI.create(member.url()))
                 : Stream.ofNullable(storeUrl);
         return urls.map(Endpoint::new).toList();
     }

@@ -4,9 +4,9 @@ import io.sluice.id.CheckpointId;
 import io.sluice.index.folder.SegmentFiles;
 import io.sluice.index.reader.ReaderState;
 import io.sluice.index.writer.ShardWriter;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.IndexFile;
-import io.sluice.shard.Snapshot;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,7 +53,7 @@ public final class KeptShard implements Closeable {
             if (file.name().endsWith(SegmentFiles.DATA))
                 segments.add(ReaderState.Segment.asWritten(IndexFileNames.parseSegmentName(file.name())));
         }
-        Snapshot base = new Snapshot(files, new ReaderState(segments).encode(), new byte[0], 0, 0);
+        CommitPoint base = new CommitPoint(files, new ReaderState(segments).encode(), new byte[0], 0, 0);
         writer = storage.openWriter(1, base, analyzer, new FakeLink());
     }
 
@@ -71,7 +71,7 @@ public final class KeptShard implements Closeable {
         ShardWriter.Capture capture = writer.capture();
         storage.serve(
                 new CheckpointId(1, ++checkpoint),
-                new Snapshot(capture.files(), capture.readerState(), new byte[0], 0, 0));
+                new CommitPoint(capture.files(), capture.readerState(), new byte[0], 0, 0));
         storage.keepOnly(Bucket.namesOf(capture.files()));
         capture.release().run();
         return Shards.view(storage);

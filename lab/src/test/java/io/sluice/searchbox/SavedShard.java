@@ -6,10 +6,10 @@ import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
 import io.sluice.json.Json;
 import io.sluice.shard.Admission;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
-import io.sluice.shard.Snapshot;
 import io.sluice.write.primary.Primaries;
 import java.io.Closeable;
 import java.io.IOException;
@@ -34,9 +34,9 @@ final class SavedShard implements Closeable {
     SavedShard(ShardId id, @Nullable Path saved, Path scratch, IndexResources resources, Primaries primaries)
             throws IOException {
         Files.createDirectories(scratch);
-        Snapshot base = saved == null
+        CommitPoint base = saved == null
                 ? null
-                : Json.MAPPER.readValue(saved.resolve(SNAPSHOT).toFile(), Snapshot.class);
+                : Json.MAPPER.readValue(saved.resolve(SNAPSHOT).toFile(), CommitPoint.class);
         List<IndexFile> files = base == null ? List.of() : base.files();
         if (saved != null) {
             for (IndexFile file : files)
@@ -61,10 +61,10 @@ final class SavedShard implements Closeable {
         if (!primary.changed()) return false;
         Primary.Capture capture = primary.capture();
         try {
-            Snapshot snapshot = capture.snapshot();
+            CommitPoint commitPoint = capture.commitPoint();
             primary.onPublishing();
-            storage.serve(new CheckpointId(term, ++checkpoints), snapshot);
-            storage.keepOnly(snapshot.files().stream().map(IndexFile::name).collect(Collectors.toSet()));
+            storage.serve(new CheckpointId(term, ++checkpoints), commitPoint);
+            storage.keepOnly(commitPoint.files().stream().map(IndexFile::name).collect(Collectors.toSet()));
         } finally {
             capture.release().run();
         }
@@ -75,12 +75,12 @@ final class SavedShard implements Closeable {
         Files.createDirectories(folder);
         Primary.Capture capture = primary.capture();
         try {
-            for (IndexFile file : capture.snapshot().files()) {
+            for (IndexFile file : capture.commitPoint().files()) {
                 try (InputStream bytes = storage.read(file, 0, file.length())) {
                     Files.copy(bytes, folder.resolve(file.name()));
                 }
             }
-            Json.MAPPER.writeValue(folder.resolve(SNAPSHOT).toFile(), capture.snapshot());
+            Json.MAPPER.writeValue(folder.resolve(SNAPSHOT).toFile(), capture.commitPoint());
         } finally {
             capture.release().run();
         }

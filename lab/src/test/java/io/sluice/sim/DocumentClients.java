@@ -2,8 +2,8 @@ package io.sluice.sim;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.check.history.CheckListing;
 import io.sluice.check.history.Event;
-import io.sluice.check.history.Listing;
 import io.sluice.id.ShardId;
 import io.sluice.index.ShardView;
 import io.sluice.json.Json;
@@ -151,10 +151,10 @@ final class DocumentClients {
     }
 
     private static Operation operation(Event.Change change) {
-        ObjectNode listing = Listing.of(change.id(), change.stamp()).source(change.shard());
+        ObjectNode listing = CheckListing.of(change.id(), change.stamp()).source(change.shard());
         if (change.stamp().endsWith("00")) listing.put("extra" + change.stamp(), 1);
         byte[] source = Json.toBytes(listing);
-        byte[] patch = Json.toBytes(Listing.patch(change.id(), change.stamp()));
+        byte[] patch = Json.toBytes(CheckListing.patch(change.id(), change.stamp()));
         WriteCondition condition = change.action() == Event.Action.CREATE ? WriteCondition.ABSENT : WriteCondition.NONE;
         if (change.externalVersion() > 0)
             condition = new WriteCondition(WriteCondition.Kind.EXTERNAL, change.externalVersion(), 0);

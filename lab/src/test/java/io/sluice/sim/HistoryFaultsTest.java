@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.binary.AtFeatureLevel;
 import io.sluice.blob.BlobStore;
-import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
-import io.sluice.history.Retrospect;
+import io.sluice.history.HistorySummary;
 import io.sluice.id.ShardId;
 import io.sluice.replication.follow.Copy;
 import io.sluice.snapshot.Branches;
@@ -229,8 +229,8 @@ final class HistoryFaultsTest {
         rig.node.fibers().jumpWallClock(-DAY);
         rig.world.runFor(2_000);
         writeFor(4);
-        var span = new Retrospect.Span(0, 0, 60_000);
-        assertThat(rig.finish(branches().retrospects(source(), span)).getFirst().earliestMillis())
+        var span = new HistorySummary.Span(0, 0, 60_000);
+        assertThat(rig.finish(branches().summarys(source(), span)).getFirst().earliestMillis())
                 .isLessThanOrEqualTo(instants.getFirst());
         instants.forEach(this::rewind);
     }
@@ -340,7 +340,7 @@ final class HistoryFaultsTest {
         assertThatThrownBy(() -> rig.await("cleanup", () -> chapters().isEmpty()))
                 .isInstanceOf(AssertionError.class);
         assertThat(rig.problems()).anyMatch(problem -> problem.contains(uuid));
-        rig.change(catalog -> catalog.with(Holds.NONE));
+        rig.change(catalog -> catalog.with(RetentionHolds.NONE));
         rig.await("cleanup", () -> chapters().isEmpty());
     }
 
@@ -372,8 +372,8 @@ final class HistoryFaultsTest {
         writeFor(2);
         restartAfter(() -> rig.node.storeFaults().unwritable = _ -> false);
         rig.world.runFor(2_000);
-        var span = new Retrospect.Span(0, Long.MAX_VALUE / DAY * DAY, DAY);
-        Retrospect history = rig.finish(branches().retrospects(source(), span)).getFirst();
+        var span = new HistorySummary.Span(0, Long.MAX_VALUE / DAY * DAY, DAY);
+        HistorySummary history = rig.finish(branches().summarys(source(), span)).getFirst();
         assertThat(history.writes().counts().values().stream()
                         .mapToLong(each -> each.total())
                         .sum())

@@ -12,8 +12,8 @@ import io.sluice.error.SluiceException;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
-import io.sluice.history.Chronicle;
 import io.sluice.history.HistoryEntry;
+import io.sluice.history.HistoryManifest;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.replication.follow.Copy;
@@ -55,7 +55,7 @@ final class HistorySimulation implements SimBucket.Observer {
     private final long retentionMillis;
     private final boolean switchesRetention;
     private final Map<String, Branch> branches = new TreeMap<>();
-    private final Map<ShardId, Chronicle> histories = new TreeMap<>();
+    private final Map<ShardId, HistoryManifest> histories = new TreeMap<>();
     private final List<String> violations = new ArrayList<>();
     private Catalog stored = new Catalog("", 0, new TreeMap<>(), List.of());
     private long names;
@@ -273,9 +273,9 @@ final class HistorySimulation implements SimBucket.Observer {
                 shard,
                 Stream.of(Keys.history(shard), Keys.spareHistory(shard))
                         .filter(place -> place.equals(key) || bucket.objects().containsKey(place))
-                        .map(place -> Chronicle.decode(
+                        .map(place -> HistoryManifest.decode(
                                 place.equals(key) ? bytes : bucket.get(place).bytes()))
-                        .reduce(Chronicle.NONE, Chronicle::orLater));
+                        .reduce(HistoryManifest.NONE, HistoryManifest::orLater));
         needed().filter(used -> !bucket.objects().containsKey(used))
                 .forEach(used -> violations.add(key + " names the deleted " + used));
     }

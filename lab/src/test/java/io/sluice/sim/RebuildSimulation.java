@@ -23,7 +23,7 @@ import io.sluice.write.Routing;
 import io.sluice.write.WriteCondition;
 import io.sluice.write.message.FeedState;
 import io.sluice.write.rebuild.Feeds;
-import io.sluice.write.rebuild.Parties;
+import io.sluice.write.rebuild.RebuildIndices;
 import io.sluice.write.rebuild.Switch;
 import io.sluice.write.route.WriteRouter;
 import java.io.IOException;
@@ -215,16 +215,18 @@ final class RebuildSimulation {
             Failures.await(
                     node.catalog().update(catalog -> catalog.rebuilds().isEmpty() ? catalog.with(rebuild) : catalog));
         }
-        Parties parties = Parties.of(node.catalog().current(), JOB);
-        if (parties != null)
-            saved = Parties.statesAfter(saved, parties.drive(node.router(), saved, world.pick(List.of(-1.0, 10.0))));
+        RebuildIndices rebuildIndices = RebuildIndices.of(node.catalog().current(), JOB);
+        if (rebuildIndices != null)
+            saved = RebuildIndices.statesAfter(
+                    saved, rebuildIndices.drive(node.router(), saved, world.pick(List.of(-1.0, 10.0))));
     }
 
     private void tryToSwitch(Feeds.Means node) {
         Switch.Attempt attempt = new Switch(
                         node,
                         JOB,
-                        (catalog, parties) -> catalog.with(parties.source().withAliases(Json.object())),
+                        (catalog, rebuildIndices) ->
+                                catalog.with(rebuildIndices.source().withAliases(Json.object())),
                         true,
                         Switch.DEFAULT_MAX_WAIT)
                 .attempt();

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
-import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
 import io.sluice.snapshot.Snapshots;
@@ -118,7 +118,7 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
     void healthNamesAScheduleThatHasNoRoom() {
         rig = new BackupRig(0, directory);
         rig.change(catalog -> {
-            Holds holds = catalog.holds();
+            RetentionHolds holds = catalog.holds();
             for (int i = 0; i < Snapshots.MAX_SNAPSHOTS; i++)
                 holds = holds.with(new SnapshotEntry(
                         "s" + i, "s" + i, List.of(), 0, "{}", 0, 0, SnapshotEntry.State.FAILED, "", false));
@@ -127,7 +127,7 @@ final class ScheduleSimulationTest implements SimBucket.Observer {
         recreate();
         rig.await("a problem", () -> !rig.problems().isEmpty());
         assertThat(rig.problems().getFirst()).contains("[items] is overdue", "500 snapshots");
-        rig.change(catalog -> catalog.with(Holds.NONE));
+        rig.change(catalog -> catalog.with(RetentionHolds.NONE));
         rig.await("good health", () -> rig.problems().isEmpty());
     }
 

@@ -6,8 +6,8 @@ import io.sluice.blob.BlobStore;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.ChangeTerms;
-import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.cluster.Layout;
 import io.sluice.format.Extent;
@@ -202,8 +202,8 @@ final class SnapshotSimulation implements SimBucket.Observer {
                     () -> served(index).containsAll(acknowledged.get(index.uuid())));
             if (!index.name().equals("first")) restoresChecked++;
         }
-        change(catalog -> catalog.with(
-                new Holds(List.of(), catalog.holds().jobs(), catalog.holds().loans())));
+        change(catalog -> catalog.with(new RetentionHolds(
+                List.of(), catalog.holds().jobs(), catalog.holds().loans())));
         await("the cleanup after the snapshots", () -> leftovers().isEmpty());
         change(catalog -> {
             Catalog next = catalog;
@@ -212,7 +212,7 @@ final class SnapshotSimulation implements SimBucket.Observer {
         });
         await(
                 "the cleanup after the indices",
-                () -> leftovers().isEmpty() && stored.holds().equals(Holds.NONE));
+                () -> leftovers().isEmpty() && stored.holds().equals(RetentionHolds.NONE));
     }
 
     /** The ids in the copies beside the primaries. */

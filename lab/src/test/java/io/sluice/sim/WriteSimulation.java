@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.check.history.CheckListing;
 import io.sluice.check.history.Event;
-import io.sluice.check.history.Listing;
 import io.sluice.check.judge.Judge;
 import io.sluice.check.judge.Limits;
 import io.sluice.check.judge.Verdict;
@@ -62,7 +62,7 @@ final class WriteSimulation {
                 world.pick(List.of(60_000L, 1L << 26)));
         for (int i = world.random().nextInt(2, 5); i > 0; i--) nodes.add(new LuceneNode(site, "node" + i));
         busy = CatalogClients.index(
-                "busy", world.random().nextInt(1, 3), world.pick(List.of(500L, 1_000L, 3_000L)), Listing.MAPPING);
+                "busy", world.random().nextInt(1, 3), world.pick(List.of(500L, 1_000L, 3_000L)), CheckListing.MAPPING);
         controller = new SimController(world, nodes, List.of());
         nemesis = new Nemesis<>(world, nodes, network, controller, List.of());
         documents = new DocumentClients(world, record, busy);

@@ -12,7 +12,7 @@ import io.sluice.search.aggregation.Output;
 import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.hit.Hit;
-import io.sluice.search.message.Findings;
+import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.request.SearchRequest;
 import java.io.ByteArrayOutputStream;
@@ -74,7 +74,7 @@ final class PlainAnswer {
     }
 
     /** Returns the number of matches. */
-    long check(Findings found) throws IOException {
+    long check(NodeResult found) throws IOException {
         long total = matches.stream().mapToLong(docs -> docs.length).sum();
         if (found.matches().atLeast())
             assertThat(found.matches().total()).isBetween((long) body.request().countLimit(), total);
@@ -105,7 +105,7 @@ final class PlainAnswer {
                 .isEqualTo(Arrays.stream(top.scoreDocs).map(doc -> doc.doc).toList());
     }
 
-    private JsonNode render(Findings found) throws IOException {
+    private JsonNode render(NodeResult found) throws IOException {
         TallyBucket root = body.aggregations().newBucket(new Workspace(0));
         root.add(new Decoder(found.aggregations()));
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();

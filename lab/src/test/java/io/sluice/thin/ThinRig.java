@@ -18,12 +18,12 @@ import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.OpenShard;
-import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchBodies;
 import io.sluice.search.message.SearchBody;
-import io.sluice.search.message.Task;
+import io.sluice.search.message.SearchContext;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -100,7 +100,7 @@ public final class ThinRig implements Callable<Integer> {
 
     private long timed;
 
-    private record Answered(Costs.Kind kind, SearchBody body, Findings findings) {}
+    private record Answered(Costs.Kind kind, SearchBody body, NodeResult nodeResult) {}
 
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new ThinRig())
@@ -170,14 +170,14 @@ public final class ThinRig implements Callable<Integer> {
                     ((ObjectNode) ThinListings.parse(search.body())).setAll((ObjectNode) ThinListings.parse(with)));
             long start = THREADS.getCurrentThreadCpuTime();
             SearchBody body = bodies.parse(json);
-            Task task = new Task(body, 0, Task.ANY_AGE, true, null, null);
-            Findings found = lucene.search(
+            SearchContext task = new SearchContext(body, 0, SearchContext.ANY_AGE, true, null, null);
+            NodeResult found = lucene.search(
                             task,
                             List.of(shard),
                             Share.FETCH_LATER,
                             body.request().countLimit(),
                             () -> {})
-                    .findings();
+                    .nodeResult();
             if (!timing) continue;
             costs.timed(kind, THREADS.getCurrentThreadCpuTime() - start);
             if (++timed % checkEvery == 0) answers.add(new Answered(kind, body, found));
@@ -189,7 +189,7 @@ public final class ThinRig implements Callable<Integer> {
         try {
             costs.checked(
                     answer.kind(),
-                    new PlainAnswer(shard.schema(), shard.reader(), answer.body()).check(answer.findings()));
+                    new PlainAnswer(shard.schema(), shard.reader(), answer.body()).check(answer.nodeResult()));
         } catch (IOException | AssertionError e) {
             throw new AssertionError(
                     "wrong answer to " + new String(answer.body().bytes(), StandardCharsets.UTF_8), e);

@@ -3,14 +3,14 @@ package io.sluice.script;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
 import io.sluice.json.RawJson;
-import io.sluice.script.runtime.Access;
 import io.sluice.script.runtime.Casts;
+import io.sluice.script.runtime.ElementAccess;
 import io.sluice.script.runtime.Location;
 import io.sluice.script.runtime.Run;
+import io.sluice.script.runtime.ScriptValues;
 import io.sluice.script.runtime.SharedList;
 import io.sluice.script.runtime.SharedMap;
 import io.sluice.script.runtime.Texts;
-import io.sluice.script.runtime.Values;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -111,7 +111,7 @@ public final class JsonValues {
 
     /** @param old what stood in its place, which is kept if it says the same */
     private static RawJson encode(@Nullable Object value, @Nullable RawJson old, int depth, Run run) {
-        Values.requireShallow(depth);
+        ScriptValues.requireShallow(depth);
         run.allocateElements(1);
         if (value instanceof RawJson unread) return unread;
         if (value instanceof SourceMap map) return map.toJson(depth);
@@ -160,7 +160,7 @@ public final class JsonValues {
         List<RawJson> before = old != null && old.isArray() ? elements(old, run) : List.of();
         List<RawJson> elements = new ArrayList<>();
         boolean same = true;
-        for (Iterator<?> each = Access.iterator(value); each.hasNext(); ) {
+        for (Iterator<?> each = ElementAccess.iterator(value); each.hasNext(); ) {
             RawJson was = elements.size() < before.size() ? before.get(elements.size()) : null;
             RawJson element = encode(each.next(), was, depth + 1, run);
             run.allocate(2L * element.length());

@@ -25,7 +25,7 @@ public record JobRecord(
     /**
      * What never changes.
      *
-     * @param action names its {@link JobKind}
+     * @param action names its {@link SearchJobKind}
      * @param origin the node that took the request
      */
     public record Label(long id, String action, String description, String origin, Caller caller) {

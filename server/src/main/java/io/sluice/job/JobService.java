@@ -79,8 +79,8 @@ public final class JobService implements AutoCloseable {
     /** Unfinished jobs that this node was asked about. Nothing else would tell of one whose order is lost. */
     private final Set<Long> askedAbout = ConcurrentHashMap.newKeySet();
 
-    private final Setbacks failedRuns = new Setbacks();
-    private final Setbacks damagedReads = new Setbacks();
+    private final RepeatedFailures failedRuns = new RepeatedFailures();
+    private final RepeatedFailures damagedReads = new RepeatedFailures();
     private volatile boolean closed;
     private volatile LongConsumer onDamaged = _ -> {};
 
@@ -248,7 +248,7 @@ public final class JobService implements AutoCloseable {
             } catch (RuntimeException again) {
                 LOG.warn("job {} ends without shutting out its earlier runners: {}", run.id(), again.toString());
             }
-            return JobRecord.Ending.givenUp("it failed " + Setbacks.MOST + " times in a row with " + cause);
+            return JobRecord.Ending.givenUp("it failed " + RepeatedFailures.MOST + " times in a row with " + cause);
         }
     }
 
@@ -315,7 +315,7 @@ public final class JobService implements AutoCloseable {
                 .flatMap(Optional::stream);
     }
 
-    /** The task of some job that {@linkplain JobKind#needs needs} the index. */
+    /** The task of some job that {@linkplain SearchJobKind#needs needs} the index. */
     public Optional<String> taskThatNeeds(String indexUuid) {
         for (JobRecord job : unfinished()) {
             JobKind kind = kinds.get(job.label().action());

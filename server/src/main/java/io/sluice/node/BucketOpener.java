@@ -3,9 +3,9 @@ package io.sluice.node;
 import io.sluice.binary.Formats;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
-import io.sluice.blob.GiveUp;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.blob.RetryLimit;
 import io.sluice.catalog.BucketCatalog;
 import io.sluice.format.Keys;
 import io.sluice.probe.StartCheck;
@@ -59,7 +59,7 @@ record BucketOpener(
 
     /** A new cluster's cleanup would delete the definitions and snapshots of the old one. */
     private void requireNoLostCatalog() {
-        Requests requests = bucket.requests(Priority.URGENT, () -> true).givingUp(GiveUp.IF_REFUSED);
+        Requests requests = bucket.requests(Priority.URGENT, () -> true).givingUp(RetryLimit.IF_REFUSED);
         for (String prefix : List.of(Keys.DEFINITIONS, Keys.SNAPSHOTS, Keys.SHARDS)) {
             try {
                 List<String> keys = requests.list(prefix);
@@ -76,7 +76,7 @@ record BucketOpener(
     private boolean hasCatalog() {
         try {
             return bucket.requests(Priority.URGENT, () -> true)
-                            .givingUp(GiveUp.IF_REFUSED)
+                            .givingUp(RetryLimit.IF_REFUSED)
                             .get(Keys.CATALOG)
                     != null;
         } catch (BlobException e) {

@@ -1,13 +1,13 @@
 package io.sluice.node;
 
-import io.sluice.blob.Chores;
+import io.sluice.blob.PeriodicSteps;
 import io.sluice.blob.Priority;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.DefinitionCleanup;
 import io.sluice.catalog.ReplicaRange;
 import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
-import io.sluice.membership.Participant;
+import io.sluice.membership.ClusterMember;
 import io.sluice.metrics.NodeMetrics;
 import io.sluice.replication.Replication;
 import io.sluice.replication.cleanup.Janitor;
@@ -20,13 +20,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's slow chores: its own disk, its metrics, and the bucket while it is the controller. */
-record Housekeeping(NodeContext node, Participant cluster, CatalogService catalog, Replication replication) {
+record Housekeeping(NodeContext node, ClusterMember cluster, CatalogService catalog, Replication replication) {
     private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
     private static final long DISK_EVERY_MILLIS = 2_000;
     private static final long REPLICAS_EVERY_MILLIS = 2_000;
     private static final long METRICS_EVERY_MILLIS = 1_000;
 
-    void tendDisk(ShardDisk disk, LuceneHost host, StatusBoard status) {
+    void tendDisk(ShardDisk disk, LuceneHost host, StatusCache status) {
         while (true) {
             node.fibers().sleep(DISK_EVERY_MILLIS);
             try {
@@ -47,9 +47,9 @@ record Housekeeping(NodeContext node, Participant cluster, CatalogService catalo
     void tendBucket() {
         Janitor janitor = new Janitor(node);
         DefinitionCleanup definitions = new DefinitionCleanup(node.fibers(), node.bucket(), catalog);
-        Chores<String> chores = node.bucket()
+        PeriodicSteps<String> steps = node.bucket()
                 .requests(Priority.CLEANUP, () -> true)
-                .chores(Chores.SHORT_MILLIS, node.cleanupGraceMillis());
+                .steps(PeriodicSteps.SHORT_MILLIS, node.cleanupGraceMillis());
         while (true) {
             node.fibers().sleep(node.cleanupGraceMillis());
             if (!cluster.isController()) continue;
@@ -57,12 +57,12 @@ record Housekeeping(NodeContext node, Participant cluster, CatalogService catalo
             catalog.current().deleted().stream()
                     .collect(Collectors.groupingBy(ShardId::indexUuid))
                     .forEach((index, shards) ->
-                            chores.run(index, () -> node.fibers().waitFor(catalog.retire(shards), Fibers.FOREVER)));
+                            steps.run(index, () -> node.fibers().waitFor(catalog.retire(shards), Fibers.FOREVER)));
             janitor.sweep(this::inCatalog);
             janitor.replaceDamagedHeads(() -> catalog.current().indices().values().stream()
                     .flatMap(index -> index.shardIds().stream())
                     .toList());
-            chores.run("definitions", definitions::sweep);
+            steps.run("definitions", definitions::sweep);
         }
     }
 

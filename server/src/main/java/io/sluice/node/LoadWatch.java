@@ -8,7 +8,7 @@ import io.sluice.id.ShardId;
 import io.sluice.load.Duties;
 import io.sluice.load.LoadMeter;
 import io.sluice.load.NodeLoad;
-import io.sluice.membership.Participant;
+import io.sluice.membership.ClusterMember;
 import io.sluice.replication.Replication;
 import io.sluice.replication.follow.Copy;
 import io.sluice.runtime.Clock;
@@ -20,18 +20,18 @@ import java.util.function.LongSupplier;
 /** Tells the {@link LoadMeter} what this node is doing besides searching, each time that its status is made. For one fiber. */
 final class LoadWatch {
     private final Clock clock;
-    private final Participant cluster;
+    private final ClusterMember cluster;
     private final Replication replication;
-    private final Warmth warmth;
+    private final WarmthReporter warmth;
     private final LoadMeter meter;
     private final LongSupplier writeDelayMillis;
     private final Duties duties = new Duties();
 
     LoadWatch(
             Clock clock,
-            Participant cluster,
+            ClusterMember cluster,
             Replication replication,
-            Warmth warmth,
+            WarmthReporter warmth,
             LoadMeter meter,
             LongSupplier writeDelayMillis) {
         this.clock = clock;

@@ -7,14 +7,14 @@ import io.sluice.error.Failures;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
-import io.sluice.write.primary.Gists;
 import io.sluice.write.primary.Primaries;
+import io.sluice.write.primary.RecordSummaries;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -106,7 +106,7 @@ final class LuceneHost implements ShardHost {
     }
 
     @Override
-    public Primary promote(ShardId shard, long term, @Nullable Snapshot base, PrimaryLink link) throws IOException {
+    public Primary promote(ShardId shard, long term, @Nullable CommitPoint base, PrimaryLink link) throws IOException {
         requireMapping(shard, base == null ? 0 : base.mappingVersion());
         return primaries.promote(shard, Objects.requireNonNull(opened.get(shard)), term, base, link);
     }
@@ -144,12 +144,13 @@ final class LuceneHost implements ShardHost {
         if (index == null || index.definition().damage() != null) return null;
         // A rewind to when a rebuild was still filling it would give only a part.
         long retentionMillis = known.rebuildInto(index.uuid()) == null ? index.retentionMillis() : 0;
-        return new Keeping(retentionMillis, Gists.idOf(index.definition().id()));
+        return new Keeping(
+                retentionMillis, RecordSummaries.idOf(index.definition().id()));
     }
 
     @Override
     public Gist gistOf(byte[] record) {
-        return Gists.of(record);
+        return RecordSummaries.of(record);
     }
 
     /** Neither a silent store nor a deleted index is this disk's fault, so they cancel the step and do not fail it. */

@@ -23,8 +23,8 @@ import io.sluice.index.IndexResources;
 import io.sluice.index.LocalCopies;
 import io.sluice.job.JobService;
 import io.sluice.mapping.Schemas;
+import io.sluice.membership.ClusterMember;
 import io.sluice.membership.MemberSettings;
-import io.sluice.membership.Participant;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.MemoryMetrics;
@@ -97,7 +97,7 @@ final class Node {
     private final MemoryBudget memory = ledger.requests();
     private final TcpTransport transport;
     private final SharedCatalog catalog;
-    private final Participant cluster;
+    private final ClusterMember cluster;
     private final Replication replication;
     private final LagWatch lag;
     private final AdminEndpoints admin;
@@ -172,16 +172,16 @@ final class Node {
                 new Retirement(fibers, bucket, this::witnessedSlots)::retire);
         CatalogAccount.open(catalog, ledger, ForkJoinPool.commonPool());
         Schemas schemas = new Schemas(catalog::current, ledger);
-        DiskPulse pulse = new DiskPulse();
-        fibers.start(() -> pulse.watch(fibers, disk::makeAndDropFile));
-        StatusBoard status = new StatusBoard(
+        DiskWatchdog diskWatchdog = new DiskWatchdog();
+        fibers.start(() -> diskWatchdog.watch(fibers, disk::makeAndDropFile));
+        StatusCache status = new StatusCache(
                 fibers,
                 bucket,
                 disk,
                 new Problems(
                         bucket.health(),
                         resources.room(),
-                        pulse,
+                        diskWatchdog,
                         resources.segmentMemory(),
                         catalog,
                         schemas,
@@ -194,7 +194,7 @@ final class Node {
                 disk.newIncarnation(),
                 options.searchOnly);
         Fibers memberFibers = new ThreadFibers();
-        cluster = new Participant(
+        cluster = new ClusterMember(
                 new MemberSettings(
                         self,
                         Roll.FIRST_LEVEL,
@@ -206,7 +206,7 @@ final class Node {
                 new Bucket(memberFibers, priority -> new MeteredStore(urgent, priority, meters), Bucket.PART_BYTES),
                 transport,
                 addresses,
-                new NodeSurroundings(fibers, bucket, catalog, status));
+                new NodeMemberHost(fibers, bucket, catalog, status));
         catalog.standOn(cluster.leases());
         catalog.suspectTwinWhile(cluster.leases()::mayHaveStrays);
         Primaries primaries = new Primaries(catalog, schemas, cluster, transport, Scheduler.system(), ledger);
@@ -268,7 +268,7 @@ final class Node {
                 fibers,
                 cluster,
                 replication,
-                new Warmth(fibers, cluster, slowStart),
+                new WarmthReporter(fibers, cluster, slowStart),
                 searches.load(),
                 primaries::delayMillis);
         fibers.start(() -> status.keepCurrent(replication, load, cluster::statusChanged));

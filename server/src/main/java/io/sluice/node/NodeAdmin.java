@@ -8,8 +8,8 @@ import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.StatusDelta;
-import io.sluice.membership.Directive;
-import io.sluice.membership.Participant;
+import io.sluice.membership.ClusterMember;
+import io.sluice.membership.OperatorOrder;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.util.List;
@@ -24,11 +24,11 @@ import java.util.stream.Stream;
 final class NodeAdmin implements ClusterAdmin {
     private static final Transport.Action STATUS = new Transport.Action("cluster/status", Transport.Lane.CONTROL);
 
-    private final Participant cluster;
+    private final ClusterMember cluster;
     private final CatalogService catalog;
     private final Transport transport;
 
-    NodeAdmin(Participant cluster, CatalogService catalog, Transport transport, Supplier<NodeStatus> status) {
+    NodeAdmin(ClusterMember cluster, CatalogService catalog, Transport transport, Supplier<NodeStatus> status) {
         this.cluster = cluster;
         this.catalog = catalog;
         this.transport = transport;
@@ -56,12 +56,12 @@ final class NodeAdmin implements ClusterAdmin {
 
     @Override
     public CompletableFuture<Void> move(List<Move> moves, Origin origin) {
-        return order(new Directive.MoveCopies(moves), origin);
+        return order(new OperatorOrder.MoveCopies(moves), origin);
     }
 
     @Override
     public CompletableFuture<Void> drain(String node, boolean draining, Origin origin) {
-        return order(new Directive.Drain(node, draining), origin);
+        return order(new OperatorOrder.Drain(node, draining), origin);
     }
 
     @Override
@@ -76,14 +76,14 @@ final class NodeAdmin implements ClusterAdmin {
     /** The catalog is then written in the new version, which keeps older releases out even if the roll is lost. */
     @Override
     public CompletableFuture<Void> raiseFeatureLevel(int level, Origin origin) {
-        return order(new Directive.RaiseLevel(level), origin).thenCompose(_ -> {
+        return order(new OperatorOrder.RaiseLevel(level), origin).thenCompose(_ -> {
             Formats.learnOfLevel(level);
             return catalog.update(UnaryOperator.identity()).thenAccept(_ -> {});
         });
     }
 
     /** What the caller does next must not take membership's turn. */
-    private CompletableFuture<Void> order(Directive order, Origin origin) {
+    private CompletableFuture<Void> order(OperatorOrder order, Origin origin) {
         return cluster.order(order, origin::isAwaited).whenCompleteAsync((_, _) -> {});
     }
 

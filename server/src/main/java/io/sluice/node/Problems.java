@@ -1,7 +1,7 @@
 package io.sluice.node;
 
-import io.sluice.blob.Errand;
 import io.sluice.blob.StoreHealth;
+import io.sluice.blob.StoreRequest;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.NodeStatus.Problem;
@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
 record Problems(
         StoreHealth store,
         DiskRoom room,
-        DiskPulse pulse,
+        DiskWatchdog diskWatchdog,
         SegmentMemory segments,
         CatalogService catalogs,
         Schemas schemas,
         Supplier<@Nullable String> lag) {
     /** Cleanup alone needs the others. */
-    private static final Set<Errand.Verb> FOR_FILES = EnumSet.of(Errand.Verb.GET, Errand.Verb.PUT, Errand.Verb.UPLOAD);
+    private static final Set<StoreRequest.Verb> FOR_FILES =
+            EnumSet.of(StoreRequest.Verb.GET, StoreRequest.Verb.PUT, StoreRequest.Verb.UPLOAD);
 
     List<Problem> of(Replication replication) {
         List<Problem> problems = new ArrayList<>();
@@ -56,7 +57,7 @@ record Problems(
                         index.shardIds())));
         String writeRefusal = replication.writeRefusal();
         if (writeRefusal != null) problems.add(new Problem(writeRefusal, false, false));
-        String hung = pulse.problem();
+        String hung = diskWatchdog.problem();
         if (hung != null) problems.add(Problem.hungDisk(hung));
         String noRoom = room.problem();
         if (noRoom != null) problems.add(new Problem(noRoom, false, false));

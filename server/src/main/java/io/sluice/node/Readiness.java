@@ -69,7 +69,7 @@ final class Readiness {
     private long hadCompanyAt;
     private @Nullable ShardId awaited;
 
-    Readiness(Clock clock, ClusterView cluster, CatalogService catalog, StatusBoard status) {
+    Readiness(Clock clock, ClusterView cluster, CatalogService catalog, StatusCache status) {
         this(
                 clock,
                 cluster,

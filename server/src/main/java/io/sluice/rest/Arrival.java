@@ -6,7 +6,7 @@ import io.sluice.http.Sockets;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Moment;
-import io.sluice.write.route.Age;
+import io.sluice.write.route.RequestAge;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +23,7 @@ public final class Arrival {
     /** A script may send a change and not wait for the answer. */
     private static final long UNAWAITED_MILLIS = 1_000;
 
-    private final Trail trail;
+    private final ArrivalTrace trace;
     private final long longestWaitMillis;
     private final CompletableFuture<Void> lastCall = new CompletableFuture<>();
 
@@ -35,36 +35,36 @@ public final class Arrival {
 
     private volatile boolean repeatable = true;
 
-    Arrival(Trail trail) {
-        this(trail, Long.MAX_VALUE);
+    Arrival(ArrivalTrace trace) {
+        this(trace, Long.MAX_VALUE);
     }
 
     /** @param longestWaitMillis as {@link SocketSweeps} gives it */
-    Arrival(Trail trail, long longestWaitMillis) {
+    Arrival(ArrivalTrace trace, long longestWaitMillis) {
         this.longestWaitMillis = longestWaitMillis;
-        this.trail = trail;
+        this.trace = trace;
     }
 
     static Arrival prompt() {
-        return new Arrival(Trail.NONE);
+        return new Arrival(ArrivalTrace.NONE);
     }
 
     /** Its last byte has been read. Its time runs from then, since a large body may take minutes to come. */
     void onWhole() {
         Moment read = Moment.now(Clock.SYSTEM);
-        long silent = trail.silentMillis();
-        if (silent >= 0) socketMillis = silent - trail.sinceRead().leastMillis();
-        long known = Math.max(Math.max(stoodMillis(), trail.sinceWholeMillis()), silent);
+        long silent = trace.silentMillis();
+        if (silent >= 0) socketMillis = silent - trace.sinceRead().leastMillis();
+        long known = Math.max(Math.max(stoodMillis(), trace.sinceWholeMillis()), silent);
         // A closed socket no longer tells, and a neglected one tells only of what came last.
-        boolean doubtful = (silent < 0 || trail.unreadMillis() > Standstills.LEAST_MILLIS) && trail.isClosing();
-        long waited = doubtful ? Math.max(known, sinceReadMillis() + trail.unreadMillis()) : known;
+        boolean doubtful = (silent < 0 || trace.unreadMillis() > LoopStalls.LEAST_MILLIS) && trace.isClosing();
+        long waited = doubtful ? Math.max(known, sinceReadMillis() + trace.unreadMillis()) : known;
         spentMillis = () -> waited + read.ageMillis();
     }
 
     /** If so, its {@link #age} is right only once whatever lay behind it in its socket has been read too. */
     boolean seemsToHaveWaited() {
         Long told = socketMillis;
-        return trail.unreadMillis() > 0 || (told != null && told > LEAST_SOCKET_MILLIS);
+        return trace.unreadMillis() > 0 || (told != null && told > LEAST_SOCKET_MILLIS);
     }
 
     /** The same instant, whenever it is asked for. */
@@ -87,13 +87,13 @@ public final class Arrival {
         long limit = time.toMillis();
         return () -> {
             long spent = spentMillis.getAsLong();
-            return spent > UNAWAITED_MILLIS && trail.isClosing() ? 0 : limit - spent;
+            return spent > UNAWAITED_MILLIS && trace.isClosing() ? 0 : limit - spent;
         };
     }
 
     /** At most how long its network thread has stood still since the request came. */
     public long stoodMillis() {
-        return trail.stoodMillis();
+        return trace.stoodMillis();
     }
 
     /** If its node stops under it, it must get no status that clients retry by themselves. */
@@ -114,17 +114,17 @@ public final class Arrival {
      * Since its headers were read, or since the whole of it lay in the socket if that was earlier. The kernel dates only a connection's
      * last byte. Where that may have come later than the request, the request may be as old as the network thread's last sign of life.
      */
-    public Age age() {
+    public RequestAge age() {
         Long told = socketMillis;
         boolean waited = told != null && told > LEAST_SOCKET_MILLIS;
         long least = told != null && waited ? told - USUAL_TICK_MILLIS : 0;
         long most = told != null && told > 0 ? told + Sockets.COARSEST_TICK_MILLIS : 0;
-        long neglected = Math.max(trail.unreadMillis(), most + trail.unseenMillis());
-        if (trail.sharesSocket()) most = neglected;
-        else if (told == null || trail.mayHaveBeenHeldBack())
-            most = Math.max(most, Math.min(neglected, Math.min(trail.sendableMillis(), longestWaitMillis)));
-        Age sinceRead = trail.sinceRead();
-        return new Age(sinceRead.leastMillis() + least, sinceRead.mostMillis() + most);
+        long neglected = Math.max(trace.unreadMillis(), most + trace.unseenMillis());
+        if (trace.sharesSocket()) most = neglected;
+        else if (told == null || trace.mayHaveBeenHeldBack())
+            most = Math.max(most, Math.min(neglected, Math.min(trace.sendableMillis(), longestWaitMillis)));
+        RequestAge sinceRead = trace.sinceRead();
+        return new RequestAge(sinceRead.leastMillis() + least, sinceRead.mostMillis() + most);
     }
 
     public ClusterAdmin.Origin asOrigin() {
@@ -133,11 +133,11 @@ public final class Arrival {
 
     public boolean isSurelyAwaited() {
         // A node that has stood still may not have seen the client leave.
-        return !trail.isClosing() && stoodMillis() == 0;
+        return !trace.isClosing() && stoodMillis() == 0;
     }
 
     private long sinceReadMillis() {
-        return trail.sinceRead().mostMillis();
+        return trace.sinceRead().mostMillis();
     }
 
     /** Throws a 503 if it may have stood for longer. Call it before the request changes anything. */

@@ -87,8 +87,8 @@ final class Exchange {
     private volatile boolean clientLeft;
     private final AtomicReference<@Nullable CompletableFuture<?>> cancellable = new AtomicReference<>();
 
-    Exchange(Services services, Context context, LoopBacklog backlog, Trail trail, HttpServerRequest http) {
-        this.arrival = new Arrival(trail, SocketSweeps.longestWaitMillis(http.connection()));
+    Exchange(Services services, Context context, LoopBacklog backlog, ArrivalTrace trace, HttpServerRequest http) {
+        this.arrival = new Arrival(trace, SocketSweeps.longestWaitMillis(http.connection()));
         this.backlog = backlog;
         this.services = services;
         this.context = context;

@@ -46,12 +46,12 @@ public final class IndexResolver {
 
     private <T> CompletableFuture<T> find(
             IndexExpression expression, Function<Catalog, T> question, Duration maxStaleness) {
-        if (!Surveys.isNeededFor(expression, cached())) return lookUp(question, maxStaleness);
+        if (!CatalogScanThreads.isNeededFor(expression, cached())) return lookUp(question, maxStaleness);
         Function<CompletableFuture<Catalog>, CompletableFuture<T>> askLatest =
-                read -> read.thenCompose(latest -> Surveys.run(() -> question.apply(atLeast(latest))));
+                read -> read.thenCompose(latest -> CatalogScanThreads.run(() -> question.apply(atLeast(latest))));
         // The catalog is chosen after the wait for a thread, in which it may have changed.
         return Cancellable.then(
-                Surveys.run(() -> catalogs.lookUp(question, maxStaleness, askLatest)), answer -> answer);
+                CatalogScanThreads.run(() -> catalogs.lookUp(question, maxStaleness, askLatest)), answer -> answer);
     }
 
     private Catalog atLeast(Catalog read) {
@@ -101,7 +101,7 @@ public final class IndexResolver {
 
     /** Asks that catalog a question that may go over all of it. */
     public <T> CompletableFuture<T> surveyLatest(Function<Catalog, T> question) {
-        return latest().thenCompose(latest -> Surveys.run(() -> question.apply(latest)));
+        return latest().thenCompose(latest -> CatalogScanThreads.run(() -> question.apply(latest)));
     }
 
     /** Completes once no name can lead to an older place than it did for the token's maker, or with a 503. */

@@ -229,7 +229,7 @@ public final class RestServer implements AutoCloseable {
     private Future<?> listen(Context context, HttpServerOptions options, SocketAddress address) {
         Executor loop = task -> context.runOnContext(_ -> task.run());
         LoopBacklog backlog = new LoopBacklog(loop, System::nanoTime);
-        Standstills standstills = new Standstills(Scheduler.system(), loop, BootClock::millis);
+        LoopStalls loopStalls = new LoopStalls(Scheduler.system(), loop, BootClock::millis);
         SocketSweeps.Loop swept = services.sweeps().add(task -> Exchange.afterNextPoll(context, task));
         HttpServer server = context.owner()
                 .createHttpServer(options)
@@ -239,11 +239,11 @@ public final class RestServer implements AutoCloseable {
                         handshakes.onEnded(VertxInternals.handlerOf(connection).channel());
                     VertxInternals.limitHeaders(connection, options, MAX_HEADERS);
                     pipelining.watch(connection);
-                    Intake.addTo(connection, standstills);
+                    ArrivalStamper.addTo(connection, loopStalls);
                     swept.watch(connection);
-                    Lingering.addTo(connection, linger);
+                    LingeringClose.addTo(connection, linger);
                 })
-                .requestHandler(request -> handle(context, backlog, Intake.takeTrailOf(request), request))
+                .requestHandler(request -> handle(context, backlog, ArrivalStamper.takeTrailOf(request), request))
                 .invalidRequestHandler(Unreadable::refuse)
                 .exceptionHandler(failure -> LOG.debug("a client's connection failed", failure));
         return ListeningSocket.open(context.owner(), () -> server.listen(address))
@@ -253,15 +253,15 @@ public final class RestServer implements AutoCloseable {
                 });
     }
 
-    private void handle(Context context, LoopBacklog backlog, Trail trail, HttpServerRequest request) {
+    private void handle(Context context, LoopBacklog backlog, ArrivalTrace trace, HttpServerRequest request) {
         connections.onRequest(context.owner(), request, !READY.equals(request.path()));
-        Outgoing.whenEarlierAnswersAreRead(request, () -> begin(context, backlog, trail, request));
+        Outgoing.whenEarlierAnswersAreRead(request, () -> begin(context, backlog, trace, request));
     }
 
-    private void begin(Context context, LoopBacklog backlog, Trail trail, HttpServerRequest request) {
+    private void begin(Context context, LoopBacklog backlog, ArrivalTrace trace, HttpServerRequest request) {
         if (closing) request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         if (!READY.equals(request.path())) {
-            new Exchange(services, context, backlog, trail, request).start();
+            new Exchange(services, context, backlog, trace, request).start();
             return;
         }
         // A load balancer has no password, and the answer tells it nothing else.

@@ -120,7 +120,7 @@ public record Route(
             return this;
         }
 
-        /** For a route whose work grows with the catalog. Its handler is run by {@link Surveys}. */
+        /** For a route whose work grows with the catalog. Its handler is run by {@link CatalogScanThreads}. */
         public Builder surveys() {
             surveys = true;
             return this;
@@ -145,7 +145,8 @@ public record Route(
                     unrepeatable,
                     hasRoom,
                     surveys
-                            ? request -> Cancellable.then(Surveys.run(() -> handler.handle(request)), answer -> answer)
+                            ? request -> Cancellable.then(
+                                    CatalogScanThreads.run(() -> handler.handle(request)), answer -> answer)
                             : handler);
         }
     }

@@ -7,27 +7,27 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
 import io.sluice.load.Caller;
-import io.sluice.load.JobKind;
 import io.sluice.load.LoadMeter;
+import io.sluice.load.SearchJobKind;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.runtime.Clock;
 import io.sluice.search.answer.Answers;
+import io.sluice.search.gather.CallReceiver;
 import io.sluice.search.gather.CopyChooser;
 import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Peers;
-import io.sluice.search.gather.Reception;
 import io.sluice.search.gather.Relay;
 import io.sluice.search.gather.RemoteSearcher;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.insight.CostRanking;
 import io.sluice.search.insight.SchedulerMetrics;
 import io.sluice.search.insight.SearchCounts;
 import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.SearchBodies;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.serve.Billing;
+import io.sluice.search.serve.CallAccounting;
 import io.sluice.search.serve.LocalSearcher;
 import io.sluice.search.serve.SearchThreads;
 import io.sluice.search.view.FixedViews;
@@ -62,10 +62,10 @@ public final class SearchService implements AutoCloseable {
     /** A thread of its own, so that closing a view's files never delays a hedge. */
     private final ScheduledExecutorService callWatcher = timer("search-timer");
 
-    private final Billing billing;
+    private final CallAccounting accounting;
     private final SearchBodies bodies;
     private final LocalSearcher local;
-    private final Reception reception;
+    private final CallReceiver callReceiver;
     private final Peers peers;
     private final Schemas schemas;
     private final Answers answers;
@@ -84,17 +84,17 @@ public final class SearchService implements AutoCloseable {
         this.threads = new SearchThreads(Runtime.getRuntime().availableProcessors(), budget);
         this.load = new LoadMeter(threads.queue(), System::nanoTime);
         this.bodies = new SearchBodies(memory);
-        this.billing = new Billing(load, new SearchCounts(), new CostRanking());
-        this.local = new LocalSearcher(copies, catalog, schemas, threads, billing, memory, meters);
-        this.reception = new Reception(local, load);
+        this.accounting = new CallAccounting(load, new SearchCounts(), new CostRanking());
+        this.local = new LocalSearcher(copies, catalog, schemas, threads, accounting, memory, meters);
+        this.callReceiver = new CallReceiver(local, load);
         this.peers =
-                new Peers(cluster, transport, reception, this::afterOneTick, System::nanoTime, Clock.SYSTEM, meters);
+                new Peers(cluster, transport, callReceiver, this::afterOneTick, System::nanoTime, Clock.SYSTEM, meters);
         CopyChooser chooser = new CopyChooser(
                 cluster, copies, peers, () -> ThreadLocalRandom.current().nextLong());
         this.schemas = schemas;
         this.answers = new Answers(new Gatherer(chooser, peers, catalog), catalog, schemas, threads);
         this.fixedViews = new FixedViews(cluster, transport, answers, peers, catalog, schemas, memory);
-        RemoteSearcher.offer(reception, transport, bodies);
+        RemoteSearcher.offer(callReceiver, transport, bodies);
         new Relay(chooser, peers, bodies, budget).offer(transport);
         repeat(peers::pingSilentNodes);
         repeat(fixedViews::closeExpired);
@@ -140,7 +140,8 @@ public final class SearchService implements AutoCloseable {
     /** False if this node would refuse its own part of such a search. Its queue is that long only when other copies' are too. */
     public boolean admits(List<ShardRef> shards, Caller caller) {
         return shards.stream().allMatch(shard -> copies.freshness(shard.id()) == null)
-                || threads.queue().admits(JobKind.ofSearch(shards.size() > Search.MAX_NARROW_SHARDS), caller);
+                || threads.queue()
+                        .admits(SearchJobKind.ofSearch(shards.size() > ResolvedSearch.MAX_NARROW_SHARDS), caller);
     }
 
     /** See {@link Peers#callsOthers}. */
@@ -153,11 +154,11 @@ public final class SearchService implements AutoCloseable {
     }
 
     public SearchCounts counts() {
-        return billing.counts();
+        return accounting.counts();
     }
 
     public CostRanking ranking() {
-        return billing.ranking();
+        return accounting.ranking();
     }
 
     /** In the shape of one of OpenSearch's thread pools. */
@@ -165,9 +166,9 @@ public final class SearchService implements AutoCloseable {
         return SchedulerMetrics.asThreadPool(threads.queue());
     }
 
-    /** See {@link Reception#onAnswered}. */
+    /** See {@link CallReceiver#onAnswered}. */
     public void onAnswered(ObjLongConsumer<NodeQuery> listener) {
-        reception.onAnswered(listener);
+        callReceiver.onAnswered(listener);
     }
 
     public SearchBodies bodies() {

@@ -15,21 +15,21 @@ final class Rehearsal implements Closeable {
     private static final int OPERATIONS = 8;
     private static final int ROUNDS_IN_TERM = 4;
 
-    private final Script script = new Script();
-    private final Stage stage;
+    private final WarmUpRequests script = new WarmUpRequests();
+    private final ScratchNode scratchNode;
     private final @Nullable Security security;
-    private @Nullable Wire wire;
+    private @Nullable LoopbackNetwork network;
     private int writeRounds;
 
     /** The folder is for the rehearsal alone. It is emptied first, and deleted on closing. */
     Rehearsal(Path folder, @Nullable Security security) throws IOException {
         this.security = security;
-        this.stage = new Stage(folder);
+        this.scratchNode = new ScratchNode(folder);
     }
 
     /** From now on, requests go through sockets as real ones do. */
     void useWire() throws IOException {
-        if (wire == null) wire = new Wire(stage, security);
+        if (network == null) network = new LoopbackNetwork(scratchNode, security);
     }
 
     /** About what one primary does between two refreshes, and now and then a takeover. */
@@ -39,20 +39,20 @@ final class Rehearsal implements Closeable {
             if (answer.path("errors").asBoolean())
                 throw new IOException("a rehearsed write failed: " + answer.findPath("error"));
         }
-        if (writeRounds++ % ROUNDS_IN_TERM == 1) stage.shard().failOver();
-        else stage.shard().publish();
+        if (writeRounds++ % ROUNDS_IN_TERM == 1) scratchNode.shard().failOver();
+        else scratchNode.shard().publish();
     }
 
     void search(int times) {
         for (int i = 0; i < times; i++) send(script.search());
     }
 
-    private byte[] send(Script.Request request) {
-        return wire == null ? stage.send(request) : wire.send(request);
+    private byte[] send(WarmUpRequests.Request request) {
+        return network == null ? scratchNode.send(request) : network.send(request);
     }
 
     @Override
     public void close() throws IOException {
-        IOUtils.close(wire, stage);
+        IOUtils.close(network, scratchNode);
     }
 }

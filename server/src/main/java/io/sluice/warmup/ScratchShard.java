@@ -7,11 +7,11 @@ import io.sluice.index.LocalCopies;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
 import io.sluice.shard.Admission;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Freshness;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
-import io.sluice.shard.Snapshot;
 import io.sluice.write.primary.Primaries;
 import java.io.Closeable;
 import java.io.IOException;
@@ -36,7 +36,7 @@ final class ScratchShard implements LocalCopies, Closeable {
     private final LuceneStorage storage;
     private final List<byte[]> log = new CopyOnWriteArrayList<>();
     private Primary primary;
-    private @Nullable Snapshot published;
+    private @Nullable CommitPoint published;
     private Set<IndexFile> uploaded = Set.of();
     private long term;
     private long checkpoints;
@@ -67,14 +67,14 @@ final class ScratchShard implements LocalCopies, Closeable {
     void publish() throws IOException {
         Primary.Capture capture = primary.capture();
         try {
-            Snapshot snapshot = capture.snapshot();
-            for (IndexFile file : snapshot.files()) {
+            CommitPoint commitPoint = capture.commitPoint();
+            for (IndexFile file : commitPoint.files()) {
                 if (!uploaded.contains(file)) readAsForUpload(file);
             }
-            uploaded = Set.copyOf(snapshot.files());
-            storage.serve(new CheckpointId(term, ++checkpoints), snapshot);
-            storage.keepOnly(snapshot.files().stream().map(IndexFile::name).collect(Collectors.toSet()));
-            published = snapshot;
+            uploaded = Set.copyOf(commitPoint.files());
+            storage.serve(new CheckpointId(term, ++checkpoints), commitPoint);
+            storage.keepOnly(commitPoint.files().stream().map(IndexFile::name).collect(Collectors.toSet()));
+            published = commitPoint;
             log.clear();
         } finally {
             capture.release().run();

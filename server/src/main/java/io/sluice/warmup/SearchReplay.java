@@ -28,7 +28,7 @@ final class SearchReplay {
     private static final long PAUSE_NANOS = Duration.ofMillis(400).toNanos();
     private static final Logger LOG = LoggerFactory.getLogger(SearchReplay.class);
 
-    private final List<Script.Request> requests = new ArrayList<>();
+    private final List<WarmUpRequests.Request> requests = new ArrayList<>();
     private final AtomicInteger taken = new AtomicInteger();
     private final AtomicInteger answered = new AtomicInteger();
     private final AtomicInteger running = new AtomicInteger();
@@ -41,7 +41,8 @@ final class SearchReplay {
             String preference = search.shards().stream()
                     .map(String::valueOf)
                     .collect(Collectors.joining(",", "_shards:", "|_only_local"));
-            requests.add(new Script.Request(index.name(), "search", Map.of("preference", preference), search.body()));
+            requests.add(new WarmUpRequests.Request(
+                    index.name(), "search", Map.of("preference", preference), search.body()));
         }
     }
 
@@ -50,13 +51,13 @@ final class SearchReplay {
     }
 
     /** Each stream sends one search at a time, for as long as they are wanted. */
-    void start(int streams, Consumer<Script.Request> send, BooleanSupplier wanted) {
+    void start(int streams, Consumer<WarmUpRequests.Request> send, BooleanSupplier wanted) {
         running.addAndGet(streams);
         for (int i = 0; i < streams; i++)
             Thread.ofPlatform().name("warm-up-replay").daemon().start(() -> play(send, wanted));
     }
 
-    private void play(Consumer<Script.Request> send, BooleanSupplier wanted) {
+    private void play(Consumer<WarmUpRequests.Request> send, BooleanSupplier wanted) {
         try {
             while (wanted.getAsBoolean()) {
                 int turn = taken.getAndIncrement();
@@ -68,10 +69,11 @@ final class SearchReplay {
         }
     }
 
-    private void play(Consumer<Script.Request> send, int turn) {
-        Script.Request past = requests.get(turn % requests.size());
-        String padding = String.valueOf(Repertoire.PADDING).repeat(1 + turn / requests.size());
-        Script.Request request = new Script.Request(past.index(), past.route(), past.params(), past.body() + padding);
+    private void play(Consumer<WarmUpRequests.Request> send, int turn) {
+        WarmUpRequests.Request past = requests.get(turn % requests.size());
+        String padding = String.valueOf(SearchSample.PADDING).repeat(1 + turn / requests.size());
+        WarmUpRequests.Request request =
+                new WarmUpRequests.Request(past.index(), past.route(), past.params(), past.body() + padding);
         try {
             send.accept(request);
             if ((turn + 1) % ONE_REPEATED_IN == 0) send.accept(request);

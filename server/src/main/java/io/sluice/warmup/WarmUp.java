@@ -1,6 +1,6 @@
 package io.sluice.warmup;
 
-import io.sluice.capacity.Builders;
+import io.sluice.capacity.CacheBuilders;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
 import io.sluice.error.Failures;
@@ -62,7 +62,7 @@ public final class WarmUp {
     public record Plan(
             Path folder, Path searches, int rounds, boolean usesTls, boolean catchUpFirst, boolean hasCoresToSpare) {}
 
-    private record Attached(List<Route> routes, CatalogService catalog, RepertoireCalls calls) {}
+    private record Attached(List<Route> routes, CatalogService catalog, SearchSampleCalls calls) {}
 
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
     private final CompletableFuture<Attached> attached = new CompletableFuture<>();
@@ -70,8 +70,8 @@ public final class WarmUp {
     private final MemoryLedger memory;
     private final @Nullable Security security;
     private final RehearsalRounds rounds;
-    private final Repertoire repertoire;
-    private final RepertoireFile file;
+    private final SearchSample searchSample;
+    private final SearchSampleFile file;
     private final boolean rehearsesBesideItsStart;
     private volatile boolean replayAwaited;
     private volatile boolean tookClients;
@@ -84,8 +84,8 @@ public final class WarmUp {
         this.memory = memory;
         this.security = security;
         this.rounds = new RehearsalRounds(plan.folder(), plan.rounds(), security);
-        this.repertoire = new Repertoire(memory);
-        this.file = new RepertoireFile(plan.searches());
+        this.searchSample = new SearchSample(memory);
+        this.file = new SearchSampleFile(plan.searches());
         Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
                 open(plan);
@@ -102,7 +102,7 @@ public final class WarmUp {
     private void open(Plan plan) throws GeneralSecurityException {
         try {
             List<PastSearch> remembered = file.take();
-            remembered.forEach(repertoire::add);
+            remembered.forEach(searchSample::add);
             replayAwaited = plan.catchUpFirst() && !remembered.isEmpty();
             if (plan.usesTls()) Ciphers.exercise();
             for (int i = 0; i < OPENING_ROUNDS && !plan.catchUpFirst(); i++)
@@ -126,11 +126,11 @@ public final class WarmUp {
             CatalogService catalog,
             Transport transport,
             ClusterView cluster) {
-        searches.onAnswered(repertoire::onAnswered);
+        searches.onAnswered(searchSample::onAnswered);
         attached.complete(new Attached(
                 routes.stream().filter(route -> route.name().equals("search")).toList(),
                 catalog,
-                new RepertoireCalls(repertoire, transport, cluster)));
+                new SearchSampleCalls(searchSample, transport, cluster)));
     }
 
     /** Whether clients had better wait. Ask once the node is otherwise ready, since a no is final. It does not block. */
@@ -153,8 +153,8 @@ public final class WarmUp {
     }
 
     private void save(Attached node) {
-        repertoire.keepIndices(uuid -> node.catalog().current().byUuid(uuid) != null);
-        file.save(repertoire.all());
+        searchSample.keepIndices(uuid -> node.catalog().current().byUuid(uuid) != null);
+        file.save(searchSample.all());
     }
 
     private void tend(Attached node) throws InterruptedException {
@@ -187,12 +187,15 @@ public final class WarmUp {
         try {
             if (slowStart.has(Service.WAITING) || !replayAwaited) node.calls().learn(shards);
             SearchReplay replay =
-                    new SearchReplay(repertoire.of(shards), node.catalog().current());
-            try (Wire wire = replay.isEmpty() ? null : new Wire(node.routes(), memory.requests(), security)) {
-                long before = repertoire.answered();
-                if (wire != null)
+                    new SearchReplay(searchSample.of(shards), node.catalog().current());
+            try (LoopbackNetwork network =
+                    replay.isEmpty() ? null : new LoopbackNetwork(node.routes(), memory.requests(), security)) {
+                long before = searchSample.answered();
+                if (network != null)
                     replay.start(
-                            streams(), wire::send, () -> !stopped && slowStart.isCold(shards) && !hasClients(before));
+                            streams(),
+                            network::send,
+                            () -> !stopped && slowStart.isCold(shards) && !hasClients(before));
                 settle(shards, replay);
                 slowStart.onWarmed(shards);
             }
@@ -214,16 +217,16 @@ public final class WarmUp {
     }
 
     private boolean hasClients(long answeredBefore) {
-        return repertoire.answered() - answeredBefore >= SEARCHES_THAT_TAKE_OVER && !slowStart.has(Service.WAITING);
+        return searchSample.answered() - answeredBefore >= SEARCHES_THAT_TAKE_OVER && !slowStart.has(Service.WAITING);
     }
 
     /** It also waits while clients do the warming, so that no other node leaves its searches to this one meanwhile. */
     private void settle(Set<ShardId> shards, SearchReplay replay) throws InterruptedException {
-        Settling settling =
-                new Settling(slowStart.limit().toMillis() / WINDOWS_IN_LIMIT, compiledMillis(), uptimeMillis());
+        WarmUpMonitor monitor =
+                new WarmUpMonitor(slowStart.limit().toMillis() / WINDOWS_IN_LIMIT, compiledMillis(), uptimeMillis());
         while (!stopped && slowStart.isCold(shards)) {
-            boolean building = replay.isInFirstPass() || !Builders.SHARED.areIdle();
-            if (settling.isOver(building, compiledMillis(), uptimeMillis())) return;
+            boolean building = replay.isInFirstPass() || !CacheBuilders.SHARED.areIdle();
+            if (monitor.isOver(building, compiledMillis(), uptimeMillis())) return;
             if (!building && !replay.isRunning()) replayAwaited = false;
             if (!slowStart.isWarm() && hasNoWorkYet() && rounds.areLeft()) {
                 rehearseAll(replay.isRunning() ? FEW_SEARCHES : SEARCHES);
@@ -240,7 +243,7 @@ public final class WarmUp {
         return slowStart.has(Service.WAITING)
                 || ((startsWithCoresToSpare() || !slowStart.has(Service.PRIMARY))
                         && !replayAwaited
-                        && repertoire.answered() < SEARCHES_THAT_TAKE_OVER);
+                        && searchSample.answered() < SEARCHES_THAT_TAKE_OVER);
     }
 
     private void rehearseAll(int searches) {

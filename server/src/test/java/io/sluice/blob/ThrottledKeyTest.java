@@ -60,7 +60,7 @@ final class ThrottledKeyTest {
 
     @Test
     void aRequestThatMayBeGivenUpIsOnlyOnceItHasStarved() {
-        CompletableFuture<Boolean> write = writeAndRead(requests.givingUp(GiveUp.AT_ONCE), "hot/0");
+        CompletableFuture<Boolean> write = writeAndRead(requests.givingUp(RetryLimit.AT_ONCE), "hot/0");
         world.runFor(5_000);
         assertThat(write).isNotDone();
         world.runFor(3_000);

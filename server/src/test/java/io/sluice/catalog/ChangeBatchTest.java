@@ -131,7 +131,8 @@ class ChangeBatchTest {
     }
 
     private void restore(IndexMetadata index) {
-        var _ = batch.add(old -> old.with(index).with(old.holds().with(new Holds.Loan(index.uuid(), List.of("u")))));
+        var _ = batch.add(old ->
+                old.with(index).with(old.holds().with(new RetentionHolds.Loan(index.uuid(), List.of("u")))));
     }
 
     private CompletableFuture<CatalogDelta> create(

@@ -220,7 +220,7 @@ class JobServiceTest {
         for (int round = 0; round < 3_000; round++, JobRun.sleep(10)) {
             second.resumeOrphans();
             second.endThoseWithoutOrders();
-            if (round < Setbacks.MOST) continue;
+            if (round < RepeatedFailures.MOST) continue;
             JobRecord.Ending ending = second.find(id).orElseThrow().ending();
             if (ending != null) return ending.result();
         }

@@ -34,7 +34,7 @@ import io.sluice.write.message.ShardRequest;
 import io.sluice.write.primary.Chores;
 import io.sluice.write.primary.Primaries;
 import io.sluice.write.rebuild.Feeds;
-import io.sluice.write.rebuild.Parties;
+import io.sluice.write.rebuild.RebuildIndices;
 import io.sluice.write.rebuild.Switch;
 import io.sluice.write.route.WriteRouter;
 import java.io.Closeable;
@@ -216,18 +216,18 @@ final class RebuiltShop implements Transport, Closeable {
         edit(old -> old.with(target.withAliases(Json.object().set(alias, Json.object()))));
     }
 
-    Parties catchUp() {
-        Parties parties = Parties.of(catalog.current(), indices);
-        int shards = parties.source().shards();
+    RebuildIndices catchUp() {
+        RebuildIndices rebuildIndices = RebuildIndices.of(catalog.current(), indices);
+        int shards = rebuildIndices.source().shards();
         var request = new ShardRequest.Feed(
-                indices, parties.catalogVersion(), ShardRequest.Feed.Aim.CATCH_UP, FeedState.START, 0);
+                indices, rebuildIndices.catalogVersion(), ShardRequest.Feed.Aim.CATCH_UP, FeedState.START, 0);
         do {
-            var _ = parties.drive(router, Collections.nCopies(shards, FeedState.START), -1);
-        } while (parties.ask(router, _ -> request).values().stream()
+            var _ = rebuildIndices.drive(router, Collections.nCopies(shards, FeedState.START), -1);
+        } while (rebuildIndices.ask(router, _ -> request).values().stream()
                         .filter(ShardReply.Fed::caughtUp)
                         .count()
                 < shards);
-        return parties;
+        return rebuildIndices;
     }
 
     void switchOver() {
@@ -238,7 +238,7 @@ final class RebuiltShop implements Transport, Closeable {
         var change = new Switch(
                 feeds,
                 indices,
-                (old, parties) -> RebuildOrder.finish(old, parties, true),
+                (old, rebuildIndices) -> RebuildOrder.finish(old, rebuildIndices, true),
                 acceptsLoss,
                 Switch.LONGEST_WAIT);
         do {
@@ -294,7 +294,7 @@ final class RebuiltShop implements Transport, Closeable {
                     id,
                     storage,
                     ++term,
-                    published.isEmpty() ? null : published.getLast().snapshot(),
+                    published.isEmpty() ? null : published.getLast().commitPoint(),
                     this);
             primary.replay(List.of());
             awaitVisible(0, true).join();
@@ -309,7 +309,7 @@ final class RebuiltShop implements Transport, Closeable {
                 primary.onPublishing();
                 storage.serve(
                         new CheckpointId(term, published.size()),
-                        published.getLast().snapshot());
+                        published.getLast().commitPoint());
                 return confirm();
             } catch (IOException e) {
                 return CompletableFuture.failedFuture(e);

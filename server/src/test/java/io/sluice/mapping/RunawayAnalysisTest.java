@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.management.ThreadMXBean;
 import io.sluice.json.Json;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Analyzers;
-import io.sluice.mapping.analysis.Meter;
 import io.sluice.query.QueryCompiler;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.search.highlight.Highlighter;
@@ -81,7 +81,7 @@ class RunawayAnalysisTest {
 
     @Test
     void textWithNoWordsIsCounted() {
-        Meter meter = Meter.forNewDocument(new Meter.Shared(0), _ -> {});
+        AnalysisMeter meter = AnalysisMeter.forNewDocument(new AnalysisMeter.Shared(0), _ -> {});
         byte[] source = Operations.json("{'t': '" + ". ".repeat(200_000) + "'}");
         meter.run(() -> DocumentParser.parse(withSubfields(9), "1", source));
         assertThat(meter.steps()).isGreaterThan(1_000_000);
@@ -130,7 +130,7 @@ class RunawayAnalysisTest {
     }
 
     private static long bytesOfDocument(String filters, String text) {
-        Meter meter = Meter.forNewDocument(new Meter.Shared(0), _ -> {});
+        AnalysisMeter meter = AnalysisMeter.forNewDocument(new AnalysisMeter.Shared(0), _ -> {});
         Schema schema = schema(filters);
         meter.run(() -> DocumentParser.parse(schema, "1", Operations.json("{'t': '" + text + "'}")));
         return meter.bytes();
@@ -150,7 +150,8 @@ class RunawayAnalysisTest {
     @Test
     void aDocumentThatWasAcceptedIsNeverRefused() {
         String filters = times(4, SHINGLES) + "," + DROP_ALL;
-        assertThat(Meter.forAcceptedDocument(new Meter.Shared(0), _ -> {}).run(() -> parse(filters, WORDS)))
+        assertThat(AnalysisMeter.forAcceptedDocument(new AnalysisMeter.Shared(0), _ -> {})
+                        .run(() -> parse(filters, WORDS)))
                 .isInstanceOf(ParsedDocument.Fields.class);
     }
 
@@ -165,7 +166,7 @@ class RunawayAnalysisTest {
     void valuesThatMakeNoFieldAreCounted() {
         Schema schema =
                 Schema.of(Json.object(), json("{'properties': {'n': {'type': 'long', 'ignore_malformed': true}}}"));
-        Meter meter = Meter.forNewDocument(new Meter.Shared(0), _ -> {});
+        AnalysisMeter meter = AnalysisMeter.forNewDocument(new AnalysisMeter.Shared(0), _ -> {});
         meter.run(() -> DocumentParser.parse(schema, "1", Operations.json("{'n': [" + times(1_000, "'x'") + "]}")));
         assertThat(meter.steps()).isGreaterThan(100_000);
     }

@@ -3,7 +3,7 @@ package io.sluice.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.runtime.Deadline;
-import io.sluice.write.route.Age;
+import io.sluice.write.route.RequestAge;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +16,7 @@ class ArrivalTest {
     private boolean followed;
 
     private Arrival arrival(long stoodMillis, long silentMillis) {
-        Arrival arrival = new Arrival(new Trail() {
+        Arrival arrival = new Arrival(new ArrivalTrace() {
             @Override
             public long stoodMillis() {
                 return stoodMillis;
@@ -86,7 +86,7 @@ class ArrivalTest {
     void aRequestKeepsItsAgeWhenItsSocketCloses() {
         Arrival arrival = arrival(0, 1_000);
         clientLeft = true;
-        assertThat(arrival.age()).isEqualTo(new Age(996, 1_010));
+        assertThat(arrival.age()).isEqualTo(new RequestAge(996, 1_010));
     }
 
     @ParameterizedTest
@@ -108,6 +108,6 @@ class ArrivalTest {
 
     @Test
     void aWaitThatMayBeJustATickOfTheKernelMayAlsoBeReal() {
-        assertThat(arrival(0, 16).age()).isEqualTo(new Age(0, 26));
+        assertThat(arrival(0, 16).age()).isEqualTo(new RequestAge(0, 26));
     }
 }

@@ -13,15 +13,15 @@ import io.sluice.search.aggregation.Output;
 import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.column.Thresholds;
-import io.sluice.search.count.Helpers;
+import io.sluice.search.count.IdleThreads;
+import io.sluice.search.lucene.CancellationCheck;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.OpenShard;
-import io.sluice.search.lucene.Pulse;
-import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchBody;
-import io.sluice.search.message.Task;
+import io.sluice.search.message.SearchContext;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,7 +78,7 @@ class CountingTest {
         // Every fourth seed has caches so small that columns, dictionaries, logs and counts push each other out.
         boolean cramped = seed % 4 == 3;
         run(seed, 1_500, 16, 16, cramped ? 2 << 20 : 1 << 30);
-        if (!cramped) assertThat(lucene.keptCounts().corrected()).isGreaterThan(50);
+        if (!cramped) assertThat(lucene.countCache().corrected()).isGreaterThan(50);
     }
 
     /** No column fits, so each segment's files are read for many batches. */
@@ -91,7 +91,7 @@ class CountingTest {
     @Test
     void soDoTheyAtTheirOwnSizes() throws IOException {
         run(-1, 24_000, 5, 6, 1 << 30);
-        assertThat(lucene.keptCounts().corrected()).isPositive();
+        assertThat(lucene.countCache().corrected()).isPositive();
     }
 
     /** The first count is from the files, which leave unwanted terms out. Corrections come from the rows, which do not. */
@@ -114,7 +114,7 @@ class CountingTest {
                 shardOf(id).delete("" + id);
             }
         }
-        assertThat(lucene.keptCounts().corrected()).isPositive();
+        assertThat(lucene.countCache().corrected()).isPositive();
     }
 
     /** Each shard's buckets would fit the limit, and so would the answer, but not all of them side by side. */
@@ -167,7 +167,7 @@ class CountingTest {
         // Two threads may both find the dictionary full, and rightly keep a count from the files alone.
         if (helped && termsPerSegment > 3_000) return;
         // A count that is kept would keep its dropped dictionary, which no account of the heap has.
-        assertThat(lucene.keptCounts().corrected() > 0).isEqualTo(termsPerSegment == 3_000);
+        assertThat(lucene.countCache().corrected() > 0).isEqualTo(termsPerSegment == 3_000);
     }
 
     private void run(long seed, int items, int rounds, int searches, long heapBytes) throws IOException {
@@ -250,7 +250,7 @@ class CountingTest {
         PlainFacets plain = new PlainFacets(query -> known.computeIfAbsent(query, _ -> plainMatches(query, views)));
         JsonNode json = Json.parse(body.bytes());
         List<Match> matches = plain.search().apply(json.get("query"));
-        Findings found = search(body, views, Integer.MAX_VALUE);
+        NodeResult found = search(body, views, Integer.MAX_VALUE);
         assertThat(found.matches().total()).as("%s", json).isEqualTo(matches.size());
         if (!body.aggregations().isEmpty())
             assertContains(render(body, found), plain.of(json.get("aggs"), matches), json + " at ");
@@ -266,17 +266,17 @@ class CountingTest {
         }
     }
 
-    private Findings search(SearchBody body, List<ShardView> views, int beats) {
+    private NodeResult search(SearchBody body, List<ShardView> views, int beats) {
         AtomicInteger left = new AtomicInteger(beats);
-        Pulse pulse = new Pulse() {
+        CancellationCheck cancellation = new CancellationCheck() {
             @Override
-            public void beat() {
+            public void check() {
                 if (left.decrementAndGet() < 0) throw new CancellationException();
             }
 
             @Override
-            public Helpers helpers() {
-                if (!hasHelpers) return Helpers.NONE;
+            public IdleThreads idleThreads() {
+                if (!hasHelpers) return IdleThreads.NONE;
                 return step -> {
                     ForkJoinPool.commonPool().submit(step::getAsBoolean);
                     return true;
@@ -288,15 +288,15 @@ class CountingTest {
                         new OpenShard(rank, INDEX, rig.schema, views.get(rank).reader()))
                 .toList();
         try {
-            Task task = new Task(body, nowMillis, Task.ANY_AGE, true, null, null);
-            return lucene.search(task, shards, Share.WHOLE, body.request().countLimit(), pulse)
-                    .findings();
+            SearchContext task = new SearchContext(body, nowMillis, SearchContext.ANY_AGE, true, null, null);
+            return lucene.search(task, shards, Share.WHOLE, body.request().countLimit(), cancellation)
+                    .nodeResult();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private JsonNode render(SearchBody body, Findings found) {
+    private JsonNode render(SearchBody body, NodeResult found) {
         TallyBucket bucket = body.aggregations().newBucket(new Workspace(0));
         bucket.add(new Decoder(found.aggregations()));
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();

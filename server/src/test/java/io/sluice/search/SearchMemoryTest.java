@@ -7,14 +7,14 @@ import io.sluice.index.ShardView;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.search.column.Thresholds;
-import io.sluice.search.count.Helpers;
+import io.sluice.search.count.IdleThreads;
+import io.sluice.search.lucene.CancellationCheck;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.OpenShard;
-import io.sluice.search.lucene.Pulse;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.search.message.SearchBody;
-import io.sluice.search.message.Task;
+import io.sluice.search.message.SearchContext;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -43,7 +43,7 @@ class SearchMemoryTest {
     private static final long BYTES_OF_OPEN_PATTERNS = 200 * 16 * 5_700L;
     private static final String WORDS = "oak desk ".repeat(500);
 
-    private Helpers helpers = Helpers.NONE;
+    private IdleThreads idleThreads = IdleThreads.NONE;
     private SearchRig rig;
 
     @BeforeEach
@@ -190,7 +190,7 @@ class SearchMemoryTest {
     void aHelperThatCameBeforeTheyWereOpenClaimsItsOwnAndLeaves(@TempDir Path root) throws IOException {
         useOneShard(root);
         loadCopies(9_000, "{'title':'" + words("o%xk ", 16) + "'}");
-        long alone = claimedWithEagerHelp(PATTERN, Helpers.NONE);
+        long alone = claimedWithEagerHelp(PATTERN, IdleThreads.NONE);
         LongAdder chores = new LongAdder();
         long helped = claimedWithEagerHelp(PATTERN, step -> {
             Runnable help = () -> {
@@ -214,8 +214,8 @@ class SearchMemoryTest {
     }
 
     /** The count asks for help before each chore, whatever the clock says. */
-    private long claimedWithEagerHelp(String filter, Helpers idle) throws IOException {
-        helpers = idle;
+    private long claimedWithEagerHelp(String filter, IdleThreads idle) throws IOException {
+        idleThreads = idle;
         System.setProperty(Thresholds.EAGER, "true");
         try {
             return claimedByFilters(filter);
@@ -354,9 +354,9 @@ class SearchMemoryTest {
     private long claimedBy(String singleQuoted, LuceneSearch node) throws IOException {
         LongAdder claimed = new LongAdder();
         LongAccumulator brief = new LongAccumulator(Math::max, 0);
-        Pulse pulse = new Pulse() {
+        CancellationCheck cancellation = new CancellationCheck() {
             @Override
-            public void beat() {}
+            public void check() {}
 
             @Override
             public void hold(long bytes) {
@@ -369,18 +369,18 @@ class SearchMemoryTest {
             }
 
             @Override
-            public Helpers helpers() {
-                return helpers;
+            public IdleThreads idleThreads() {
+                return idleThreads;
             }
         };
         SearchBody body = new SearchBody(singleQuoted.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
-        Task task = new Task(body, 0, Task.ANY_AGE, false, null, null);
+        SearchContext task = new SearchContext(body, 0, SearchContext.ANY_AGE, false, null, null);
         IndexRef index = new IndexRef("items", rig.catalog.index().uuid(), 1, null);
         List<ShardView> views = rig.shards.stream().map(RigShard::acquire).toList();
         try {
             List<OpenShard> shards = new ArrayList<>();
             for (ShardView view : views) shards.add(new OpenShard(shards.size(), index, rig.schema, view.reader()));
-            RequestWork.reportingTo(claimed::add, () -> node.search(task, shards, Share.WHOLE, 10, pulse));
+            RequestWork.reportingTo(claimed::add, () -> node.search(task, shards, Share.WHOLE, 10, cancellation));
         } finally {
             views.forEach(ShardView::close);
         }

@@ -1,10 +1,10 @@
 package io.sluice.sim;
 
 import io.sluice.shard.Admission;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
-import io.sluice.shard.Snapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,7 +34,7 @@ final class ModelPrimary implements Primary {
     private boolean serving;
     private boolean closed;
 
-    ModelPrimary(ModelStorage storage, long term, @Nullable Snapshot base, PrimaryLink link) throws IOException {
+    ModelPrimary(ModelStorage storage, long term, @Nullable CommitPoint base, PrimaryLink link) throws IOException {
         this.storage = storage;
         this.term = term;
         this.link = link;
@@ -122,7 +122,7 @@ final class ModelPrimary implements Primary {
         storage.pin(files, 1);
         if (!merging && segments.size() >= SEGMENTS_BEFORE_MERGE)
             merge(files.subList(filesWritten % 3 == 0 ? 0 : files.size() - 2, files.size()));
-        return new Capture(new Snapshot(files, new byte[0], new byte[0], seqNo, 0), () -> storage.pin(files, -1));
+        return new Capture(new CommitPoint(files, new byte[0], new byte[0], seqNo, 0), () -> storage.pin(files, -1));
     }
 
     private void merge(List<IndexFile> sources) {

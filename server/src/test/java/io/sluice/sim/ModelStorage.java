@@ -1,9 +1,9 @@
 package io.sluice.sim;
 
 import io.sluice.id.CheckpointId;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -192,12 +192,12 @@ final class ModelStorage implements ShardStorage {
     }
 
     @Override
-    public void serve(CheckpointId id, Snapshot snapshot) throws IOException {
+    public void serve(CheckpointId id, CommitPoint commitPoint) throws IOException {
         if (!id.isAfter(served)) throw new AssertionError("P2: " + id + " is applied after " + served);
-        onServe.accept(id, operationsIn(contents(snapshot.files()).stream()));
-        snapshot.files().forEach(file -> kept.add(file.name()));
+        onServe.accept(id, operationsIn(contents(commitPoint.files()).stream()));
+        commitPoint.files().forEach(file -> kept.add(file.name()));
         served = id;
-        servedSeqNo = snapshot.maxSeqNo();
+        servedSeqNo = commitPoint.maxSeqNo();
     }
 
     @Override

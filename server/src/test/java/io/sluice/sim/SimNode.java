@@ -7,11 +7,11 @@ import io.sluice.id.ShardId;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.replication.Replication;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -188,7 +188,8 @@ final class SimNode implements Machine {
         }
 
         @Override
-        public Primary promote(ShardId shard, long term, @Nullable Snapshot base, PrimaryLink link) throws IOException {
+        public Primary promote(ShardId shard, long term, @Nullable CommitPoint base, PrimaryLink link)
+                throws IOException {
             requireMapping(shard, 0);
             ModelPrimary primary = new ModelPrimary(storages.get(shard), term, base, link);
             primaries.put(shard, primary);

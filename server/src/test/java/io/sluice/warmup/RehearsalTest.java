@@ -40,29 +40,30 @@ final class RehearsalTest {
     void searchesOverTlsFindWhatWasWrittenOverIt() throws Exception {
         Path secrets = root.resolve("security");
         new CommandLine(new SecureCommand()).execute("--dir", secrets.toString());
-        try (Stage stage = new Stage(root.resolve("scratch"));
-                Wire wire = new Wire(stage, new Security(secrets))) {
-            wire.send(new Script().bulk(100));
-            stage.shard().publish();
-            Script.Request everyShard = new Script.Request(Stage.SEARCHED, "count", Map.of(), "{}");
+        try (ScratchNode scratchNode = new ScratchNode(root.resolve("scratch"));
+                LoopbackNetwork network = new LoopbackNetwork(scratchNode, new Security(secrets))) {
+            network.send(new WarmUpRequests().bulk(100));
+            scratchNode.shard().publish();
+            WarmUpRequests.Request everyShard =
+                    new WarmUpRequests.Request(ScratchNode.SEARCHED, "count", Map.of(), "{}");
             for (int i = 0; i < 100; i++)
-                assertThat(Json.parse(wire.send(everyShard)).path("count").asInt())
+                assertThat(Json.parse(network.send(everyShard)).path("count").asInt())
                         .isPositive()
-                        .isEqualTo(6 * count(stage));
+                        .isEqualTo(6 * count(scratchNode));
         }
     }
 
     @Test
     void aTakeoverReplaysWritesThatSearchesThenFind() throws IOException {
-        Script script = new Script();
-        try (Stage stage = new Stage(root.resolve("scratch"))) {
-            stage.send(script.bulk(300));
-            assertThat(count(stage)).isZero();
-            stage.shard().failOver();
-            assertThat(count(stage)).isGreaterThan(100);
+        WarmUpRequests script = new WarmUpRequests();
+        try (ScratchNode scratchNode = new ScratchNode(root.resolve("scratch"))) {
+            scratchNode.send(script.bulk(300));
+            assertThat(count(scratchNode)).isZero();
+            scratchNode.shard().failOver();
+            assertThat(count(scratchNode)).isGreaterThan(100);
             int withHits = 0;
             for (int i = 0; i < 100; i++) {
-                JsonNode answer = Json.parse(stage.send(script.search()));
+                JsonNode answer = Json.parse(scratchNode.send(script.search()));
                 if (!answer.at("/hits/hits").isEmpty()) withHits++;
             }
             assertThat(withHits).isGreaterThan(25);
@@ -99,8 +100,8 @@ final class RehearsalTest {
         assertThat(root).isEmptyDirectory();
     }
 
-    private static int count(Stage stage) {
-        return Json.parse(stage.send(new Script.Request(Stage.WRITTEN, "count", Map.of(), "")))
+    private static int count(ScratchNode scratchNode) {
+        return Json.parse(scratchNode.send(new WarmUpRequests.Request(ScratchNode.WRITTEN, "count", Map.of(), "")))
                 .path("count")
                 .asInt();
     }

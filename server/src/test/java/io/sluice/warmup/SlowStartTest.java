@@ -78,13 +78,13 @@ final class SlowStartTest {
 
     @Test
     void aNodeHasSettledOnceItsCompilersAndBuildersRest() {
-        Settling settling = new Settling(1_000, 0, 0);
-        assertThat(settling.isOver(false, 900, 1_000)).isFalse();
-        assertThat(settling.isOver(false, 900, 2_000)).isFalse();
-        assertThat(settling.isOver(false, 2_500, 3_000)).isFalse();
-        assertThat(settling.isOver(false, 2_600, 4_000)).isFalse();
-        assertThat(settling.isOver(true, 2_700, 5_000)).isFalse();
-        assertThat(settling.isOver(false, 2_700, 5_050)).isTrue();
+        WarmUpMonitor monitor = new WarmUpMonitor(1_000, 0, 0);
+        assertThat(monitor.isOver(false, 900, 1_000)).isFalse();
+        assertThat(monitor.isOver(false, 900, 2_000)).isFalse();
+        assertThat(monitor.isOver(false, 2_500, 3_000)).isFalse();
+        assertThat(monitor.isOver(false, 2_600, 4_000)).isFalse();
+        assertThat(monitor.isOver(true, 2_700, 5_000)).isFalse();
+        assertThat(monitor.isOver(false, 2_700, 5_050)).isTrue();
     }
 
     private Set<ShardId> observe(int seconds, OwnCopy... copies) {

@@ -5,9 +5,9 @@ import io.sluice.error.Failures;
 import io.sluice.json.Json;
 import io.sluice.teststore.fault.FaultInjector;
 import io.sluice.teststore.fault.FaultRule;
-import io.sluice.teststore.protocol.Authenticator;
-import io.sluice.teststore.protocol.Exchange;
-import io.sluice.teststore.protocol.Reply;
+import io.sluice.teststore.protocol.S3Exchange;
+import io.sluice.teststore.protocol.S3Reply;
+import io.sluice.teststore.protocol.SignatureVerifier;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,15 +26,15 @@ final class AdminHandler {
     private final FaultInjector faults;
     private final Statistics statistics;
     private final CapShare share;
-    private final Peers peers;
-    private final @Nullable Authenticator authenticator;
+    private final StorePeers peers;
+    private final @Nullable SignatureVerifier authenticator;
 
     AdminHandler(
             FaultInjector faults,
             Statistics statistics,
             CapShare share,
-            Peers peers,
-            @Nullable Authenticator authenticator) {
+            StorePeers peers,
+            @Nullable SignatureVerifier authenticator) {
         this.faults = faults;
         this.statistics = statistics;
         this.share = share;
@@ -42,7 +42,7 @@ final class AdminHandler {
         this.authenticator = authenticator;
     }
 
-    void handle(Exchange exchange) throws IOException {
+    void handle(S3Exchange exchange) throws IOException {
         try {
             exchange.send(answer(exchange));
         } catch (IllegalArgumentException e) {
@@ -52,11 +52,11 @@ final class AdminHandler {
         }
     }
 
-    private Reply answer(Exchange exchange) throws IOException {
+    private S3Reply answer(S3Exchange exchange) throws IOException {
         String call = exchange.method() + " " + exchange.uri();
         if (call.equals("GET /_admin/health")) return json(200, Map.of("status", "ok"));
         if (authenticator != null && !authenticator.isAdmin(exchange)) {
-            return Reply.of(
+            return S3Reply.of(
                     401,
                     Map.of("WWW-Authenticate", "Basic realm=\"store\""),
                     Json.toBytes(Map.of("error", "give the access key and secret key by basic authentication")));
@@ -75,7 +75,7 @@ final class AdminHandler {
         };
     }
 
-    private Reply replaceFaults(Exchange exchange, boolean everywhere) throws IOException {
+    private S3Reply replaceFaults(S3Exchange exchange, boolean everywhere) throws IOException {
         byte[] body = exchange.body().readNBytes(MAX_BODY_BYTES + 1);
         if (body.length > MAX_BODY_BYTES) return error(413, "the faults may be 1 MiB at most");
         faults.replace(FaultRule.parse(body));
@@ -83,11 +83,11 @@ final class AdminHandler {
         return json(200, Map.of("acknowledged", true));
     }
 
-    private static Reply error(int status, String message) {
+    private static S3Reply error(int status, String message) {
         return json(status, Map.of("error", message));
     }
 
-    private static Reply json(int status, Object body) {
-        return Reply.of(status, Map.of("Content-Type", "application/json"), Json.toBytes(body));
+    private static S3Reply json(int status, Object body) {
+        return S3Reply.of(status, Map.of("Content-Type", "application/json"), Json.toBytes(body));
     }
 }

@@ -14,12 +14,12 @@ final class CapShare {
     /** The weight of the newest period in the moving average. */
     private static final double SMOOTHING = 0.3;
 
-    private final Peers peers;
+    private final StorePeers peers;
     private final LongSupplier requests;
     private final FaultInjector faults;
     private volatile double demand;
 
-    CapShare(Peers peers, LongSupplier requests, FaultInjector faults) {
+    CapShare(StorePeers peers, LongSupplier requests, FaultInjector faults) {
         this.peers = peers;
         this.requests = requests;
         this.faults = faults;

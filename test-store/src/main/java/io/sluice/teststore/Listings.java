@@ -1,9 +1,9 @@
 package io.sluice.teststore;
 
 import io.sluice.teststore.disk.Change;
-import io.sluice.teststore.disk.Contents;
-import io.sluice.teststore.disk.Listing;
+import io.sluice.teststore.disk.KeyListing;
 import io.sluice.teststore.disk.ObjectStore;
+import io.sluice.teststore.disk.StoreContents;
 import io.sluice.teststore.disk.StoredObject;
 import io.sluice.teststore.protocol.S3Error;
 import io.sluice.teststore.protocol.S3Request;
@@ -32,7 +32,7 @@ final class Listings {
         String prefix = request.pathOf(request.parameter("prefix", ""));
         String delimiter = request.parameter("delimiter", "");
         int limit = pageSize(request, "max-keys");
-        Listing listing = store.list(prefix, outOfDateBy);
+        KeyListing listing = store.list(prefix, outOfDateBy);
         Xml page = header("ListBucketResult", request, prefix)
                 .add("Name", request.bucket())
                 .add("MaxKeys", limit);
@@ -73,8 +73,8 @@ final class Listings {
                 .filter(upload -> upload.path().startsWith(prefix))
                 .filter(upload -> upload.path().equals(afterPath)
                         ? !afterId.isEmpty() && upload.id().compareTo(afterId) > 0
-                        : Contents.PATH_ORDER.compare(upload.path(), afterPath) > 0)
-                .sorted(Comparator.comparing(Change.StartUpload::path, Contents.PATH_ORDER)
+                        : StoreContents.PATH_ORDER.compare(upload.path(), afterPath) > 0)
+                .sorted(Comparator.comparing(Change.StartUpload::path, StoreContents.PATH_ORDER)
                         .thenComparing(Change.StartUpload::id))
                 .toList();
         boolean truncated = limit > 0 && rest.size() > limit;

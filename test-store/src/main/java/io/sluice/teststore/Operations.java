@@ -3,18 +3,18 @@ package io.sluice.teststore;
 import io.sluice.teststore.disk.Change;
 import io.sluice.teststore.disk.DataFiles;
 import io.sluice.teststore.disk.ObjectStore;
+import io.sluice.teststore.disk.ObjectWrite;
 import io.sluice.teststore.disk.Precondition;
 import io.sluice.teststore.disk.StoredObject;
-import io.sluice.teststore.disk.Write;
 import io.sluice.teststore.disk.Writes;
 import io.sluice.teststore.fault.Fate;
 import io.sluice.teststore.fault.Quirk;
 import io.sluice.teststore.protocol.ByteRange;
-import io.sluice.teststore.protocol.Pacer;
 import io.sluice.teststore.protocol.Payload;
-import io.sluice.teststore.protocol.Reply;
 import io.sluice.teststore.protocol.S3Error;
+import io.sluice.teststore.protocol.S3Reply;
 import io.sluice.teststore.protocol.S3Request;
+import io.sluice.teststore.protocol.TransferPacer;
 import io.sluice.teststore.protocol.Xml;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -39,7 +39,7 @@ final class Operations {
             .withZone(ZoneOffset.UTC);
 
     interface Effect {
-        Reply apply() throws IOException;
+        S3Reply apply() throws IOException;
     }
 
     private final ObjectStore store;
@@ -53,10 +53,11 @@ final class Operations {
         String uploadId = request.parameter("uploadId", "");
         return switch (request.operation()) {
             case GET_OBJECT, HEAD_OBJECT -> () -> get(request, fate);
-            case LIST_OBJECTS -> () -> Reply.xml(200, Listings.objects(request, store, fate.listDelay()));
+            case LIST_OBJECTS -> () -> S3Reply.xml(200, Listings.objects(request, store, fate.listDelay()));
             case LIST_UPLOADS ->
-                () -> Reply.xml(200, Listings.uploads(request, store.contents().uploads()));
-            case TOUCH_BUCKET -> () -> Reply.empty(200, Map.of());
+                () -> S3Reply.xml(
+                        200, Listings.uploads(request, store.contents().uploads()));
+            case TOUCH_BUCKET -> () -> S3Reply.empty(200, Map.of());
             case PUT_OBJECT -> {
                 Precondition condition = conditionOf(request, fate);
                 DataFiles.Staged body = stage(request, fate);
@@ -72,12 +73,12 @@ final class Operations {
                 Xml result = new Xml("InitiateMultipartUploadResult")
                         .add("Bucket", request.bucket())
                         .add("UploadId", id);
-                yield committing(writes.startUpload(id, storedHeaders(request)), Reply.xml(200, result));
+                yield committing(writes.startUpload(id, storedHeaders(request)), S3Reply.xml(200, result));
             }
             case COMPLETE_UPLOAD ->
                 complete(request, writes.completeUpload(uploadId, partsOf(request), conditionOf(request, fate)));
-            case ABORT_UPLOAD -> committing(writes.abortUpload(uploadId), Reply.empty(204, Map.of()));
-            case DELETE_OBJECT -> committing(writes.delete(conditionOf(request, fate)), Reply.empty(204, Map.of()));
+            case ABORT_UPLOAD -> committing(writes.abortUpload(uploadId), S3Reply.empty(204, Map.of()));
+            case DELETE_OBJECT -> committing(writes.delete(conditionOf(request, fate)), S3Reply.empty(204, Map.of()));
             case DELETE_OBJECTS -> () -> deleteAll(request, _ -> false);
         };
     }
@@ -85,21 +86,21 @@ final class Operations {
     /** An injected error, in the most misleading form that S3 has for this call. */
     Effect prepareFailure(S3Request request, Fate fate) {
         S3Error chosen = fate.error();
-        if (chosen != null) return () -> Reply.of(chosen);
+        if (chosen != null) return () -> S3Reply.of(chosen);
         S3Error error = S3Error.internal("We encountered an internal error. Please try again.");
         return switch (request.operation()) {
-            case COMPLETE_UPLOAD -> () -> Reply.xml(200, error.toXml());
+            case COMPLETE_UPLOAD -> () -> S3Reply.xml(200, error.toXml());
             case DELETE_OBJECTS -> () -> deleteAll(request, index -> index % 2 == 0);
-            default -> () -> Reply.of(error);
+            default -> () -> S3Reply.of(error);
         };
     }
 
-    private Reply get(S3Request request, Fate fate) throws IOException {
+    private S3Reply get(S3Request request, Fate fate) throws IOException {
         while (true) {
             StoredObject object = store.contents().object(request.path());
             if (object == null) throw S3Error.noSuchKey();
             try {
-                Reply reply = get(request, object, fate);
+                S3Reply reply = get(request, object, fate);
                 if (isCurrent(request, object)) return reply;
                 reply.close();
             } catch (NoSuchFileException e) {
@@ -113,12 +114,12 @@ final class Operations {
         return object.equals(store.contents().object(request.path()));
     }
 
-    private Reply get(S3Request request, StoredObject object, Fate fate) throws IOException {
+    private S3Reply get(S3Request request, StoredObject object, Fate fate) throws IOException {
         String ifMatch = request.header("If-Match");
         String ifNoneMatch = request.header("If-None-Match");
         if (ifMatch != null && !Precondition.matches(ifMatch, object.etag())) throw S3Error.preconditionFailed();
         if (ifNoneMatch != null && Precondition.matches(ifNoneMatch, object.etag()))
-            return Reply.empty(304, Map.of("ETag", object.etag()));
+            return S3Reply.empty(304, Map.of("ETag", object.etag()));
         Map<String, String> headers = new HashMap<>(object.headers());
         headers.put("ETag", object.etag());
         if (fate.quirks().contains(Quirk.VERSIONS)) headers.put("x-amz-version-id", "1");
@@ -126,24 +127,24 @@ final class Operations {
         Optional<ByteRange> asked = ByteRange.parse(request.header("Range"), object.length());
         asked.ifPresent(range -> headers.put("Content-Range", range.toContentRange(object.length())));
         ByteRange range = asked.orElse(new ByteRange(0, object.length()));
-        return new Reply(
+        return new S3Reply(
                 asked.isPresent() ? 206 : 200,
                 headers,
                 range.length(),
                 store.files().open(object, range));
     }
 
-    private Effect committing(Write write, Reply success) {
+    private Effect committing(ObjectWrite write, S3Reply success) {
         return () -> {
             store.commit(write);
             return success;
         };
     }
 
-    private Effect complete(S3Request request, Write write) {
+    private Effect complete(S3Request request, ObjectWrite write) {
         return () -> {
             String etag = ((Change.Put) store.commit(write)).object().etag();
-            return Reply.xml(
+            return S3Reply.xml(
                     200,
                     new Xml("CompleteMultipartUploadResult")
                             .add("Bucket", request.bucket())
@@ -151,13 +152,13 @@ final class Operations {
         };
     }
 
-    private Reply deleteAll(S3Request request, IntPredicate fails) {
+    private S3Reply deleteAll(S3Request request, IntPredicate fails) {
         boolean quiet = Objects.requireNonNull(request.deletion())
                 .find("Quiet")
                 .orElse("")
                 .equals("true");
         List<String> keys = request.keys();
-        List<Write> deletes = new ArrayList<>();
+        List<ObjectWrite> deletes = new ArrayList<>();
         Xml result = new Xml("DeleteResult");
         for (int i = 0; i < keys.size(); i++) {
             String key = keys.get(i);
@@ -169,14 +170,14 @@ final class Operations {
             }
         }
         store.commitAll(deletes);
-        return Reply.xml(200, result);
+        return S3Reply.xml(200, result);
     }
 
     private DataFiles.Staged stage(S3Request request, Fate fate) throws IOException {
         Payload payload = new Payload(request.exchange());
         if (fate.mishap() == Fate.Mishap.FLIPPED_BIT) payload.flipABit(fate.keptFraction());
         if (fate.quirks().contains(Quirk.IGNORED_CHECKSUMS)) payload.ignoreChecksums();
-        return store.files().stage(payload, new Pacer(fate.bytesPerSecond()));
+        return store.files().stage(payload, new TransferPacer(fate.bytesPerSecond()));
     }
 
     private Precondition conditionOf(S3Request request, Fate fate) {
@@ -192,8 +193,8 @@ final class Operations {
         return fate.quirks().contains(Quirk.RACY_CONDITIONS) ? condition.judgedOnArrival() : condition;
     }
 
-    private static Reply receipt(DataFiles.Staged body) {
-        return Reply.empty(200, Map.of("ETag", body.file().etag(), Payload.CRC32_HEADER, body.crc32()));
+    private static S3Reply receipt(DataFiles.Staged body) {
+        return S3Reply.empty(200, Map.of("ETag", body.file().etag(), Payload.CRC32_HEADER, body.crc32()));
     }
 
     private static Map<String, String> storedHeaders(S3Request request) {

@@ -5,12 +5,12 @@ import io.sluice.teststore.fault.Fate;
 import io.sluice.teststore.fault.Fate.Mishap;
 import io.sluice.teststore.fault.FaultInjector;
 import io.sluice.teststore.fault.Quirk;
-import io.sluice.teststore.protocol.Authenticator;
-import io.sluice.teststore.protocol.Exchange;
-import io.sluice.teststore.protocol.Pacer;
-import io.sluice.teststore.protocol.Reply;
 import io.sluice.teststore.protocol.S3Error;
+import io.sluice.teststore.protocol.S3Exchange;
+import io.sluice.teststore.protocol.S3Reply;
 import io.sluice.teststore.protocol.S3Request;
+import io.sluice.teststore.protocol.SignatureVerifier;
+import io.sluice.teststore.protocol.TransferPacer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +30,7 @@ final class S3Handler {
     private final Operations operations;
     private final FaultInjector faults;
     private final Statistics statistics;
-    private final @Nullable Authenticator authenticator;
+    private final @Nullable SignatureVerifier authenticator;
     private final String partition;
     private final KeyLocks locks = new KeyLocks();
     private final Semaphore underWay = new Semaphore(MAX_REQUESTS_UNDER_WAY);
@@ -39,7 +39,7 @@ final class S3Handler {
             Operations operations,
             FaultInjector faults,
             Statistics statistics,
-            @Nullable Authenticator authenticator,
+            @Nullable SignatureVerifier authenticator,
             String partition) {
         this.operations = operations;
         this.faults = faults;
@@ -48,7 +48,7 @@ final class S3Handler {
         this.partition = partition;
     }
 
-    void handle(Exchange exchange) throws IOException, InterruptedException {
+    void handle(S3Exchange exchange) throws IOException, InterruptedException {
         S3Request request;
         List<String> keys;
         try {
@@ -58,7 +58,7 @@ final class S3Handler {
             keys = request.keys();
         } catch (S3Error invalid) {
             statistics.countInvalid();
-            exchange.send(Reply.of(invalid));
+            exchange.send(S3Reply.of(invalid));
             return;
         }
         String method = request.operation().method();
@@ -85,19 +85,21 @@ final class S3Handler {
     }
 
     private void serve(S3Request request, Fate fate) throws IOException, InterruptedException {
-        Exchange exchange = request.exchange();
-        try (Reply reply = executeInTurn(request, fate)) {
+        S3Exchange exchange = request.exchange();
+        try (S3Reply reply = executeInTurn(request, fate)) {
             switch (fate.mishap()) {
                 case LOST_REPLY, LATE_WRITE -> exchange.hangUp();
                 case CUT_BODY ->
                     exchange.send(
-                            reply, (long) (reply.length() * fate.keptFraction()), new Pacer(fate.bytesPerSecond()));
-                default -> exchange.send(reply, reply.length(), new Pacer(fate.bytesPerSecond()));
+                            reply,
+                            (long) (reply.length() * fate.keptFraction()),
+                            new TransferPacer(fate.bytesPerSecond()));
+                default -> exchange.send(reply, reply.length(), new TransferPacer(fate.bytesPerSecond()));
             }
         }
     }
 
-    private Reply executeInTurn(S3Request request, Fate fate) throws IOException, InterruptedException {
+    private S3Reply executeInTurn(S3Request request, Fate fate) throws IOException, InterruptedException {
         Runnable unlock = fate.quirks().contains(Quirk.LOCKED_KEYS) ? locks.enter(request) : () -> {};
         try {
             return execute(request, fate);
@@ -106,7 +108,7 @@ final class S3Handler {
         }
     }
 
-    private Reply execute(S3Request request, Fate fate) throws IOException, InterruptedException {
+    private S3Reply execute(S3Request request, Fate fate) throws IOException, InterruptedException {
         Operations.Effect effect = prepare(request, fate);
         if (fate.held()) {
             Statistics.Held held = statistics.hold(request);
@@ -120,24 +122,24 @@ final class S3Handler {
         // The effect falls inside the latency, so that a reply can be overtaken and the disk's own time is not added.
         long replyAtNanos = System.nanoTime() + fate.latency().toNanos();
         Thread.sleep(fate.latency().dividedBy(3));
-        Reply reply = apply(effect);
+        S3Reply reply = apply(effect);
         Thread.sleep(Duration.ofNanos(replyAtNanos - System.nanoTime()));
         return reply;
     }
 
-    private Operations.Effect prepare(S3Request request, Fate fate) throws Exchange.ClientGoneException {
+    private Operations.Effect prepare(S3Request request, Fate fate) throws S3Exchange.ClientGoneException {
         try {
             return fate.mishap() == Mishap.ERROR
                     ? operations.prepareFailure(request, fate)
                     : operations.prepare(request, fate);
-        } catch (Exchange.ClientGoneException e) {
+        } catch (S3Exchange.ClientGoneException e) {
             throw e;
         } catch (IOException | S3Error e) {
             return () -> replyTo(e);
         }
     }
 
-    private static Reply apply(Operations.Effect effect) {
+    private static S3Reply apply(Operations.Effect effect) {
         try {
             return effect.apply();
         } catch (IOException | S3Error e) {
@@ -145,13 +147,13 @@ final class S3Handler {
         }
     }
 
-    private static Reply replyTo(Exception failure) {
-        if (failure instanceof S3Error refusal) return Reply.of(refusal);
+    private static S3Reply replyTo(Exception failure) {
+        if (failure instanceof S3Error refusal) return S3Reply.of(refusal);
         LOG.error("the disk failed: {}", failure.toString());
-        return Reply.of(S3Error.internal("The store's disk failed."));
+        return S3Reply.of(S3Error.internal("The store's disk failed."));
     }
 
-    private void requireRightPartition(Exchange exchange) {
+    private void requireRightPartition(S3Exchange exchange) {
         String expected = Objects.requireNonNullElse(exchange.header(S3Settings.PARTITION_HEADER), "0/1");
         if (!expected.equals(partition)) {
             throw new S3Error(
@@ -162,9 +164,9 @@ final class S3Handler {
         }
     }
 
-    private static void throttle(Exchange exchange, Statistics.Tally tally) throws IOException {
+    private static void throttle(S3Exchange exchange, Statistics.Tally tally) throws IOException {
         tally.throttled().increment();
-        exchange.send(Reply.of(S3Error.slowDown()));
+        exchange.send(S3Reply.of(S3Error.slowDown()));
     }
 
     private static void awaitAny(CompletableFuture<?>... events) throws InterruptedException {

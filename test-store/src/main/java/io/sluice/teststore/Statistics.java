@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
-import io.sluice.teststore.disk.Contents;
+import io.sluice.teststore.disk.StoreContents;
 import io.sluice.teststore.protocol.S3Request;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +28,12 @@ final class Statistics {
 
     private record Subject(String client, String kind) {}
 
-    private final Contents contents;
+    private final StoreContents contents;
     private final LongAdder requests = new LongAdder();
     private final Map<Subject, Tally> tallies = new ConcurrentHashMap<>();
     private final Queue<Held> held = new ConcurrentLinkedQueue<>();
 
-    Statistics(Contents contents) {
+    Statistics(StoreContents contents) {
         this.contents = contents;
     }
 

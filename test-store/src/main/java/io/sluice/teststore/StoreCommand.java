@@ -5,7 +5,7 @@ import static io.sluice.option.Arguments.require;
 import io.sluice.blob.s3.StoreCredentials;
 import io.sluice.security.Security;
 import io.sluice.security.SecurityOption;
-import io.sluice.teststore.fault.Latency;
+import io.sluice.teststore.fault.LatencyModel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -47,7 +47,7 @@ public final class StoreCommand implements Callable<Integer> {
             names = "--latency",
             defaultValue = "standard",
             description = "standard (like S3, and 90 MB/s a request) or none.")
-    private Latency latency;
+    private LatencyModel latency;
 
     @Option(names = "--seed", defaultValue = "0", description = "Seeds latencies and faults.")
     private long seed;

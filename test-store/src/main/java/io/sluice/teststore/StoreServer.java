@@ -5,8 +5,8 @@ import io.sluice.error.Failures;
 import io.sluice.http.Vertxes;
 import io.sluice.teststore.disk.ObjectStore;
 import io.sluice.teststore.fault.FaultInjector;
-import io.sluice.teststore.protocol.Authenticator;
-import io.sluice.teststore.protocol.Exchange;
+import io.sluice.teststore.protocol.S3Exchange;
+import io.sluice.teststore.protocol.SignatureVerifier;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
@@ -35,7 +35,7 @@ public final class StoreServer implements Closeable {
 
     private final StoreSettings settings;
     private final ObjectStore objects;
-    private final Peers peers;
+    private final StorePeers peers;
     private final S3Handler s3;
     private final AdminHandler admin;
     private final Vertx vertx;
@@ -47,13 +47,13 @@ public final class StoreServer implements Closeable {
         StoreSettings.JournalSettings journal = settings.journal();
         StoreCredentials credentials = settings.credentials();
         String partition = settings.group().partition();
-        peers = new Peers(settings.group(), credentials);
+        peers = new StorePeers(settings.group(), credentials);
         objects = new ObjectStore(
                 settings.directory(),
                 partition,
                 journal == null ? null : journal.file(),
                 journal != null && journal.keepBodies());
-        Authenticator authenticator = credentials == null ? null : new Authenticator(credentials);
+        SignatureVerifier authenticator = credentials == null ? null : new SignatureVerifier(credentials);
         FaultInjector faults =
                 new FaultInjector(settings.latency(), settings.requestsPerSecond(), settings.seed(), System::nanoTime);
         Statistics statistics = new Statistics(objects.contents());
@@ -137,7 +137,7 @@ public final class StoreServer implements Closeable {
     }
 
     private void dispatch(HttpServerRequest request) {
-        Exchange exchange = new Exchange(request);
+        S3Exchange exchange = new S3Exchange(request);
         requestThreads.execute(() -> {
             try {
                 // No bucket's name can start with an underscore.
@@ -145,7 +145,7 @@ public final class StoreServer implements Closeable {
                 else s3.handle(exchange);
             } catch (InterruptedException | RejectedExecutionException e) {
                 LOG.debug("dropped a request, since the store is stopping");
-            } catch (Exchange.ClientGoneException e) {
+            } catch (S3Exchange.ClientGoneException e) {
                 exchange.hangUp();
             } catch (IOException | RuntimeException e) {
                 LOG.warn("dropped a {} request", exchange.method(), e);

@@ -2,7 +2,7 @@ package io.sluice.teststore;
 
 import io.sluice.blob.s3.StoreCredentials;
 import io.sluice.option.Arguments.MistakeException;
-import io.sluice.teststore.fault.Latency;
+import io.sluice.teststore.fault.LatencyModel;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -19,7 +19,7 @@ public record StoreSettings(
         Path directory,
         InetSocketAddress address,
         double requestsPerSecond,
-        Latency latency,
+        LatencyModel latency,
         long seed,
         @Nullable JournalSettings journal,
         @Nullable StoreCredentials credentials,

@@ -24,7 +24,7 @@ import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 
 /**
  * A {@link BlobStore} on any store that speaks S3. Each instance has its own connections. Against a store group, a
- * listing or delete that spans partitions sends one request to each. A delete that leaves markers sends {@linkplain Deletes more} for those.
+ * listing or delete that spans partitions sends one request to each. A delete that leaves markers sends {@linkplain DeleteBatch more} for those.
  */
 public final class S3BlobStore implements BlobStore, Closeable {
     private static final String RECEIPT_OF_NO_PART = "AAAAAA== \"" + "0".repeat(32) + "\"";
@@ -112,7 +112,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
         return start(
                 "DELETE " + keys.size() + " keys",
                 stallTimeout.multipliedBy(4),
-                _ -> byHolder.forEach((holder, own) -> new Deletes(holder, bucket).delete(own)));
+                _ -> byHolder.forEach((holder, own) -> new DeleteBatch(holder, bucket).delete(own)));
     }
 
     @Override
@@ -250,7 +250,7 @@ public final class S3BlobStore implements BlobStore, Closeable {
             String version = holderOf(key)
                     .headObject(request -> request.bucket(bucket).key(key))
                     .versionId();
-            return Deletes.isVersion(version);
+            return DeleteBatch.isVersion(version);
         });
     }
 

@@ -35,7 +35,7 @@ record Frame(Type type, int call, String label, byte[] body) {
         FAILURE,
         CANCEL,
         /** A sign of life, in either direction. */
-        PULSE
+        KEEP_ALIVE
     }
 
     static Frame of(Type type, int call) {

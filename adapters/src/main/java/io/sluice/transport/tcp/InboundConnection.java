@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /** The called end of a connection. Everything here runs on the connection's event loop. */
 final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Received> {
     private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
-    private static final long PULSE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long KEEP_ALIVE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
     /** Well above the time after which a caller closes an idle connection, so that this never races with a call. */
     private static final int ABANDONED_AFTER_SECONDS = 300;
 
@@ -69,20 +69,21 @@ final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Re
         } else if (frame.type() == Frame.Type.CANCEL) {
             CompletableFuture<byte[]> work = running.remove(frame.call());
             if (work != null) work.cancel(false);
-        } else if (frame.type() == Frame.Type.PULSE) {
+        } else if (frame.type() == Frame.Type.KEEP_ALIVE) {
             send(frame);
         }
     }
 
     /**
-     * Bytes that keep coming earn a pulse, since the caller's request for one may wait behind a slow upload. A lone request does
+     * Bytes that keep coming earn a keep-alive, since the caller's request for one may wait behind a slow upload. A lone request does
      * not: its reply is usually quick, and a caller that waits long asks.
      */
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         long now = System.nanoTime();
-        boolean uploading = !framed || now - readAtNanos < PULSE_EVERY_NANOS;
-        if (caller != null && uploading && now - sentAtNanos >= PULSE_EVERY_NANOS) send(Frame.of(Frame.Type.PULSE, 0));
+        boolean uploading = !framed || now - readAtNanos < KEEP_ALIVE_EVERY_NANOS;
+        if (caller != null && uploading && now - sentAtNanos >= KEEP_ALIVE_EVERY_NANOS)
+            send(Frame.of(Frame.Type.KEEP_ALIVE, 0));
         framed = false;
         readAtNanos = now;
     }

@@ -85,7 +85,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
 
     /** Counts one more tick without a sign of life, asks for one, and returns the count. */
     int tick() {
-        if (++silentTicks > 1 && ready) Frame.of(Frame.Type.PULSE, 0).sendOn(channel);
+        if (++silentTicks > 1 && ready) Frame.of(Frame.Type.KEEP_ALIVE, 0).sendOn(channel);
         return silentTicks;
     }
 
@@ -129,7 +129,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<FrameReader.R
     }
 
     private void take(Frame frame) {
-        if (closed || frame.type() == Frame.Type.PULSE) return;
+        if (closed || frame.type() == Frame.Type.KEEP_ALIVE) return;
         if (ready) {
             complete(frame);
         } else if (frame.type() == Frame.Type.REPLY) {

@@ -82,7 +82,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
                         lane,
                         lane == Lane.CONTROL ? controlLoop : sharedLoops,
                         sockets.channelFactory(false),
-                        new Traffic(),
+                        new LaneBytes(),
                         memory,
                         vetting,
                         tls))

@@ -21,7 +21,7 @@ record Wiring(
         Transport.Lane lane,
         EventLoopGroup loops,
         ChannelFactory<? extends Channel> sockets,
-        Traffic traffic,
+        LaneBytes traffic,
         MemoryBudget memory,
         Vetting vetting,
         @Nullable MutualTls tls) {

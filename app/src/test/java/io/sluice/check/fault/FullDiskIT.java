@@ -4,7 +4,7 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.launch.Member;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.TestCluster;
 import io.sluice.launch.Tools;
 import java.io.IOException;
@@ -27,7 +27,7 @@ final class FullDiskIT {
 
     @RegisterExtension
     final TestCluster cluster = new TestCluster("--nodes=1")
-            .adjusting(member -> member.role() == Member.Role.NODE ? disk.host(member) : member);
+            .adjusting(member -> member.role() == ClusterProcess.Role.NODE ? disk.host(member) : member);
 
     private final Random random = new Random(1);
 

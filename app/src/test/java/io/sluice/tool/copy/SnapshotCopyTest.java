@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.blob.Bucket;
-import io.sluice.blob.Errand;
-import io.sluice.blob.GiveUp;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.blob.RetryLimit;
+import io.sluice.blob.StoreRequest;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.GlobalState;
-import io.sluice.catalog.Holds;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Extent;
 import io.sluice.format.KeptBucket;
@@ -91,7 +91,7 @@ final class SnapshotCopyTest {
         misread[(int) place.offset() + 9] ^= 1;
         // The uploads are listed after the manifests are read, and before the objects are.
         backup.fault = (verb, _) -> {
-            if (verb == Errand.Verb.LIST_UPLOADS) source.set(place.key(), misread);
+            if (verb == StoreRequest.Verb.LIST_UPLOADS) source.set(place.key(), misread);
             return null;
         };
         assertThatThrownBy(() -> copy(entry.name())).hasMessageContaining("manifest");
@@ -114,7 +114,7 @@ final class SnapshotCopyTest {
         Keys.ROLL.forEach(key -> backup.set(key, roll));
         // As a controller does, it undoes any mark on its roll.
         backup.fault = (verb, key) -> {
-            if (verb == Errand.Verb.GET && Keys.ROLL.contains(key)) backup.set(key, roll);
+            if (verb == StoreRequest.Verb.GET && Keys.ROLL.contains(key)) backup.set(key, roll);
             return null;
         };
         assertThatThrownBy(() -> copy(entry.name())).hasMessageContaining("a cluster is running");
@@ -123,7 +123,7 @@ final class SnapshotCopyTest {
 
     @Test
     void aFullBucketTakesNoFurtherSnapshot() {
-        Holds full = Holds.NONE;
+        RetentionHolds full = RetentionHolds.NONE;
         for (int n = 0; n < 500; n++)
             full = full.with(new SnapshotEntry(
                     "s" + n, "uuid" + n, entry.indices(), entry.shards(), "{}", 0, 0, entry.state(), "", true));
@@ -148,7 +148,7 @@ final class SnapshotCopyTest {
                 "tuesday", "other", entry.indices(), entry.shards(), "{}", 0, 0, entry.state(), "", true);
         source.set(
                 Keys.CATALOG,
-                CatalogObject.first(catalog(source).with(Holds.NONE.with(tuesday)))
+                CatalogObject.first(catalog(source).with(RetentionHolds.NONE.with(tuesday)))
                         .encode());
     }
 
@@ -165,6 +165,6 @@ final class SnapshotCopyTest {
     private Requests requests(InstantStore store) {
         return new Bucket(fibers, _ -> store, Bucket.PART_BYTES)
                 .requests(Priority.URGENT, () -> true)
-                .givingUp(GiveUp.AT_ONCE);
+                .givingUp(RetryLimit.AT_ONCE);
     }
 }

@@ -11,18 +11,18 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.DefinitionChange;
-import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.format.Head;
 import io.sluice.format.KeptBucket;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.StoredFile;
-import io.sluice.history.Chronicle;
 import io.sluice.history.HistoryEntry;
+import io.sluice.history.HistoryManifest;
 import io.sluice.json.Json;
-import io.sluice.shard.Annalist;
+import io.sluice.shard.HistoryContext;
 import io.sluice.sim.InstantStore;
 import io.sluice.snapshot.Borrowed;
 import io.sluice.snapshot.PinList;
@@ -166,7 +166,7 @@ class BucketCheckTest {
                 .put(
                         Keys.CATALOG,
                         CatalogObject.first(catalog.with(
-                                        catalog.holds().with(new Holds.Loan(index.uuid(), List.of("lender")))))
+                                        catalog.holds().with(new RetentionHolds.Loan(index.uuid(), List.of("lender")))))
                                 .encode());
         index.shardIds().forEach(shard -> bucket.objects().put(Keys.borrowed(shard), new Borrowed(List.of()).encode()));
         assertThat(check().findings().damage).isEmpty();
@@ -178,11 +178,12 @@ class BucketCheckTest {
     void findsAHistorysLostListAndDefinition() throws Exception {
         bucket = KeptBucket.load("0.4.0");
         Head.Entry entry = bucket.liveHead().entries().getFirst();
-        var point = new HistoryEntry.Waypoint(1, true, entry.checkpoint(), List.of(), new Annalist.MappingId(0, 7), 0);
+        var point = new HistoryEntry.Waypoint(
+                1, true, entry.checkpoint(), List.of(), new HistoryContext.MappingId(0, 7), 0);
         String list = Keys.history(entry.shard());
-        bucket.objects().put(Keys.spareHistory(entry.shard()), Chronicle.NONE.encode());
+        bucket.objects().put(Keys.spareHistory(entry.shard()), HistoryManifest.NONE.encode());
         assertDamage(list + " is missing");
-        bucket.objects().put(list, new Chronicle(1, entry.term(), "writer", 0, 0, List.of(point)).encode());
+        bucket.objects().put(list, new HistoryManifest(1, entry.term(), "writer", 0, 0, List.of(point)).encode());
         String definition = Keys.definition(entry.shard().indexUuid(), 0, 7);
         assertDamage(definition + " is missing");
         bucket.objects().put(definition, new Definition(0, Json.object(), Json.object()).encode());
@@ -203,10 +204,11 @@ class BucketCheckTest {
     void findsAnOutdatedListOfAHistoryThatIsStillKept() throws Exception {
         bucket = KeptBucket.load("0.4.0");
         Head.Entry entry = bucket.liveHead().entries().getFirst();
-        var point = new HistoryEntry.Waypoint(1, true, entry.checkpoint(), List.of(), new Annalist.MappingId(0, 7), 0);
+        var point = new HistoryEntry.Waypoint(
+                1, true, entry.checkpoint(), List.of(), new HistoryContext.MappingId(0, 7), 0);
         long earlierTerm = entry.checkpoint().id().term() - 1;
         for (String key : List.of(Keys.history(entry.shard()), Keys.spareHistory(entry.shard())))
-            bucket.objects().put(key, new Chronicle(1, earlierTerm, "writer", 0, 0, List.of(point)).encode());
+            bucket.objects().put(key, new HistoryManifest(1, earlierTerm, "writer", 0, 0, List.of(point)).encode());
         assertThat(check().findings().damage).isEmpty();
 
         var settings = Json.object();

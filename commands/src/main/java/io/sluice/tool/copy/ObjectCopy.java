@@ -3,8 +3,8 @@ package io.sluice.tool.copy;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
-import io.sluice.blob.Errand;
 import io.sluice.blob.Requests;
+import io.sluice.blob.StoreRequest;
 import io.sluice.runtime.Fibers;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +46,7 @@ final class ObjectCopy {
     }
 
     private void copyInParts(BlobStore.Start start, LongConsumer onBytes) {
-        BlobStore.Upload upload = new BlobStore.Upload(key, to.send(errand(0), store -> store.startUpload(key)));
+        BlobStore.Upload upload = new BlobStore.Upload(key, to.send(storeRequest(0), store -> store.startUpload(key)));
         List<String> receipts = new ArrayList<>();
         for (long offset = 0; offset < start.length(); offset += PART_BYTES) {
             byte[] part = offset == 0
@@ -54,13 +54,13 @@ final class ObjectCopy {
                     : from.read(key, offset, (int) Math.min(PART_BYTES, start.length() - offset));
             take(offset, part);
             int number = receipts.size() + 1;
-            receipts.add(
-                    to.send(errand(part.length), store -> store.uploadPart(upload, number, BlobStore.Body.of(part))));
+            receipts.add(to.send(
+                    storeRequest(part.length), store -> store.uploadPart(upload, number, BlobStore.Body.of(part))));
             onBytes.accept(part.length);
         }
         requireIntact();
         try {
-            to.send(errand(0), store -> store.completeUpload(upload, receipts));
+            to.send(storeRequest(0), store -> store.completeUpload(upload, receipts));
         } catch (BlobException e) {
             // An upload that was completed by a try whose reply was lost is not found.
             if (!needed.areWholeIn(to, fibers)) throw e;
@@ -76,7 +76,7 @@ final class ObjectCopy {
         if (!faults.isEmpty()) throw new CorruptDataException(key + ": " + faults.getFirst());
     }
 
-    private Errand errand(long bytes) {
-        return new Errand(Errand.Verb.UPLOAD, key, bytes);
+    private StoreRequest storeRequest(long bytes) {
+        return new StoreRequest(StoreRequest.Verb.UPLOAD, key, bytes);
     }
 }

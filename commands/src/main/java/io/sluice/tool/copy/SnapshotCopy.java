@@ -43,9 +43,9 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         SnapshotContent content = SnapshotContent.read(fibers, from, entry.uuid());
         Set<String> keys = content.keys().collect(Collectors.toSet());
         Set<String> present = firstLook("to", () -> presentObjects(entry, keys));
-        Vacancy vacancy = null;
+        NoControllerCheck vacancy = null;
         if (hasRoll(present)) {
-            vacancy = Vacancy.establish(fibers, to);
+            vacancy = NoControllerCheck.establish(fibers, to);
             // A cluster that has just stopped may have deleted some since.
             present.retainAll(presentObjects(entry, keys));
         }

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends actions until each is done or refused for good. Every action names its id, so a resend doubles nothing. */
-record BulkSender(Cluster cluster, String index, Duration patience, Tally tally, Doubts doubts) {
+record BulkSender(Cluster cluster, String index, Duration patience, LoadCounts tally, TriesInDoubt doubts) {
     private static final long FIRST_PAUSE_MILLIS = 100;
     private static final long MAX_PAUSE_MILLIS = 5_000;
 

@@ -35,7 +35,7 @@ final class ExportedVersions {
         return false;
     }
 
-    void explainSkips(Tally tally) {
+    void explainSkips(LoadCounts tally) {
         if (supported != null && tally.skipped.sum() > 0)
             progress.report("ids that the index already had were left as they were. --no-keep-existing replaces them");
     }

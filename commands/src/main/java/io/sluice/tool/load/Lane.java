@@ -17,7 +17,7 @@ final class Lane implements Closeable {
     private static final int MAX_BATCH_CHARS = 2 << 20;
 
     private final LastLines loader;
-    private final NewFields newFields;
+    private final FieldTypeOrder newFields;
     private final int batchSize;
     private final ExecutorService threads;
     private final Map<String, Item> batch = new LinkedHashMap<>();
@@ -25,7 +25,7 @@ final class Lane implements Closeable {
     private long batchChars;
     private Future<?> underWay = CompletableFuture.completedFuture(null);
 
-    Lane(BulkSender sender, Destination destination, NewFields newFields, int batchSize, ExecutorService threads) {
+    Lane(BulkSender sender, Destination destination, FieldTypeOrder newFields, int batchSize, ExecutorService threads) {
         this.loader = new LastLines(sender, destination);
         this.newFields = newFields;
         this.batchSize = batchSize;

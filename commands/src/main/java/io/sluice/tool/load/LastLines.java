@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.json.Json;
 import io.sluice.tool.load.BulkSender.Action;
 import io.sluice.tool.load.BulkSender.Result;
-import io.sluice.tool.load.Documents.Place;
+import io.sluice.tool.load.DocumentReader.Place;
 import io.sluice.tool.load.Existing.Stored;
-import io.sluice.tool.load.Moves.Move;
+import io.sluice.tool.load.ReroutedIds.Move;
 import io.sluice.tool.load.SeenIds.Seen;
 import java.io.Closeable;
 import java.io.IOException;
@@ -32,7 +32,7 @@ final class LastLines implements Closeable {
     private final BulkSender sender;
     private final Destination destination;
     private final Existing atTheStart;
-    private final Tally tally;
+    private final LoadCounts tally;
     private @Nullable SeenIds seen;
 
     /** What has become of the id of one line so far. */
@@ -93,7 +93,7 @@ final class LastLines implements Closeable {
         if (moves.isEmpty()
                 && results.values().stream().allMatch(result -> result.index().equals(surveyed))) return loaded;
         Set<Item> written = Set.copyOf(loaded);
-        Moves mover = new Moves(sender);
+        ReroutedIds mover = new ReroutedIds(sender);
         List<Move> undone = new ArrayList<>();
         var _ = destination.follow(
                 survey.existing(),
@@ -129,7 +129,7 @@ final class LastLines implements Closeable {
         if (lowest.isEmpty()) return List.of();
         List<Optional<JsonNode>> found = destination.followForReading(
                 lowest.getFirst().line(),
-                existing -> new Documents(sender)
+                existing -> new DocumentReader(sender)
                         .at(
                                 lowest.stream()
                                         .map(item -> new Place(item, existing.index(), item.routing()))
@@ -174,7 +174,7 @@ final class LastLines implements Closeable {
             else skipped.put(new Place(item, existing.index(), line.routing()), line);
         }
         List<Place> places = List.copyOf(skipped.keySet());
-        List<Optional<JsonNode>> found = new Documents(sender).at(places, true);
+        List<Optional<JsonNode>> found = new DocumentReader(sender).at(places, true);
         for (int i = 0; i < places.size(); i++) {
             Place place = places.get(i);
             explainSkip(
@@ -194,7 +194,7 @@ final class LastLines implements Closeable {
         pasts.forEach((item, past) -> {
             if (past.line != null && past.holdsLine) places.add(new Place(item, existing.index(), past.line.routing()));
         });
-        Set<Item> held = new Documents(sender).heldAt(places);
+        Set<Item> held = new DocumentReader(sender).heldAt(places);
         for (Place place : places) {
             if (held.contains(place.item())) continue;
             Past past = Objects.requireNonNull(pasts.get(place.item()));
@@ -212,7 +212,7 @@ final class LastLines implements Closeable {
         long version = document.path("_version").asLong();
         past.documents.add(new Stored(document.path("_routing").textValue(), version));
         past.holdsLine = version == line.version()
-                && Documents.hasKey(document, line.routing())
+                && DocumentReader.hasKey(document, line.routing())
                 && hash(document.path("_source")) == line.skippedSource();
     }
 

@@ -70,15 +70,15 @@ public final class LoadCommand implements Callable<Integer> {
                 "--batch must be at least 1, --parallel from 1 to 256, and --rate at least 0");
         parser.checkOptions();
         Progress progress = new Progress();
-        Tally tally = new Tally(progress);
+        LoadCounts tally = new LoadCounts(progress);
         try (FileInputStream in =
                         file.equals("-") ? new FileInputStream(FileDescriptor.in) : new FileInputStream(file);
                 Connection connection = Connection.open(servers)) {
             JsonNode mappedBefore = mappings(connection);
             try (progress) {
-                NewFields newFields = new NewFields(UnmappedTargets.filledBy(mappedBefore));
+                FieldTypeOrder newFields = new FieldTypeOrder(UnmappedTargets.filledBy(mappedBefore));
                 ExportedVersions versions = new ExportedVersions(connection, progress);
-                Doubts doubts = new Doubts(progress::report);
+                TriesInDoubt doubts = new TriesInDoubt(progress::report);
                 BulkSender sender = new BulkSender(new Tries(connection, patience), index, patience, tally, doubts);
                 load(in, sender, new Destination(connection, sender), newFields, versions, progress);
                 doubts.awaitAll();
@@ -106,7 +106,7 @@ public final class LoadCommand implements Callable<Integer> {
             FileInputStream in,
             BulkSender sender,
             Destination destination,
-            NewFields newFields,
+            FieldTypeOrder newFields,
             ExportedVersions versions,
             Progress progress)
             throws IOException, InterruptedException, ExecutionException {
@@ -137,7 +137,7 @@ public final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    private void deal(Item item, JsonNode source, NewFields newFields, List<Lane> lanes)
+    private void deal(Item item, JsonNode source, FieldTypeOrder newFields, List<Lane> lanes)
             throws ExecutionException, InterruptedException {
         misreadings.note(item.line(), source);
         Map<String, String> kinds = newFields.in(source);
@@ -149,13 +149,13 @@ public final class LoadCommand implements Callable<Integer> {
         lanes.get(Math.floorMod(item.id().hashCode(), parallel)).add(item, kinds.keySet());
     }
 
-    private void finish(NewFields newFields, List<Lane> lanes) throws ExecutionException, InterruptedException {
+    private void finish(FieldTypeOrder newFields, List<Lane> lanes) throws ExecutionException, InterruptedException {
         for (Lane lane : lanes) lane.flush();
         for (Lane lane : lanes) lane.await();
         newFields.onAllDone();
     }
 
-    private ItemParser.@Nullable Parsed parse(Lines.Line line, Tally tally) throws IOException {
+    private ItemParser.@Nullable Parsed parse(Lines.Line line, LoadCounts tally) throws IOException {
         try {
             return parser.parse(line);
         } catch (ItemParser.BadLineException e) {

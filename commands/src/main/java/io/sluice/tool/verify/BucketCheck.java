@@ -5,8 +5,8 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
 import io.sluice.catalog.Definition;
 import io.sluice.catalog.DefinitionChange;
-import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.format.Keys;
 import io.sluice.format.Owner;
@@ -114,7 +114,7 @@ final class BucketCheck {
     private Map<String, Consumer<Set<String>>> cleanupRecords(
             Catalog catalog, Set<ShardId> withObjects, Set<String> listed) {
         Map<String, Consumer<Set<String>>> looks = new LinkedHashMap<>();
-        for (Holds.Loan loan : catalog.holds().loans()) {
+        for (RetentionHolds.Loan loan : catalog.holds().loans()) {
             IndexMetadata index = catalog.byUuid(loan.borrower());
             if (index == null) continue;
             for (ShardId shard : index.shardIds())

@@ -1,7 +1,7 @@
 package io.sluice.tool.verify;
 
 import io.sluice.format.Keys;
-import io.sluice.history.Chronicle;
+import io.sluice.history.HistoryManifest;
 import io.sluice.id.ShardId;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,18 +14,18 @@ import java.util.Set;
  */
 record HistoryList(BucketReader bucket, Findings findings, ShardId shard, boolean hasChapters) {
     /** The list that a new primary would go on from, which is empty if there is none. */
-    Chronicle read(Set<String> problems) {
-        List<Chronicle> whole = new ArrayList<>();
+    HistoryManifest read(Set<String> problems) {
+        List<HistoryManifest> whole = new ArrayList<>();
         List<String> missing = new ArrayList<>();
         for (String key : List.of(Keys.history(shard), Keys.spareHistory(shard))) {
             findings.referenced.add(key);
             Findings.note(problems, () -> {
-                Chronicle found = bucket.find(key, Chronicle::decode);
+                HistoryManifest found = bucket.find(key, HistoryManifest::decode);
                 if (found == null) missing.add(key);
                 else whole.add(found);
             });
         }
-        Chronicle latest = whole.stream().reduce(Chronicle.NONE, Chronicle::orLater);
+        HistoryManifest latest = whole.stream().reduce(HistoryManifest.NONE, HistoryManifest::orLater);
         if (latest.term() == 0 && !missing.isEmpty() && (hasChapters || !whole.isEmpty()))
             problems.add(missing.getFirst() + " is missing");
         String loss = latest.loss();

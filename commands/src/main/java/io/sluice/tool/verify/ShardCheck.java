@@ -13,8 +13,8 @@ import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
 import io.sluice.format.StoredFile;
-import io.sluice.history.Chronicle;
 import io.sluice.history.HistoryEntry;
+import io.sluice.history.HistoryManifest;
 import io.sluice.id.ShardId;
 import java.util.Comparator;
 import java.util.Set;
@@ -52,7 +52,7 @@ final class ShardCheck {
         Pointer checkpoint = entry == null ? owner.base().checkpoint() : entry.checkpoint();
         if (entry != null) entry.merges().forEach(files -> files.forEach(file -> findings.referenced.add(file.key())));
         else if (owner.base().log() != null) checkLog(owner.base().log());
-        Chronicle history =
+        HistoryManifest history =
                 new HistoryList(bucket, findings, shard, findings.withChapters.contains(shard)).read(problems);
         if (checkpoint == null) return;
         Manifest base = checkCheckpoint(checkpoint, problems);

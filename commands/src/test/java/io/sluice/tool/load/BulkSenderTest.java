@@ -21,7 +21,7 @@ class BulkSenderTest {
     private static final List<BulkSender.Action> ITEMS = List.of(
             new BulkSender.Action(1, "1", "a"), new BulkSender.Action(2, "2", "b"), new BulkSender.Action(3, "3", "c"));
 
-    private final Tally tally = new Tally(new Progress());
+    private final LoadCounts tally = new LoadCounts(new Progress());
     private final List<String> sent = new ArrayList<>();
 
     @Test
@@ -66,7 +66,7 @@ class BulkSenderTest {
                 "items",
                 patience,
                 tally,
-                new Doubts(_ -> {}));
+                new TriesInDoubt(_ -> {}));
     }
 
     private static Reply items(String... results) {

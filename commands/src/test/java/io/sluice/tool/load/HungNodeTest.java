@@ -53,7 +53,7 @@ class HungNodeTest {
     @Test
     void aLaterLineWaitsForTheTryThatAHungNodeHolds() throws Exception {
         try (Connection connection = connect()) {
-            Doubts doubts = new Doubts(_ -> woken.complete(true));
+            TriesInDoubt doubts = new TriesInDoubt(_ -> woken.complete(true));
             BulkSender sender = sender(new Tries(connection, Duration.ofMinutes(1)), doubts);
             sender.send(List.of(new Action(1, "a", "first")));
             sender.send(List.of(new Action(2, "b", "other")));
@@ -65,13 +65,13 @@ class HungNodeTest {
 
     @Test
     void aTryThatIsNeverAnsweredFailsTheLoad() {
-        Doubts doubts = new Doubts(_ -> {});
+        TriesInDoubt doubts = new TriesInDoubt(_ -> {});
         doubts.add(List.of(new Action(7, "a", ""), new Action(9, "b", "")), CompletableFuture.completedFuture(false));
         assertThatThrownBy(doubts::awaitAll).hasMessageContaining("from line 7 to line 9");
     }
 
-    private static BulkSender sender(Tries tries, Doubts doubts) {
-        return new BulkSender(tries, "items", tries.patience(), new Tally(new Progress()), doubts);
+    private static BulkSender sender(Tries tries, TriesInDoubt doubts) {
+        return new BulkSender(tries, "items", tries.patience(), new LoadCounts(new Progress()), doubts);
     }
 
     private Connection connect() throws IOException {

@@ -1,8 +1,8 @@
 package io.sluice.cluster.plan;
 
 import io.sluice.cluster.Layout;
-import io.sluice.cluster.plan.Scales.Burden;
-import io.sluice.cluster.plan.Trades.Trade;
+import io.sluice.cluster.plan.GroupWeights.Burden;
+import io.sluice.cluster.plan.ShardSwaps.Trade;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Relieves groups that stay much heavier than the mean, by {@link Trades} and {@link Loans}. It acts only on an imbalance that has
+ * Relieves groups that stay much heavier than the mean, by {@link ShardSwaps} and {@link ReplicaLoans}. It acts only on an imbalance that has
  * already lasted longer than the copying would take, so a burst never costs more than it would have cost to sit it out.
  */
 final class Balancer {
@@ -52,7 +52,7 @@ final class Balancer {
         this.shares = shares;
     }
 
-    void round(Scales scales, long nowMillis) {
+    void round(GroupWeights weights, long nowMillis) {
         underWay.retainAll(state.unsettled);
         movedAtMillis.values().removeIf(at -> nowMillis - at >= REST_MILLIS);
         relievedAtMillis.values().removeIf(at -> nowMillis - at >= REST_MILLIS);
@@ -61,76 +61,77 @@ final class Balancer {
                 .filter(group -> group.members.stream().allMatch(node -> node.isFit() && node.isWarm()))
                 .toList();
         List<Group> heavy = steady.stream()
-                .filter(group -> scales.weight(group) > TOO_HEAVY)
-                .sorted(Comparator.comparingDouble(group -> -scales.weight(group)))
+                .filter(group -> weights.weight(group) > TOO_HEAVY)
+                .sorted(Comparator.comparingDouble(group -> -weights.weight(group)))
                 .toList();
         spells.keySet().retainAll(Set.copyOf(heavy));
-        double searches = scales.mean(Burden.SEARCHES);
+        double searches = weights.mean(Burden.SEARCHES);
         spells.entrySet()
                 .removeIf(spell -> searches < STILL_WARMING * spell.getValue().meanSearches()
-                        && !scales.overflows(spell.getKey()));
+                        && !weights.overflows(spell.getKey()));
         int budget = Math.max(2, state.groups.all().size() / GROUPS_PER_MOVE);
         for (Group group : heavy) {
             long heavyMillis = nowMillis
                     - spells.computeIfAbsent(group, _ -> new Spell(nowMillis, searches))
                             .sinceMillis();
-            boolean worthIt = scales.suffers(group) || relievedAtMillis.containsKey(group);
+            boolean worthIt = weights.suffers(group) || relievedAtMillis.containsKey(group);
             if (worthIt && heavyMillis >= PATIENCE_MILLIS && underWay.size() < budget)
-                relieve(group, steady, scales, heavyMillis, nowMillis);
+                relieve(group, steady, weights, heavyMillis, nowMillis);
         }
-        returnLoans(steady, scales, nowMillis);
+        returnLoans(steady, weights, nowMillis);
     }
 
-    private void relieve(Group group, List<Group> steady, Scales scales, long heavyMillis, long nowMillis) {
-        if (scales.suffers(group)) relievedAtMillis.put(group, nowMillis);
-        ShardState hot = scales.worstBurden(group) == Burden.SEARCHES ? Loans.hottest(group, scales) : null;
-        if (hot != null && Loans.fillsGroup(group, hot, scales) && lend(group, hot, steady, scales, heavyMillis))
-            return;
-        Trade trade = Trades.best(group, steady, scales, shard -> mayMove(shard, heavyMillis));
+    private void relieve(Group group, List<Group> steady, GroupWeights weights, long heavyMillis, long nowMillis) {
+        if (weights.suffers(group)) relievedAtMillis.put(group, nowMillis);
+        ShardState hot = weights.worstBurden(group) == Burden.SEARCHES ? ReplicaLoans.hottest(group, weights) : null;
+        if (hot != null
+                && ReplicaLoans.fillsGroup(group, hot, weights)
+                && lend(group, hot, steady, weights, heavyMillis)) return;
+        Trade trade = ShardSwaps.best(group, steady, weights, shard -> mayMove(shard, heavyMillis));
         if (trade == null) {
-            if (hot != null) lend(group, hot, steady, scales, heavyMillis);
+            if (hot != null) lend(group, hot, steady, weights, heavyMillis);
             return;
         }
         LOG.info(
                 "group {} is {}, so it trades {} with group {}",
                 group.id,
-                scales.describe(group),
+                weights.describe(group),
                 trade.shards().stream().map(shard -> shard.id).toList(),
                 trade.taker().id);
         for (ShardState shard : trade.shards()) {
-            scales.change(shard, () -> shard.moveHome(shard.equals(trade.given()) ? trade.taker() : group));
+            weights.change(shard, () -> shard.moveHome(shard.equals(trade.given()) ? trade.taker() : group));
             movedAtMillis.put(shard, nowMillis);
             underWay.add(shard);
         }
     }
 
     /** Returns whether a loan is the way to go, even if it must wait. */
-    private boolean lend(Group group, ShardState shard, List<Group> steady, Scales scales, long heavyMillis) {
-        NodeState lender = shares.affordsAnotherFollower() ? Loans.lenderFor(group, shard, steady) : null;
+    private boolean lend(Group group, ShardState shard, List<Group> steady, GroupWeights weights, long heavyMillis) {
+        NodeState lender = shares.affordsAnotherFollower() ? ReplicaLoans.lenderFor(group, shard, steady) : null;
         if (lender == null) return false;
         if (isWorthCopying(shard, heavyMillis) && underWay.add(shard)) {
             LOG.info(
                     "group {} is {}, so [{}] lends {} a replica",
                     group.id,
-                    scales.describe(group),
+                    weights.describe(group),
                     lender.name,
                     shard.id);
-            scales.change(shard, () -> shard.loans.add(lender));
+            weights.change(shard, () -> shard.loans.add(lender));
             state.touch(shard);
         }
         return true;
     }
 
-    private void returnLoans(List<Group> steady, Scales scales, long nowMillis) {
+    private void returnLoans(List<Group> steady, GroupWeights weights, long nowMillis) {
         Set<ShardState> spare = new HashSet<>();
         for (Group group : steady) {
             for (ShardState shard : group.shards) {
-                if (!Loans.canReturnOne(group, shard, scales)) continue;
+                if (!ReplicaLoans.canReturnOne(group, shard, weights)) continue;
                 spare.add(shard);
                 if (!isWorthCopying(shard, nowMillis - spareSinceMillis.computeIfAbsent(shard, _ -> nowMillis)))
                     continue;
                 LOG.info("{} gives back the replica that [{}] lent it", shard.id, shard.loans.getLast().name);
-                scales.change(shard, shard.loans::removeLast);
+                weights.change(shard, shard.loans::removeLast);
                 state.touch(shard);
             }
         }

@@ -11,7 +11,7 @@ import java.util.List;
  * turn, and the old one stays until the new one has caught up.
  */
 final class CopySteps {
-    private final Turns turns = new Turns();
+    private final MovePacer movePacer = new MovePacer();
 
     void advance(ShardState shard, Collection<NodeState> everyNode, long nowMillis) {
         Announcements.advance(shard);
@@ -19,13 +19,13 @@ final class CopySteps {
         if (!shard.goal().isEmpty()) dropSurplus(shard, everyNode);
         for (NodeState node : shard.goal()) {
             if (!node.isPresent() || node.holds(shard)) continue;
-            if (isUrgent(shard) || turns.allow(shard, node, everyNode.size())) shard.addReplica(node);
+            if (isUrgent(shard) || movePacer.allow(shard, node, everyNode.size())) shard.addReplica(node);
         }
-        turns.review(shard, nowMillis);
+        movePacer.review(shard, nowMillis);
     }
 
     void forget(ShardState shard) {
-        turns.forget(shard);
+        movePacer.forget(shard);
     }
 
     /** No copy is to blame while the shard has no primary, or while no copy at all can serve. */

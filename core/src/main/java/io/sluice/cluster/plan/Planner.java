@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The controller's decisions. It is told what happens and asked for the next layout; it has no clock, thread or I/O, and the
  * same calls give the same layouts. Call {@link #plan} after each event and a few times a second.
  *
- * <p>A plan works from the top down, and only where something has changed: {@link Groups}, {@link Homes} and the {@link Balancer}, {@link Goals}, and
+ * <p>A plan works from the top down, and only where something has changed: {@link Groups}, {@link HomeGroups} and the {@link Balancer}, {@link Goals}, and
  * then {@link PrimarySteps} and {@link CopySteps} for each shard that is not at its goal.
  */
 public final class Planner {
@@ -31,10 +31,10 @@ public final class Planner {
     private static final long COLD_MILLIS = 30_000;
 
     private final String controller;
-    private final Draft draft;
+    private final LayoutDraft draft;
 
     private final ClusterState state;
-    private final Troubles troubles = new Troubles();
+    private final UnfitWriters unfitWriters = new UnfitWriters();
     private final CopySteps copySteps = new CopySteps();
     private final RequestShares shares;
     private final Balancer balancer;
@@ -57,7 +57,7 @@ public final class Planner {
     public Planner(
             String controller, long epoch, Layout previous, double storeRps, Duration replaceAfter, long nowMillis) {
         this.controller = controller;
-        this.draft = new Draft(controller, epoch, previous.epoch() == 0 ? Layout.NONE : previous);
+        this.draft = new LayoutDraft(controller, epoch, previous.epoch() == 0 ? Layout.NONE : previous);
         this.shares = new RequestShares(storeRps);
         this.absences = new Absences(replaceAfter);
         this.state = new ClusterState(previous, nowMillis);
@@ -127,7 +127,7 @@ public final class Planner {
         node.httpUrl = registration.httpUrl();
         node.transportAddress = registration.transportAddress();
         node.controller = node.name.equals(controller);
-        if (!node.alive) troubles.onReturn(node, nowMillis);
+        if (!node.alive) unfitWriters.onReturn(node, nowMillis);
         node.alive = true;
         absences.onReturn(node);
         touch(node);
@@ -141,7 +141,7 @@ public final class Planner {
 
         node.setStatus(StatusDelta.NOTHING);
         node.assigned.stream().filter(shard -> !node.equals(shard.primary)).forEach(shard -> shard.loading.add(node));
-        troubles.forget(node);
+        unfitWriters.forget(node);
         leaving.remove(node);
         absences.onGone(node, nowMillis);
         shares.review(node, nowMillis);
@@ -162,7 +162,7 @@ public final class Planner {
         boolean wasSlow = node.slow;
         state.setStatus(node, status);
         if (node.slow != wasSlow) touch(node);
-        troubles.onStatus(node, nowMillis);
+        unfitWriters.onStatus(node, nowMillis);
         shares.review(node, nowMillis);
     }
 
@@ -170,7 +170,7 @@ public final class Planner {
     public void onComplaints(String name, List<String> unreachable) {
         NodeState node = living(name);
         if (node != null)
-            troubles.onComplaints(
+            unfitWriters.onComplaints(
                     node,
                     unreachable.stream()
                             .filter(state.nodes::containsKey)
@@ -189,7 +189,7 @@ public final class Planner {
      * @param repeated whether this order may have been carried out before, so that a move which is already a goal is passed over
      */
     public void move(List<ClusterAdmin.Move> moves, boolean repeated) {
-        Moves.makeAll(state, moves, repeated);
+        MoveGoals.makeAll(state, moves, repeated);
         moves.forEach(move -> draft.noteOrder(Layout.subjectOf(move.shard())));
     }
 
@@ -220,7 +220,7 @@ public final class Planner {
 
     /** Returns what has changed since the last plan, or null if nothing has. */
     public @Nullable LayoutDelta plan(long nowMillis) {
-        troubles.judge(state.nodes.values(), nowMillis).forEach(this::touch);
+        unfitWriters.judge(state.nodes.values(), nowMillis).forEach(this::touch);
         removeLongAbsent(nowMillis);
         if (!coldStart.waitsForDisks(nowMillis)) {
             if (nowMillis >= regroupAtMillis) regroup(nowMillis);
@@ -265,12 +265,14 @@ public final class Planner {
         else state.groups.seatAfresh(nodes, state.shards.keySet());
         Collection<Group> groups = state.groups.all();
         groups.stream().filter(group -> group.stale).forEach(group -> group.electWriter(nowMillis));
-        state.shards.values().stream().filter(shard -> shard.home == null).forEach(shard -> Homes.house(shard, groups));
+        state.shards.values().stream()
+                .filter(shard -> shard.home == null)
+                .forEach(shard -> HomeGroups.house(shard, groups));
         state.shards.values().forEach(shard -> shard.demand.update(shard, nowMillis));
-        Searchers.seat(state.nodes.values(), groups);
-        Scales scales = new Scales(groups);
-        Homes.balance(groups, scales);
-        balancer.round(scales, nowMillis);
+        SearchOnlyNodes.seat(state.nodes.values(), groups);
+        GroupWeights weights = new GroupWeights(groups);
+        HomeGroups.balance(groups, weights);
+        balancer.round(weights, nowMillis);
     }
 
     /** While all of them are being drained they keep their seats, since only a shard with a group gets a primary. */

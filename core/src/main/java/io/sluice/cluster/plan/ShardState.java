@@ -27,7 +27,7 @@ final class ShardState {
     boolean weighed;
 
     long highestTerm;
-    final Demand demand = new Demand();
+    final ShardDemand demand = new ShardDemand();
 
     /** Nodes of other groups that are to hold replicas beyond the wanted ones, because it is hot. */
     final List<NodeState> loans = new ArrayList<>();

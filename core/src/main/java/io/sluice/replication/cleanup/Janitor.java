@@ -3,11 +3,11 @@ package io.sluice.replication.cleanup;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.blob.BlobStore;
-import io.sluice.blob.Chores;
 import io.sluice.blob.Deletions;
-import io.sluice.blob.Errand;
+import io.sluice.blob.PeriodicSteps;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.blob.StoreRequest;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
@@ -17,7 +17,7 @@ import io.sluice.id.ShardId;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.Seals;
-import io.sluice.replication.takeover.Succession;
+import io.sluice.replication.takeover.TermExpiry;
 import io.sluice.runtime.Fibers;
 import io.sluice.snapshot.Pins;
 import java.util.ArrayList;
@@ -54,8 +54,8 @@ public final class Janitor {
     private final Set<String> headless = new TreeSet<>();
 
     private final Pins pins;
-    private final Chores<String> steps;
-    private final Chores<String> items;
+    private final PeriodicSteps<String> steps;
+    private final PeriodicSteps<String> items;
     private final Deletions deletions;
 
     private Set<String> suspects = Set.of();
@@ -66,8 +66,8 @@ public final class Janitor {
         this.requests = node.bucket().requests(Priority.CLEANUP, () -> true);
         this.seals = new Seals(node.fibers(), requests);
         this.pins = new Pins(node.fibers(), requests, node.cleanupGraceMillis());
-        this.steps = requests.chores(node.cleanupGraceMillis(), node.cleanupGraceMillis());
-        this.items = requests.chores(Chores.SHORT_MILLIS, node.cleanupGraceMillis());
+        this.steps = requests.steps(node.cleanupGraceMillis(), node.cleanupGraceMillis());
+        this.items = requests.steps(PeriodicSteps.SHORT_MILLIS, node.cleanupGraceMillis());
         this.deletions = requests.deletions();
     }
 
@@ -88,8 +88,8 @@ public final class Janitor {
         for (String writer : List.copyOf(headless)) {
             steps.run(Keys.head(writer), () -> {
                 BlobStore.Blob damaged = requests.get(Keys.head(writer));
-                Succession succession = new Succession(requests);
-                if (!live.get().stream().allMatch(shard -> succession.isFreeOf(shard, writer))) return;
+                TermExpiry termExpiry = new TermExpiry(requests);
+                if (!live.get().stream().allMatch(shard -> termExpiry.isFreeOf(shard, writer))) return;
                 requests.write(
                         Keys.head(writer),
                         Head.empty(writer).seal(Head.LOG_OPEN).encode(),
@@ -105,10 +105,10 @@ public final class Janitor {
         Set<String> notRunning = notRunning(keysByWriter.keySet().stream()
                 .filter(writer -> !finished.containsKey(writer))
                 .toList());
-        Succession succession = new Succession(requests);
+        TermExpiry termExpiry = new TermExpiry(requests);
         List<String> garbage = new ArrayList<>();
         keysByWriter.forEach((writer, keys) -> {
-            if (notRunning.contains(writer)) items.run(Keys.head(writer), () -> finishIfUnneeded(writer, succession));
+            if (notRunning.contains(writer)) items.run(Keys.head(writer), () -> finishIfUnneeded(writer, termExpiry));
             Long sealSlot = finished.get(writer);
             if (sealSlot == null) return;
             keys.stream().filter(key -> !key.equals(Keys.log(writer, sealSlot))).forEach(garbage::add);
@@ -152,7 +152,7 @@ public final class Janitor {
         return dead;
     }
 
-    private void finishIfUnneeded(String writer, Succession succession) {
+    private void finishIfUnneeded(String writer, TermExpiry termExpiry) {
         Stored<Head> head;
         try {
             head = Stored.head(requests, writer);
@@ -162,11 +162,11 @@ public final class Janitor {
         }
         if (!head.value().sealed()) {
             // It died holding no shard, so no takeover will seal it. A mistake here only costs it a new id.
-            if (!suspects.contains(writer) || !succession.isUnneeded(head.value())) return;
+            if (!suspects.contains(writer) || !termExpiry.isUnneeded(head.value())) return;
             head = seals.sealHead(head);
         }
         // Judged on the sealed head, since the writer may have taken a shard just before the seal.
-        if (succession.isUnneeded(head.value()))
+        if (termExpiry.isUnneeded(head.value()))
             finished.put(writer, seals.recordLogEnd(head).logEnd());
     }
 
@@ -191,7 +191,8 @@ public final class Janitor {
             // A place that the store no longer knows must not be asked for again.
             nextChapters = null;
             BlobStore.Page page = requests.send(
-                    new Errand(Errand.Verb.LIST, Keys.CHAPTERS, 0), store -> store.list(Keys.CHAPTERS, from));
+                    new StoreRequest(StoreRequest.Verb.LIST, Keys.CHAPTERS, 0),
+                    store -> store.list(Keys.CHAPTERS, from));
             nextChapters = page.continuation();
             deletions.delete(pins.unpinned(page.entries().stream()
                     .map(BlobStore.Entry::key)

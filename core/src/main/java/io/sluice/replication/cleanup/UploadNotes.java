@@ -1,7 +1,7 @@
 package io.sluice.replication.cleanup;
 
-import io.sluice.blob.Chores;
 import io.sluice.blob.Deletions;
+import io.sluice.blob.PeriodicSteps;
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
 import java.util.ArrayList;
@@ -11,7 +11,7 @@ import java.util.List;
  * Some stores find an unfinished upload only by its key, so an empty object notes each before it begins. A note is numbered as one
  * of its shard's objects, and so becomes garbage as they do. For fibers only.
  */
-public record UploadNotes(Requests requests, Chores<String> chores, Deletions deletions) {
+public record UploadNotes(Requests requests, PeriodicSteps<String> steps, Deletions deletions) {
     /** No term stores so many objects. */
     private static final long FIRST_NUMBER = 1_000_000_000_000L;
 
@@ -29,7 +29,7 @@ public record UploadNotes(Requests requests, Chores<String> chores, Deletions de
             Keys.SegmentKey note = Keys.parseSegmentKey(key);
             if (note == null || note.number() < FIRST_NUMBER) objects.add(key);
             else
-                chores.run(key, () -> {
+                steps.run(key, () -> {
                     Requests briefly = requests.givingUp((_, failures) -> failures >= TRIES);
                     briefly.unfinishedUploadsOf(Keys.segment(note.shard(), note.term(), note.number() - FIRST_NUMBER))
                             .forEach(briefly::abort);

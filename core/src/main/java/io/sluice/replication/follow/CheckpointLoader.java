@@ -147,7 +147,7 @@ final class CheckpointLoader {
         }
         node.fibers().perform(() -> {
             node.host().requireMapping(shard, manifest.mappingVersion());
-            storage.serve(manifest.id(), manifest.snapshot());
+            storage.serve(manifest.id(), manifest.commitPoint());
         });
         drop(slices.headMap(manifest.id(), true));
     }

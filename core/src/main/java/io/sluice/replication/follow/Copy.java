@@ -44,7 +44,7 @@ public final class Copy {
     private final NodeContext node;
     private final ShardId shard;
     private final SliceFetcher sliceFetcher;
-    private final Source source = new Source();
+    private final FollowedWriter source = new FollowedWriter();
     private final Proofs proofs;
     private final Lag lag = new Lag();
     private final Changes changes;
@@ -125,7 +125,7 @@ public final class Copy {
         return applied;
     }
 
-    Source source() {
+    FollowedWriter source() {
         return source;
     }
 

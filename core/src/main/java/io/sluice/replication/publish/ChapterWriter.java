@@ -6,8 +6,8 @@ import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.SlotShards;
+import io.sluice.history.ConfirmedRead;
 import io.sluice.history.HistoryEntry;
-import io.sluice.history.Rereading;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stores one tenure's chapters, from records in memory or from a writer's log. For fibers only. */
+/** Stores one primary term's chapters, from records in memory or from a writer's log. For fibers only. */
 final class ChapterWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ChapterWriter.class);
     private static final int MOST_SLOTS_AT_ONCE = 16;
@@ -84,7 +84,7 @@ final class ChapterWriter {
 
     /** Empty if the slot is lost. A record with no stamp is older than the history's first waypoint. */
     private Optional<List<LogSlot.Item>> read(String key, long ofTerm) {
-        Rereading<LogSlot> read = Rereading.of(node.fibers(), requests, key, LogSlot.decoderAt(key));
+        ConfirmedRead<LogSlot> read = ConfirmedRead.of(node.fibers(), requests, key, LogSlot.decoderAt(key));
         LogSlot slot = read.value();
         if (slot != null && !slot.seal())
             return Optional.of(slot.items().stream()

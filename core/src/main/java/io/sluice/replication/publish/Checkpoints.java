@@ -11,9 +11,9 @@ import io.sluice.format.StoredFile;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
 import io.sluice.snapshot.PinnedShard;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Turns one tenure's snapshots into stored manifests, and keeps track of the objects that they use. */
+/** Turns one primary term's commit points into stored manifests, and keeps track of the objects that they use. */
 final class Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
@@ -66,7 +66,7 @@ final class Checkpoints {
             long term,
             ShardStorage storage,
             @Nullable Manifest base,
-            Roster roster,
+            TrackedCopies trackedCopies,
             BooleanSupplier wanted) {
         this.node = node;
         this.shard = shard;
@@ -76,7 +76,7 @@ final class Checkpoints {
         this.retention = new Retention(term, node.cleanupGraceMillis());
         this.objects = new ShardObjects(node, shard, term, retention, wanted);
         this.merges = new MergesAhead(
-                node, storage, objects, places, roster, () -> hasReplicas(node.assignment(shard)), wanted);
+                node, storage, objects, places, trackedCopies, () -> hasReplicas(node.assignment(shard)), wanted);
         if (base == null) return;
         places.inherit(base.files());
         places.keys().filter(key -> !Keys.isPack(key)).forEach(retention::onFound);
@@ -100,10 +100,10 @@ final class Checkpoints {
         return staged != null;
     }
 
-    /** The size of the files that the unpublished checkpoint adds to the tenure's last. */
+    /** The size of the files that the unpublished checkpoint adds to the primary term's last. */
     long stagedBytes() {
         if (staged == null || published == null) return 0;
-        Set<IndexFile> added = new HashSet<>(staged.manifest().snapshot().files());
+        Set<IndexFile> added = new HashSet<>(staged.manifest().commitPoint().files());
         published.manifest().files().forEach(stored -> added.remove(stored.file()));
         return IndexFile.totalLength(List.copyOf(added));
     }
@@ -114,47 +114,47 @@ final class Checkpoints {
         return staged != null ? staged : published;
     }
 
-    /** Stores the snapshot's new files at once if they are too large for a pack, where they would delay others. */
-    void storeLargeFiles(Snapshot snapshot, StuckUpload stuck) {
-        List<IndexFile> fresh = places.unplaced(snapshot.files());
+    /** Stores the commit point's new files at once if they are too large for a pack, where they would delay others. */
+    void storeLargeFiles(CommitPoint commitPoint, StuckUpload stuck) {
+        List<IndexFile> fresh = places.unplaced(commitPoint.files());
         if (IndexFile.totalLength(fresh) <= node.fullPackBytes()) return;
         places.add(objects.store(Priority.URGENT, stuck::watch, bundle -> bundle.addFiles(storage, fresh)), node.now());
     }
 
-    /** Adds the snapshot's new files and its manifest to a bundle. No head may name it before that is stored. */
-    Staged writeInto(Bundle bundle, Snapshot snapshot) {
+    /** Adds the commit point's new files and its manifest to a bundle. No head may name it before that is stored. */
+    Staged writeInto(Bundle bundle, CommitPoint commitPoint) {
         long sliceStart = bundle.length();
-        places.add(bundle.addFiles(storage, places.unplaced(snapshot.files())), node.now());
-        forgetPlacesBeyond(snapshot);
+        places.add(bundle.addFiles(storage, places.unplaced(commitPoint.files())), node.now());
+        forgetPlacesBeyond(commitPoint);
         CheckpointId id = new CheckpointId(
                 term, (published == null ? baseNumber : published.pointer().id().number()) + 1);
         Manifest manifest = new Manifest(
                 shard,
                 id,
-                places.locate(snapshot.files()),
-                snapshot.readerState(),
-                snapshot.writerState(),
-                snapshot.maxSeqNo(),
-                snapshot.mappingVersion());
+                places.locate(commitPoint.files()),
+                commitPoint.readerState(),
+                commitPoint.writerState(),
+                commitPoint.maxSeqNo(),
+                commitPoint.mappingVersion());
         moved = false;
         return new Staged(manifest, bundle.addManifest(manifest, sliceStart), places.usesInheritedPack());
     }
 
     /** Stores a manifest under the shard, for a shard that has gone quiet and must not pin a pack. */
-    void stageAlone(Snapshot snapshot, StuckUpload stuck) {
-        stage(objects.store(Priority.URGENT, stuck::watch, bundle -> writeInto(bundle, snapshot)));
+    void stageAlone(CommitPoint commitPoint, StuckUpload stuck) {
+        stage(objects.store(Priority.URGENT, stuck::watch, bundle -> writeInto(bundle, commitPoint)));
     }
 
     /** Heads name a merge as pending until they can name the checkpoint that uses it, or replicas would drop it. */
     void stage(Staged stored) {
         staged = stored;
-        merges.forgetSettled(stored.manifest().snapshot());
-        forgetPlacesBeyond(stored.manifest().snapshot());
+        merges.forgetSettled(stored.manifest().commitPoint());
+        forgetPlacesBeyond(stored.manifest().commitPoint());
     }
 
-    private void forgetPlacesBeyond(Snapshot snapshot) {
+    private void forgetPlacesBeyond(CommitPoint commitPoint) {
         places.keepOnly(Stream.concat(
-                snapshot.files().stream(),
+                commitPoint.files().stream(),
                 merges.pending().stream().flatMap(List::stream).map(StoredFile::file)));
     }
 
@@ -183,7 +183,7 @@ final class Checkpoints {
                 places.move(objects.store(Priority.MERGE, bundle -> bundle.addFiles(storage, files)), node.now());
                 moved = true;
             } catch (CancellationException _) {
-                // The tenure has ended.
+                // The primary term has ended.
             } catch (BlobException e) {
                 LOG.warn("could not move files of {} out of packs: {}", shard, e.getMessage());
             }

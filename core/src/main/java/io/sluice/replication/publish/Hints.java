@@ -55,14 +55,15 @@ final class Hints {
     private void onReports(String follower, byte[] reply) {
         for (CopyReport report : CopyReport.decodeAll(reply)) {
             if (report.starved()) node.bucket().budget().onFollowerStarved();
-            Tenure tenure = writer.tenure(report.shard());
-            if (tenure != null) tenure.roster().onReport(follower, report, node.now());
+            PrimaryTerm primaryTerm = writer.primaryTerm(report.shard());
+            if (primaryTerm != null) primaryTerm.trackedCopies().onReport(follower, report, node.now());
         }
     }
 
     private SortedSet<String> followers() {
         SortedSet<String> nodes = new TreeSet<>();
-        writer.tenures().forEach(tenure -> nodes.addAll(tenure.roster().followers()));
+        writer.primaryTerms()
+                .forEach(primaryTerm -> nodes.addAll(primaryTerm.trackedCopies().followers()));
         return nodes;
     }
 }

@@ -3,10 +3,10 @@ package io.sluice.replication.publish;
 import io.sluice.blob.Priority;
 import io.sluice.format.LogSlot;
 import io.sluice.history.Chapters;
-import io.sluice.history.Chronicle;
 import io.sluice.history.HistoryEntry.Chapter;
-import io.sluice.history.Retrospect;
-import io.sluice.history.WayBack;
+import io.sluice.history.HistoryManifest;
+import io.sluice.history.HistorySummary;
+import io.sluice.history.RewindPlan;
 import io.sluice.history.WriteSeries;
 import io.sluice.replication.message.NodeContext;
 import java.util.List;
@@ -14,15 +14,15 @@ import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 
 /** What a primary says of its history. Each call throws {@link CancellationException} if it has none to give now. For fibers only. */
-public record HistoryAnswers(NodeContext node, Tenure tenure) {
+public record HistoryAnswers(NodeContext node, PrimaryTerm primaryTerm) {
     /** The caller's job is in the catalog already, which is what keeps the objects once they expire. */
-    public WayBack wayBack(long instantMillis) {
-        return WayBack.to(instantMillis, tenure.history().complete(false));
+    public RewindPlan rewindPlan(long instantMillis) {
+        return RewindPlan.to(instantMillis, primaryTerm.history().complete(false));
     }
 
-    public Retrospect retrospect(Retrospect.Span span) {
-        Chronicle history = tenure.history().complete(true);
-        RecentRecords.Cut recent = tenure.history().recent().cut();
+    public HistorySummary summary(HistorySummary.Span span) {
+        HistoryManifest history = primaryTerm.history().complete(true);
+        RecentRecords.Cut recent = primaryTerm.history().recent().cut();
         WriteSeries writes = WriteSeries.by(span.intervalMillis());
         Consumer<List<LogSlot.Item>> count = records -> node.fibers().perform(() -> {
             for (LogSlot.Item record : records) {
@@ -45,11 +45,11 @@ public record HistoryAnswers(NodeContext node, Tenure tenure) {
         } else {
             new Chapters(
                             node.fibers(),
-                            node.bucket().requests(Priority.RECOVERY, tenure::running),
-                            tenure.chapterRoom())
+                            node.bucket().requests(Priority.RECOVERY, primaryTerm::running),
+                            primaryTerm.chapterRoom())
                     .forEach(chapters.stream().map(Chapter::key).toList(), count);
         }
-        return new Retrospect(
+        return new HistorySummary(
                 history.beginsAt(node.fibers().wallMillis()),
                 history.each(Chapter.class).mapToLong(Chapter::bytes).sum(),
                 writes);

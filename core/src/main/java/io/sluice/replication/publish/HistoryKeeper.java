@@ -2,7 +2,7 @@ package io.sluice.replication.publish;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobException;
-import io.sluice.blob.Notice;
+import io.sluice.blob.HealthNotice;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
@@ -11,11 +11,11 @@ import io.sluice.format.Manifest;
 import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
 import io.sluice.format.Stored;
-import io.sluice.history.Chronicle;
 import io.sluice.history.HistoryEntry;
 import io.sluice.history.HistoryEntry.Gap;
 import io.sluice.history.HistoryEntry.Unread;
 import io.sluice.history.HistoryEntry.Waypoint;
+import io.sluice.history.HistoryManifest;
 import io.sluice.history.HistoryPlace;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
@@ -24,8 +24,8 @@ import io.sluice.runtime.Changes;
 import io.sluice.runtime.Expiry;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
-import io.sluice.shard.Annalist;
 import io.sluice.shard.DeposedException;
+import io.sluice.shard.HistoryContext;
 import io.sluice.snapshot.PinnedShard;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -41,7 +41,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one tenure's history while its index has a retention, and otherwise makes no request. What it keeps from cleanup comes from a
+ * Keeps one primary term's history while its index has a retention, and otherwise makes no request. What it keeps from cleanup comes from a
  * history that is known to be stored, so a deposed primary lets go of nothing that its successor lists. For fibers only.
  */
 final class HistoryKeeper {
@@ -55,7 +55,7 @@ final class HistoryKeeper {
 
     private final NodeContext node;
     private final Writer writer;
-    private final Tenure tenure;
+    private final PrimaryTerm primaryTerm;
     private final ShardId shard;
     private final long term;
     private final Requests urgent;
@@ -65,7 +65,7 @@ final class HistoryKeeper {
     private final ChapterWriter chapters;
     private final HistoryMender mender;
     private final Expiry<Long> waypointAges;
-    private final Notice problem;
+    private final HealthNotice problem;
     private final Signal wake;
     private final Changes changes;
 
@@ -73,7 +73,7 @@ final class HistoryKeeper {
     private final Set<String> upcoming = new HashSet<>();
 
     private @Nullable CompletableFuture<Void> opening;
-    private Annalist.@Nullable Keeping lastKeeping;
+    private HistoryContext.@Nullable Keeping lastKeeping;
     private boolean hasFiber;
     private boolean begun;
     private boolean abandoned;
@@ -87,16 +87,17 @@ final class HistoryKeeper {
     private long bytesAtWaypoint;
     private CheckpointId lastWaypoint = CheckpointId.NONE;
 
-    HistoryKeeper(NodeContext node, Writer writer, Tenure tenure, ShardId shard, long term) {
+    HistoryKeeper(NodeContext node, Writer writer, PrimaryTerm primaryTerm, ShardId shard, long term) {
         this.node = node;
         this.writer = writer;
-        this.tenure = tenure;
+        this.primaryTerm = primaryTerm;
         this.shard = shard;
         this.term = term;
         this.urgent = node.bucket()
                 .requests(
-                        Priority.URGENT, () -> tenure.running() && !node.host().isDeleted(shard) && keeping() != null);
-        this.queued = node.bucket().requests(Priority.CATCH_UP, tenure::running);
+                        Priority.URGENT,
+                        () -> primaryTerm.running() && !node.host().isDeleted(shard) && keeping() != null);
+        this.queued = node.bucket().requests(Priority.CATCH_UP, primaryTerm::running);
         this.wake = new Signal(node.fibers());
         this.changes = new Changes(node.fibers());
         this.stored = new HistoryObject(node.fibers(), shard, term);
@@ -104,7 +105,7 @@ final class HistoryKeeper {
         this.chapters = new ChapterWriter(node, queued, shard, term, this::onStoring);
         this.mender = new HistoryMender(node, queued, shard, chapters);
         this.waypointAges = new Expiry<>(node.fibers(), Expiry.GRACES_PER_TRIAL * node.cleanupGraceMillis());
-        this.problem = new Notice(node.bucket().health(), GRACES_PER_WAYPOINT * node.cleanupGraceMillis());
+        this.problem = new HealthNotice(node.bucket().health(), GRACES_PER_WAYPOINT * node.cleanupGraceMillis());
     }
 
     RecentRecords recent() {
@@ -116,9 +117,9 @@ final class HistoryKeeper {
         if (keeping() != null) opening = node.fibers().run(() -> stored.update(urgent, old -> continued(old, base)));
     }
 
-    private Chronicle continued(Chronicle old, Owner.Base base) {
+    private HistoryManifest continued(HistoryManifest old, Owner.Base base) {
         long baseTerm = base.checkpoint() == null ? 0 : base.checkpoint().id().term();
-        Chronicle next = old.inTerm(term, writer.id(), baseTerm);
+        HistoryManifest next = old.inTerm(term, writer.id(), baseTerm);
         if (base.checkpoint() == null) return old.reaches(baseTerm) ? next : next.with(List.of());
         // A term that has published nothing has taken no writes.
         List<Unread> left = old.term() == baseTerm && old.reaches(baseTerm)
@@ -140,7 +141,7 @@ final class HistoryKeeper {
     }
 
     /** The log goes once this term has settled, so its records are saved now, for when the lost list is back. */
-    private List<HistoryEntry> afterLoss(Chronicle outdated, Owner.Base base, Pointer checkpoint) {
+    private List<HistoryEntry> afterLoss(HistoryManifest outdated, Owner.Base base, Pointer checkpoint) {
         long baseTerm = checkpoint.id().term();
         String lost = stored.other().key();
         LOG.error("{} is damaged or missing, and all that it may name is kept", lost);
@@ -158,7 +159,7 @@ final class HistoryKeeper {
     void awaitOpen() {
         CompletableFuture<Void> opened = opening;
         if (opened != null) unlessRetentionGoes(() -> node.fibers().await(opened));
-        stored.known().keys().forEach(tenure.checkpoints().retention()::onFound);
+        stored.known().keys().forEach(primaryTerm.checkpoints().retention()::onFound);
         watchWaypoints();
     }
 
@@ -179,7 +180,7 @@ final class HistoryKeeper {
         try {
             step.run();
         } catch (CancellationException e) {
-            if (!tenure.running() || keeping() != null) throw e;
+            if (!primaryTerm.running() || keeping() != null) throw e;
             opening = null;
             abandoned = true;
         }
@@ -195,13 +196,13 @@ final class HistoryKeeper {
     private boolean beginsInFuture() {
         long now = node.fibers().wallMillis();
         return begun
-                && tenure.isActive()
+                && primaryTerm.isActive()
                 && stored.known().each(Waypoint.class).allMatch(point -> point.atMillis() > now);
     }
 
     /** A listing has shown a history, which may be left from before the retention was taken away. */
     void onListed() {
-        if (!sweptOldHistory && !hasFiber && tenure.isActive()) startFiber();
+        if (!sweptOldHistory && !hasFiber && primaryTerm.isActive()) startFiber();
     }
 
     private void startFiber() {
@@ -211,7 +212,8 @@ final class HistoryKeeper {
         expiredAt = node.now();
         node.fibers().start(() -> {
             try {
-                while (tenure.running() && tend()) if (asked == answered) wake.await(node.cleanupGraceMillis() / 4);
+                while (primaryTerm.running() && tend())
+                    if (asked == answered) wake.await(node.cleanupGraceMillis() / 4);
                 hasFiber = false;
             } catch (CancellationException | DeposedException e) {
                 // It goes on holding the log, which only the successor can now release.
@@ -226,7 +228,7 @@ final class HistoryKeeper {
     private boolean tend() {
         while (true) {
             try {
-                Annalist.Keeping keeping = keeping();
+                HistoryContext.Keeping keeping = keeping();
                 if (keeping == null) clear();
                 else if (begun) extend(keeping.retentionMillis());
                 else begin(keeping);
@@ -234,7 +236,7 @@ final class HistoryKeeper {
             } catch (BlobException | CorruptDataException e) {
                 LOG.warn("could not keep the history of {}: {}", shard, e.getMessage());
                 node.fibers().sleep(4 * RETRY_MILLIS);
-                if (!tenure.running()) return false;
+                if (!primaryTerm.running()) return false;
             }
         }
     }
@@ -253,7 +255,7 @@ final class HistoryKeeper {
     }
 
     /** A successor may know no later definition than its base's, so the first waypoint must have the one with the retention. */
-    private void begin(Annalist.Keeping keeping) {
+    private void begin(HistoryContext.Keeping keeping) {
         recent.start();
         long firstSlot = writer.log().confirmedSlots();
         Waypoint point = nextWaypoint(keeping.mapping().version());
@@ -275,7 +277,7 @@ final class HistoryKeeper {
                 || endsInGap()
                 || chapters.plainBytes() - bytesAtWaypoint >= FULL_LOGS_PER_WAYPOINT * node.logBytes()
                 || (node.now() - waypointAt >= GRACES_PER_WAYPOINT * node.cleanupGraceMillis()
-                        && tenure.status().published().isAfter(lastWaypoint));
+                        && primaryTerm.status().published().isAfter(lastWaypoint));
         boolean chapterDue = node.now() - chapterAt >= node.cleanupGraceMillis();
         if (!waypointDue && !chapterDue && round == answered && !recent.isFull()) return;
         archiveRecent();
@@ -307,13 +309,13 @@ final class HistoryKeeper {
 
     /** Joins the lost list to this one, if that is what the place now holds. */
     private void takeBack(HistoryPlace place) {
-        Chronicle found = place.content();
+        HistoryManifest found = place.content();
         if (found == null || found.entries().isEmpty()) return;
         for (long lostTerm : List.of(found.term(), found.followsTerm())) {
             int gap = stored.known().entries().indexOf(Gap.ofList(place.key(), lostTerm));
             if (gap < 0) continue;
             List<HistoryEntry> whole = mender.joined(found, lostTerm, stored.known(), gap);
-            found.keys().forEach(tenure.checkpoints().retention()::onFound);
+            found.keys().forEach(primaryTerm.checkpoints().retention()::onFound);
             store(queued, history -> history.with(whole));
             return;
         }
@@ -363,7 +365,7 @@ final class HistoryKeeper {
     private Waypoint nextWaypoint(long leastMapping) {
         for (; ; node.fibers().sleep(RETRY_MILLIS)) {
             choosingWaypoint = true;
-            Rounds.Settled settled = tenure.settle();
+            PublishWaiters.Settled settled = primaryTerm.settle();
             choosingWaypoint = false;
             try {
                 if (settled.manifest().mappingVersion() >= leastMapping)
@@ -377,9 +379,9 @@ final class HistoryKeeper {
     private Waypoint waypointOf(Manifest manifest, Priority priority, boolean opensTerm) {
         long stamp = Math.max(node.fibers().wallMillis(), recent.highestStamp());
         var _ = keeping();
-        Annalist.MappingId mapping = Objects.requireNonNull(lastKeeping).mapping();
+        HistoryContext.MappingId mapping = Objects.requireNonNull(lastKeeping).mapping();
         manifest.files().forEach(file -> upcoming.add(file.key()));
-        PinnedShard pinned = tenure.checkpoints().storeOutsidePacks(manifest, priority);
+        PinnedShard pinned = primaryTerm.checkpoints().storeOutsidePacks(manifest, priority);
         upcoming.addAll(pinned.keys());
         waypointAt = node.now();
         bytesAtWaypoint = chapters.plainBytes();
@@ -389,16 +391,16 @@ final class HistoryKeeper {
 
     private void onStoring(String key) {
         upcoming.add(key);
-        tenure.checkpoints().retention().onFound(key);
+        primaryTerm.checkpoints().retention().onFound(key);
     }
 
-    private void store(Requests requests, UnaryOperator<Chronicle> change) {
+    private void store(Requests requests, UnaryOperator<HistoryManifest> change) {
         stored.update(requests, change);
         upcoming.clear();
     }
 
-    private Annalist.@Nullable Keeping keeping() {
-        Annalist.Keeping keeping = node.host().keeping(shard);
+    private HistoryContext.@Nullable Keeping keeping() {
+        HistoryContext.Keeping keeping = node.host().keeping(shard);
         if (keeping != null) lastKeeping = keeping;
         return lastKeeping == null || lastKeeping.retentionMillis() <= 0 ? null : lastKeeping;
     }
@@ -450,25 +452,25 @@ final class HistoryKeeper {
     }
 
     /**
-     * The history, once it has every write that was acknowledged before this call. Throws {@link CancellationException} if this tenure
+     * The history, once it has every write that was acknowledged before this call. Throws {@link CancellationException} if this primary term
      * cannot give that, as when it has not heard of the retention yet.
      *
      * @param orInMemory whether the last writes may be in {@link #recent} instead
      */
-    Chronicle complete(boolean orInMemory) {
+    HistoryManifest complete(boolean orInMemory) {
         if (orInMemory && begun && firstUnread().isEmpty() && !lacksStart() && !beginsInFuture()) {
             RecentRecords.Cut cut = recent.cut();
             if (cut == null || cut.whole()) return stored.known();
         }
-        if (tenure.isActive()) review();
+        if (primaryTerm.isActive()) review();
         long round = ++asked;
         wake.raise();
-        changes.await(() -> answered >= round || !hasFiber || !tenure.running(), Fibers.FOREVER);
+        changes.await(() -> answered >= round || !hasFiber || !primaryTerm.running(), Fibers.FOREVER);
         if (answered < round || !begun) throw new CancellationException("the primary keeps no history now");
         return stored.known();
     }
 
-    void onTenureEnded() {
+    void onPrimaryTermEnded() {
         recent.stop();
         wake.raise();
         changes.announce();

@@ -4,13 +4,13 @@ import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
-import io.sluice.history.Chronicle;
+import io.sluice.history.ConfirmedRead;
 import io.sluice.history.HistoryEntry;
 import io.sluice.history.HistoryEntry.Chapter;
 import io.sluice.history.HistoryEntry.Gap;
 import io.sluice.history.HistoryEntry.Unread;
 import io.sluice.history.HistoryEntry.Waypoint;
-import io.sluice.history.Rereading;
+import io.sluice.history.HistoryManifest;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
 import java.util.ArrayList;
@@ -68,7 +68,7 @@ final class HistoryMender {
      * Whether the list's term stored records that neither it nor the rest of the log has, so that it had a later version. A chapter alone
      * does not show that, since it may have expired, or its writer may have died before it could list it.
      */
-    boolean missesRecords(Chronicle list, List<Unread> leftInLog) {
+    boolean missesRecords(HistoryManifest list, List<Unread> leftInLog) {
         String lastListed =
                 list.each(Chapter.class).map(Chapter::key).reduce(Keys.chapter(shard, 0, 0), (_, next) -> next);
         long begins = list.each(Waypoint.class)
@@ -101,7 +101,7 @@ final class HistoryMender {
      * @param lostTerm the last that had published when the list was lost
      * @param gap where the later list stands in for it
      */
-    List<HistoryEntry> joined(Chronicle found, long lostTerm, Chronicle later, int gap) {
+    List<HistoryEntry> joined(HistoryManifest found, long lostTerm, HistoryManifest later, int gap) {
         List<HistoryEntry> entries = new ArrayList<>();
         // It has all that an outdated list had, unless it began without that one.
         if (found.entries().getFirst() instanceof Gap)
@@ -158,7 +158,7 @@ final class HistoryMender {
 
     /** None if the chapter or slot is damaged or missing. */
     private List<LogSlot.Item> recordsOf(String key) {
-        LogSlot read = Rereading.of(node.fibers(), requests, key, LogSlot.decoderAt(key))
+        LogSlot read = ConfirmedRead.of(node.fibers(), requests, key, LogSlot.decoderAt(key))
                 .value();
         return read == null ? List.of() : read.items();
     }

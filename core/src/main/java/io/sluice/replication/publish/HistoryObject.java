@@ -5,7 +5,7 @@ import io.sluice.blob.BlobException;
 import io.sluice.blob.Requests;
 import io.sluice.format.BegunMark;
 import io.sluice.format.Keys;
-import io.sluice.history.Chronicle;
+import io.sluice.history.HistoryManifest;
 import io.sluice.history.HistoryPlace;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's history in the bucket, as one tenure reads and replaces it. Its list has a <i>usual</i> place and a <i>spare</i> one, which
+ * A shard's history in the bucket, as one primary term reads and replaces it. Its list has a <i>usual</i> place and a <i>spare</i> one, which
  * takes over while the store refuses the first, or while that may yet be put back. The one with the later term counts, and of equal terms
  * the spare. The other is made blank, so that the loss of either shows, unless release 0.4.0 may need a copy there. For one fiber at a time.
  */
@@ -34,7 +34,7 @@ final class HistoryObject {
     private final long term;
     private HistoryPlace usual;
     private HistoryPlace spare;
-    private Chronicle known = Chronicle.NONE;
+    private HistoryManifest known = HistoryManifest.NONE;
     private boolean inSpare;
 
     /** From then on this term cannot go back, since the spare wins a tie. */
@@ -52,7 +52,7 @@ final class HistoryObject {
     }
 
     /** The last that is known to be stored. */
-    Chronicle known() {
+    HistoryManifest known() {
         return known;
     }
 
@@ -89,11 +89,11 @@ final class HistoryObject {
     }
 
     /** The change may wait, and may run again. Throws {@link CancellationException} once a later term has the history. */
-    void update(Requests requests, UnaryOperator<Chronicle> change) {
+    void update(Requests requests, UnaryOperator<HistoryManifest> change) {
         if (!readToTheEnd || !spare.isKnown()) read(requests);
         for (; ; read(requests)) {
             requireNoLaterTerm();
-            Chronicle changed = change.apply(known);
+            HistoryManifest changed = change.apply(known);
             boolean inPlace = known.term() < term || known.equals((inSpare ? spare : usual).content());
             if ((changed.equals(known) && inPlace) || write(requests, changed)) break;
         }
@@ -106,7 +106,7 @@ final class HistoryObject {
     }
 
     private boolean hasCopyInUsual() {
-        Chronicle copy = usual.content();
+        HistoryManifest copy = usual.content();
         return copy != null && copy.withRevision(known.revision()).equals(known);
     }
 
@@ -142,7 +142,7 @@ final class HistoryObject {
         if (known.term() < term || isOtherInOrder() || !readOther(requests).isKnown()) return;
         briefly(
                 requests,
-                brief -> unlessRefused(brief, patient -> other().write(fibers, patient, Chronicle.NONE))
+                brief -> unlessRefused(brief, patient -> other().write(fibers, patient, HistoryManifest.NONE))
                         .ifPresent(this::setOther));
     }
 
@@ -167,7 +167,7 @@ final class HistoryObject {
     }
 
     /** Says whether it is stored. */
-    private boolean write(Requests requests, Chronicle next) {
+    private boolean write(Requests requests, HistoryManifest next) {
         sentToSpare |= inSpare;
         inSpare = sentToSpare;
         HistoryPlace place = inSpare ? spare : usual;
@@ -195,7 +195,7 @@ final class HistoryObject {
         }
         boolean spareCounts = spare.term() > 0 && spare.term() >= usual.term();
         if (known.term() < term) {
-            known = Objects.requireNonNullElse((spareCounts ? spare : usual).content(), Chronicle.NONE);
+            known = Objects.requireNonNullElse((spareCounts ? spare : usual).content(), HistoryManifest.NONE);
             boolean usualIsLost = usual.content() == null && !(usual.isAbsent() && spare.isAbsent());
             inSpare = spareCounts ? known.lacksStart() : usualIsLost;
         }

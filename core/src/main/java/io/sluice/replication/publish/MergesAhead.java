@@ -5,9 +5,9 @@ import io.sluice.blob.Requests;
 import io.sluice.format.StoredFile;
 import io.sluice.replication.message.MergeReport;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +45,7 @@ final class MergesAhead {
     private final ShardStorage storage;
     private final ShardObjects objects;
     private final FilePlaces places;
-    private final Roster roster;
+    private final TrackedCopies trackedCopies;
     private final BooleanSupplier hasReplicas;
     private final BooleanSupplier wanted;
     private final List<Merge> pending = new ArrayList<>();
@@ -56,7 +56,7 @@ final class MergesAhead {
             ShardStorage storage,
             ShardObjects objects,
             FilePlaces places,
-            Roster roster,
+            TrackedCopies trackedCopies,
             BooleanSupplier hasReplicas,
             BooleanSupplier wanted) {
         this.hasReplicas = hasReplicas;
@@ -64,7 +64,7 @@ final class MergesAhead {
         this.storage = storage;
         this.objects = objects;
         this.places = places;
-        this.roster = roster;
+        this.trackedCopies = trackedCopies;
         this.wanted = wanted;
     }
 
@@ -77,7 +77,7 @@ final class MergesAhead {
     void admit(List<IndexFile> segment) {
         inFlight++;
         try {
-            Set<String> onceHealthy = new TreeSet<>(roster.healthyReplicas(node.name(), node.now()));
+            Set<String> onceHealthy = new TreeSet<>(trackedCopies.healthyReplicas(node.name(), node.now()));
             Priority priority = node.bucket().mergePriority(IndexFile.totalLength(segment));
             while (true) {
                 Merge merge = new Merge(objects.store(priority, bundle -> bundle.addFiles(storage, segment)));
@@ -112,7 +112,7 @@ final class MergesAhead {
     }
 
     /** Stops naming the merges that the latest capture uses, or would have if they had come to anything. */
-    void forgetSettled(Snapshot latest) {
+    void forgetSettled(CommitPoint latest) {
         pending.removeIf(merge -> merge.stage == Stage.BEFORE_CAPTURE
                 || latest.files().contains(merge.files.getFirst().file()));
     }
@@ -134,11 +134,12 @@ final class MergesAhead {
         String key = merge.files.getFirst().key();
         MergeWait wait = new MergeWait();
         while (wanted.getAsBoolean()) {
-            onceHealthy.addAll(roster.healthyReplicas(node.name(), node.now()));
+            onceHealthy.addAll(trackedCopies.healthyReplicas(node.name(), node.now()));
             Map<String, MergeReport> reports = new TreeMap<>();
-            List<String> awaited = onceHealthy.stream().filter(roster::isListed).toList();
-            for (String replica : awaited.isEmpty() ? roster.listedReplicas(node.name()) : awaited)
-                reports.put(replica, roster.merge(replica, key));
+            List<String> awaited =
+                    onceHealthy.stream().filter(trackedCopies::isListed).toList();
+            for (String replica : awaited.isEmpty() ? trackedCopies.listedReplicas(node.name()) : awaited)
+                reports.put(replica, trackedCopies.merge(replica, key));
             if (reports.isEmpty() && hasReplicas.getAsBoolean()) {
                 Requests requests = node.bucket().requests(priority, wanted);
                 if (!merge.files.stream().allMatch(file -> ReadBack.matches(requests, file)))
@@ -148,6 +149,6 @@ final class MergesAhead {
             if (verdict != MergeWait.Verdict.WAIT) return verdict;
             node.fibers().sleep(POLL_MILLIS);
         }
-        throw new CancellationException("the tenure has ended");
+        throw new CancellationException("the primary's term has ended");
     }
 }

@@ -6,7 +6,7 @@ import io.sluice.format.Keys;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * Gathers the snapshots that a writer's shards take together, and stores them in shared packs. A shard has one snapshot
+ * Gathers the commit points that a writer's shards take together, and stores them in shared packs. A shard has one commit point
  * on its way at a time, so its checkpoints stay in order even when a later batch overtakes an earlier one.
  */
 final class Packer {
@@ -43,8 +43,8 @@ final class Packer {
 
     /** Shards that share packs. Busy ones keep to themselves, so that no other waits for their flushes or their bytes. */
     private final class Lane {
-        final Map<Tenure, Long> flushingSince = new LinkedHashMap<>();
-        final Map<Tenure, Snapshot> ready = new LinkedHashMap<>();
+        final Map<PrimaryTerm, Long> flushingSince = new LinkedHashMap<>();
+        final Map<PrimaryTerm, CommitPoint> ready = new LinkedHashMap<>();
         long readySince;
         int batchesUnderWay;
 
@@ -67,23 +67,23 @@ final class Packer {
         this.wake = new Signal(node.fibers());
     }
 
-    /** Announces a snapshot, so that others wait a little for it. */
-    void expect(Tenure tenure) {
-        (tenure.isBusy() ? busy : quiet).flushingSince.put(tenure, node.now());
+    /** Announces a commit point, so that others wait a little for it. */
+    void expect(PrimaryTerm primaryTerm) {
+        (primaryTerm.isBusy() ? busy : quiet).flushingSince.put(primaryTerm, node.now());
     }
 
-    /** The snapshot that was announced will not come. */
-    void expectNoMore(Tenure tenure) {
-        quiet.flushingSince.remove(tenure);
-        busy.flushingSince.remove(tenure);
+    /** The commit point that was announced will not come. */
+    void expectNoMore(PrimaryTerm primaryTerm) {
+        quiet.flushingSince.remove(primaryTerm);
+        busy.flushingSince.remove(primaryTerm);
     }
 
-    /** The snapshot will be stored, and then staged in its tenure. */
-    void add(Tenure tenure, Snapshot snapshot) {
-        Lane lane = busy.flushingSince.containsKey(tenure) ? busy : quiet;
-        lane.flushingSince.remove(tenure);
+    /** The commit point will be stored, and then staged in its primary term. */
+    void add(PrimaryTerm primaryTerm, CommitPoint commitPoint) {
+        Lane lane = busy.flushingSince.containsKey(primaryTerm) ? busy : quiet;
+        lane.flushingSince.remove(primaryTerm);
         if (lane.ready.isEmpty()) lane.readySince = node.now();
-        lane.ready.put(tenure, snapshot);
+        lane.ready.put(primaryTerm, commitPoint);
         wake.raise();
     }
 
@@ -110,12 +110,12 @@ final class Packer {
         long packBytes = node.bucket().budget().share() < AMPLE_SHARE ? node.fullPackBytes() : node.packBytes();
         List<SharedPack> packs = new ArrayList<>();
         // In the order of shards, so that a node that follows only some of them tends to find those together.
-        for (Tenure tenure : writer.tenures()) {
-            Snapshot snapshot = lane.ready.get(tenure);
-            if (snapshot == null) continue;
+        for (PrimaryTerm primaryTerm : writer.primaryTerms()) {
+            CommitPoint commitPoint = lane.ready.get(primaryTerm);
+            if (commitPoint == null) continue;
             if (packs.isEmpty() || packs.getLast().length() >= packBytes)
                 packs.add(new SharedPack(node.fibers(), Keys.pack(writer.id(), nextPack++)));
-            packs.getLast().add(tenure, snapshot);
+            packs.getLast().add(primaryTerm, commitPoint);
         }
         lane.ready.clear();
         lane.batchesUnderWay++;

@@ -1,8 +1,8 @@
 package io.sluice.replication.publish;
 
 import io.sluice.runtime.Fibers;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Primary;
-import io.sluice.shard.Snapshot;
 
 /** A capture that several uploads may read. Its files stay on the disk until the last of them lets go. */
 final class PinnedCapture {
@@ -15,8 +15,8 @@ final class PinnedCapture {
         this.capture = capture;
     }
 
-    Snapshot snapshot() {
-        return capture.snapshot();
+    CommitPoint commitPoint() {
+        return capture.commitPoint();
     }
 
     PinnedCapture retain() {

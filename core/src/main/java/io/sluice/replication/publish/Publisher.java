@@ -9,8 +9,8 @@ import io.sluice.format.Manifest;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
-import io.sluice.replication.takeover.Receipts;
 import io.sluice.replication.takeover.Seals;
+import io.sluice.replication.takeover.WitnessReceipts;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
@@ -43,7 +43,7 @@ final class Publisher {
     private final NodeContext node;
     private final Writer writer;
     private final Hints hints;
-    private final Receipts receipts;
+    private final WitnessReceipts receipts;
     private final Requests headRequests;
     private final Signal wake;
     private final Changes changes;
@@ -55,7 +55,12 @@ final class Publisher {
     private long packsPublished;
 
     Publisher(
-            NodeContext node, Writer writer, Hints hints, Receipts receipts, Requests requests, Stored<Head> created) {
+            NodeContext node,
+            Writer writer,
+            Hints hints,
+            WitnessReceipts receipts,
+            Requests requests,
+            Stored<Head> created) {
         this.node = node;
         this.writer = writer;
         this.hints = hints;
@@ -76,14 +81,14 @@ final class Publisher {
         return packsPublished;
     }
 
-    /** Returns once the tenure's next checkpoint is published. */
-    void awaitNextCheckpoint(Tenure tenure) {
-        Checkpoints.Staged before = tenure.checkpoints().published();
-        if (tenure.checkpoints().hasUnpublished()) wake.raise();
+    /** Returns once the primary term's next checkpoint is published. */
+    void awaitNextCheckpoint(PrimaryTerm primaryTerm) {
+        Checkpoints.Staged before = primaryTerm.checkpoints().published();
+        if (primaryTerm.checkpoints().hasUnpublished()) wake.raise();
         BooleanSupplier done =
-                () -> !Objects.equals(before, tenure.checkpoints().published());
-        changes.await(() -> !writer.running() || tenure.hasLostSnapshot() || done.getAsBoolean(), Fibers.FOREVER);
-        if (!done.getAsBoolean()) tenure.checkRunning();
+                () -> !Objects.equals(before, primaryTerm.checkpoints().published());
+        changes.await(() -> !writer.running() || primaryTerm.hasLostSnapshot() || done.getAsBoolean(), Fibers.FOREVER);
+        if (!done.getAsBoolean()) primaryTerm.checkRunning();
     }
 
     /** Returns once a head has it, or the writer has ended. */
@@ -113,7 +118,7 @@ final class Publisher {
     void run() {
         try {
             while (writer.running()) {
-                writer.tenures().forEach(Tenure::review);
+                writer.primaryTerms().forEach(PrimaryTerm::review);
                 if (headIsDue()) publishRound();
                 else wake.await(CHORES_EVERY_MILLIS);
             }
@@ -127,11 +132,12 @@ final class Publisher {
         if (!newForfeits.isEmpty() || head().counter() < counterAsked || receipts.needHead()) return true;
         long sinceHead = node.now() - headAt;
         boolean mayWait = sinceHead < PIGGYBACK_MILLIS;
-        for (Tenure tenure : writer.tenures()) {
-            if (tenure.checkpoints().hasUnpublished()) return true;
-            Head.Entry stored = head().entry(tenure.shard(), tenure.term());
+        for (PrimaryTerm primaryTerm : writer.primaryTerms()) {
+            if (primaryTerm.checkpoints().hasUnpublished()) return true;
+            Head.Entry stored = head().entry(primaryTerm.shard(), primaryTerm.term());
             if (stored == null || stored.released()) continue;
-            if (tenure.roster().needsPublishing() || (!mayWait && tenure.differsFrom(stored))) return true;
+            if (primaryTerm.trackedCopies().needsPublishing() || (!mayWait && primaryTerm.differsFrom(stored)))
+                return true;
         }
         long slotsFreed = logStart() - head().logStart();
         if (slotsFreed > 0 && writer.log().isLong()) return true;
@@ -141,7 +147,7 @@ final class Publisher {
     }
 
     private void publishRound() {
-        Map<Tenure, Head.Entry> proposed = new LinkedHashMap<>();
+        Map<PrimaryTerm, Head.Entry> proposed = new LinkedHashMap<>();
         SortedMap<ShardId, Head.Entry> entries = new TreeMap<>();
         for (Head.Entry old : head().entries()) {
             if (old.term() > forgottenTerms.getOrDefault(old.shard(), 0L)) entries.put(old.shard(), old);
@@ -150,21 +156,22 @@ final class Publisher {
         List<Head.Unarchived> unarchived = unarchived();
         forgottenTerms.clear();
         List<Manifest> manifests = new ArrayList<>();
-        for (Tenure tenure : writer.tenures()) {
-            Head.Entry stored = head().entry(tenure.shard(), tenure.term());
-            // A release is final, even though its tenure may take a moment more to end.
-            Head.Entry entry = stored != null && stored.released() ? null : tenure.proposeEntry();
+        for (PrimaryTerm primaryTerm : writer.primaryTerms()) {
+            Head.Entry stored = head().entry(primaryTerm.shard(), primaryTerm.term());
+            // A release is final, even though its primary term may take a moment more to end.
+            Head.Entry entry = stored != null && stored.released() ? null : primaryTerm.proposeEntry();
             if (entry == null) continue;
-            proposed.put(tenure, entry);
-            entries.put(tenure.shard(), entry);
-            manifests.add(Objects.requireNonNull(tenure.checkpoints().newest()).manifest());
+            proposed.put(primaryTerm, entry);
+            entries.put(primaryTerm.shard(), entry);
+            manifests.add(
+                    Objects.requireNonNull(primaryTerm.checkpoints().newest()).manifest());
         }
         Head next = head().next(logStart(), List.copyOf(entries.values()), forfeits)
                 .keeping(unarchived)
                 .testifying(receipts.propose());
         long packsNamed = writer.packer().firstUnstagedPack();
-        if (proposed.keySet().stream().anyMatch(tenure -> tenure.checkpoints().hasUnpublished()))
-            hints.announcePacks(next);
+        if (proposed.keySet().stream()
+                .anyMatch(primaryTerm -> primaryTerm.checkpoints().hasUnpublished())) hints.announcePacks(next);
         Moment sentAt = Moment.now(node.fibers());
         if (!(headRequests.write(Keys.head(writer.id()), next.encode(), head.unchanged())
                 instanceof Requests.Outcome.Won won)) {
@@ -176,7 +183,7 @@ final class Publisher {
         receipts.onHeadStored();
         writer.log().onStartPublished(next.logStart());
         packsPublished = packsNamed;
-        proposed.forEach(Tenure::onPublished);
+        proposed.forEach(PrimaryTerm::onPublished);
         hints.announceHead(next, manifests, sentAt);
         changes.announce();
     }
@@ -185,12 +192,12 @@ final class Publisher {
     private List<Head.Unarchived> unarchived() {
         List<Head.Unarchived> all = new ArrayList<>();
         for (Head.Unarchived old : head().unarchived()) {
-            Tenure tenure = writer.tenure(old.shard());
-            if ((tenure == null || tenure.term() != old.term())
+            PrimaryTerm primaryTerm = writer.primaryTerm(old.shard());
+            if ((primaryTerm == null || primaryTerm.term() != old.term())
                     && old.term() > forgottenTerms.getOrDefault(old.shard(), 0L)) all.add(old);
         }
-        for (Tenure tenure : writer.tenures()) {
-            Head.Unarchived own = tenure.history().unarchived();
+        for (PrimaryTerm primaryTerm : writer.primaryTerms()) {
+            Head.Unarchived own = primaryTerm.history().unarchived();
             if (own != null) all.add(own);
         }
         return List.copyOf(all);
@@ -213,6 +220,8 @@ final class Publisher {
      */
     private long logStart() {
         long confirmed = writer.log().confirmedSlots();
-        return writer.tenures().stream().mapToLong(Tenure::firstSlotNeeded).reduce(confirmed, Math::min);
+        return writer.primaryTerms().stream()
+                .mapToLong(PrimaryTerm::firstSlotNeeded)
+                .reduce(confirmed, Math::min);
     }
 }

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A tenure's way into the log. While it keeps a history, this stamps the records, and holds those that no chapter has yet, so that
+ * A primary term's way into the log. While it keeps a history, this stamps the records, and holds those that no chapter has yet, so that
  * no slot need be read back. What does not fit is left to the log. Any thread may append, and only fibers do the rest.
  */
 final class RecentRecords {

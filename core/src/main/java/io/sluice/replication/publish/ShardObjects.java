@@ -14,7 +14,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
-/** The objects that one tenure stores under its shard: large flushes, large merges, and files moved out of packs. */
+/** The objects that one primary term stores under its shard: large flushes, large merges, and files moved out of packs. */
 final class ShardObjects {
     private final NodeContext node;
     private final ShardId shard;

@@ -5,7 +5,7 @@ import io.sluice.blob.Requests;
 import io.sluice.format.Bundle;
 import io.sluice.format.Extent;
 import io.sluice.runtime.Fibers;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,15 +18,15 @@ final class SharedPack {
 
     private final Fibers fibers;
     private final Bundle bundle;
-    private final Map<Tenure, Checkpoints.Staged> checkpoints = new LinkedHashMap<>();
+    private final Map<PrimaryTerm, Checkpoints.Staged> checkpoints = new LinkedHashMap<>();
 
     SharedPack(Fibers fibers, String key) {
         this.fibers = fibers;
         this.bundle = new Bundle(key);
     }
 
-    void add(Tenure tenure, Snapshot snapshot) {
-        checkpoints.put(tenure, tenure.checkpoints().writeInto(bundle, snapshot));
+    void add(PrimaryTerm primaryTerm, CommitPoint commitPoint) {
+        checkpoints.put(primaryTerm, primaryTerm.checkpoints().writeInto(bundle, commitPoint));
     }
 
     long length() {
@@ -41,37 +41,37 @@ final class SharedPack {
             } catch (BlobException e) {
                 if (e.kind() != BlobException.Kind.LOCAL) throw e;
                 if (!dropUnreadable() && ++unexplained == UNEXPLAINED_FAILURES)
-                    List.copyOf(checkpoints.keySet()).forEach(tenure -> drop(tenure, e));
+                    List.copyOf(checkpoints.keySet()).forEach(primaryTerm -> drop(primaryTerm, e));
             }
         }
     }
 
     /** For a pack that is stored. */
     void stage() {
-        checkpoints.forEach((tenure, staged) -> tenure.checkpoints().stage(staged));
+        checkpoints.forEach((primaryTerm, staged) -> primaryTerm.checkpoints().stage(staged));
     }
 
     private boolean dropUnreadable() {
         int before = checkpoints.size();
-        for (Tenure tenure : List.copyOf(checkpoints.keySet())) {
-            Extent slice = sliceOf(tenure);
+        for (PrimaryTerm primaryTerm : List.copyOf(checkpoints.keySet())) {
+            Extent slice = sliceOf(primaryTerm);
             try {
                 fibers.perform(() -> bundle.read(slice));
             } catch (RuntimeException e) {
-                drop(tenure, e);
+                drop(primaryTerm, e);
             }
         }
         return checkpoints.size() < before;
     }
 
     /** The other slices keep their places, so it does not matter if an earlier try has landed or lands later. */
-    private void drop(Tenure tenure, Throwable cause) {
-        bundle.blank(sliceOf(tenure));
-        checkpoints.remove(tenure);
-        tenure.onSnapshotLost(cause);
+    private void drop(PrimaryTerm primaryTerm, Throwable cause) {
+        bundle.blank(sliceOf(primaryTerm));
+        checkpoints.remove(primaryTerm);
+        primaryTerm.onSnapshotLost(cause);
     }
 
-    private Extent sliceOf(Tenure tenure) {
-        return Objects.requireNonNull(checkpoints.get(tenure)).pointer().slice();
+    private Extent sliceOf(PrimaryTerm primaryTerm) {
+        return Objects.requireNonNull(checkpoints.get(primaryTerm)).pointer().slice();
     }
 }

@@ -85,14 +85,15 @@ final class StuckUpload {
 
     /** Shards that are idle, or just as stuck, would gain nothing. */
     private boolean holdsUpOthers() {
-        return unpublished.pinLog() && writer.tenures().stream().anyMatch(other -> other.wouldUseLog(IDLE_MILLIS));
+        return unpublished.pinLog() && writer.primaryTerms().stream().anyMatch(other -> other.wouldUseLog(IDLE_MILLIS));
     }
 
     private boolean hasFailedEnough() {
         suspect = true;
         failingSince = Math.min(failingSince, clock.millis());
-        if (clock.millis() - failingSince < PATIENCE_MILLIS || writer.tenures().size() == 1 || !unpublished.pinLog())
-            return false;
+        if (clock.millis() - failingSince < PATIENCE_MILLIS
+                || writer.primaryTerms().size() == 1
+                || !unpublished.pinLog()) return false;
         // A forfeit helps nobody while every write fails, so a head must get through first.
         if (provingHead == NOT_ASKED) provingHead = writer.publisher().askForHead();
         return writer.publisher().head().counter() >= provingHead && ++failuresAfterHead >= FAILURES_AFTER_HEAD;

@@ -15,15 +15,15 @@ final class Visibility {
 
     private final NodeContext node;
     private final ShardId shard;
-    private final Roster roster;
+    private final TrackedCopies trackedCopies;
     private CheckpointId checkpoint = CheckpointId.NONE;
     private long publishedAt;
     private @Nullable CompletableFuture<Void> everywhere;
 
-    Visibility(NodeContext node, ShardId shard, Roster roster) {
+    Visibility(NodeContext node, ShardId shard, TrackedCopies trackedCopies) {
         this.node = node;
         this.shard = shard;
-        this.roster = roster;
+        this.trackedCopies = trackedCopies;
     }
 
     void onPublished(CheckpointId id) {
@@ -39,8 +39,8 @@ final class Visibility {
             shard.writeTo(request);
             checkpoint.writeTo(request);
             // By then any proof of an earlier checkpoint has run out, so a silent copy either has this one or refuses.
-            long deadline = publishedAt + Roster.PROOF_LIFETIME_MILLIS;
-            everywhere = CompletableFuture.allOf(roster.followers().stream()
+            long deadline = publishedAt + TrackedCopies.PROOF_LIFETIME_MILLIS;
+            everywhere = CompletableFuture.allOf(trackedCopies.followers().stream()
                     .map(copy -> node.fibers().run(() -> awaitCopy(copy, request.toBytes(), deadline)))
                     .toArray(CompletableFuture<?>[]::new));
         }
@@ -48,7 +48,7 @@ final class Visibility {
     }
 
     private void awaitCopy(String copy, byte[] request, long deadline) {
-        while (node.now() < deadline && roster.mayServe(copy, node.now())) {
+        while (node.now() < deadline && trackedCopies.mayServe(copy, node.now())) {
             CompletableFuture<byte[]> reply =
                     node.transport().call(copy, Messages.AWAIT_VISIBLE, request, Messages.TIMEOUT);
             if (!node.fibers().waitFor(reply, deadline - node.now())) return;

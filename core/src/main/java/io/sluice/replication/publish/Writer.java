@@ -16,12 +16,12 @@ import io.sluice.history.ChapterRoom;
 import io.sluice.history.Chapters;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
-import io.sluice.replication.takeover.Receipts;
+import io.sluice.replication.takeover.WitnessReceipts;
 import io.sluice.replication.takeover.Witnesses;
 import io.sluice.runtime.Moment;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.DeposedException;
 import io.sluice.shard.Primary;
-import io.sluice.shard.Snapshot;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -57,12 +57,12 @@ public final class Writer {
     private final Publisher publisher;
     private final WriterCleanup cleanup;
     private final ChapterRoom chapterRoom;
-    private final SortedMap<ShardId, Tenure> tenures = new TreeMap<>();
+    private final SortedMap<ShardId, PrimaryTerm> primaryTerms = new TreeMap<>();
     private final AtomicLong unarchivedBytes = new AtomicLong();
     private volatile boolean running = true;
     private long fencedManifests;
 
-    private Writer(NodeContext node, Stored<Head> head, Receipts receipts, Listener listener) {
+    private Writer(NodeContext node, Stored<Head> head, WitnessReceipts receipts, Listener listener) {
         this.node = node;
         this.id = head.value().writer();
         this.phases = new RefreshPhases(node.now(), node.now() + WriterLog.millisToJustAfterBeat(node.fibers()));
@@ -107,45 +107,45 @@ public final class Writer {
         return running;
     }
 
-    public @Nullable Tenure tenure(ShardId shard) {
-        return tenures.get(shard);
+    public @Nullable PrimaryTerm primaryTerm(ShardId shard) {
+        return primaryTerms.get(shard);
     }
 
     /**
      * Holds a claimed shard until it is released, it fails, or the writer ends. Throws {@link CancellationException} if the writer
-     * has ended already, and anything else if this shard's disk or index failed. {@code onOpen} is told of the tenure
+     * has ended already, and anything else if this shard's disk or index failed. {@code onOpen} is told of the primary term
      * before it starts.
      *
      * @return false if the index was deleted before its primary opened, which leaves the other shards as they were
      */
-    public boolean hold(Claim claim, Consumer<Tenure> onOpen) {
+    public boolean hold(WonTerm claim, Consumer<PrimaryTerm> onOpen) {
         checkRunning();
         ShardId shard = claim.shard();
-        Tenure tenure = new Tenure(node, this, claim);
-        tenures.put(shard, tenure);
-        onOpen.accept(tenure);
+        PrimaryTerm primaryTerm = new PrimaryTerm(node, this, claim);
+        primaryTerms.put(shard, primaryTerm);
+        onOpen.accept(primaryTerm);
         Primary primary = null;
         try {
             try {
-                primary = promote(claim, tenure);
-                tenure.history().open(claim.base());
+                primary = promote(claim, primaryTerm);
+                primaryTerm.history().open(claim.base());
                 replay(claim, primary);
             } catch (RuntimeException e) {
                 if (node.host().isDeleted(shard)) return false;
                 throw e;
             }
-            tenure.run(primary);
+            primaryTerm.run(primary);
             cleanup.onReleased(
-                    shard, claim.term(), tenure.checkpoints().retention().oldestPack());
+                    shard, claim.term(), primaryTerm.checkpoints().retention().oldestPack());
             return true;
         } catch (RuntimeException e) {
             boolean deposed = !running || e instanceof CancellationException || e instanceof DeposedException;
-            Throwable cause = tenure.failure() != null || deposed ? tenure.failure() : e;
-            forfeit(tenure, primary, cause == null ? e : cause);
+            Throwable cause = primaryTerm.failure() != null || deposed ? primaryTerm.failure() : e;
+            forfeit(primaryTerm, primary, cause == null ? e : cause);
             if (cause != null) throw new IllegalStateException("the primary of " + shard + " failed", cause);
             return true;
         } finally {
-            tenures.remove(shard);
+            primaryTerms.remove(shard);
             log.takeMark(shard);
             if (primary != null) close(primary, shard);
         }
@@ -158,30 +158,32 @@ public final class Writer {
     }
 
     /** Lets a shard go that cannot publish a final checkpoint. Its successor replays this log, which stays open for the others. */
-    private void forfeit(Tenure tenure, @Nullable Primary primary, Throwable cause) {
+    private void forfeit(PrimaryTerm primaryTerm, @Nullable Primary primary, Throwable cause) {
         if (!running) return;
-        LOG.warn("writer {} gives up {}: {}", id, tenure.shard(), cause.toString());
-        tenure.fail(cause);
-        packer.expectNoMore(tenure);
+        LOG.warn("writer {} gives up {}: {}", id, primaryTerm.shard(), cause.toString());
+        primaryTerm.fail(cause);
+        packer.expectNoMore(primaryTerm);
         try {
             if (primary != null) node.fibers().perform(primary::stop);
             node.fibers().await(log.confirm());
         } catch (RuntimeException e) {
-            end("it could not give up " + tenure.shard() + ": " + e);
+            end("it could not give up " + primaryTerm.shard() + ": " + e);
             return;
         }
-        publisher.forfeit(tenure.forfeit(log.confirmedSlots()));
+        publisher.forfeit(primaryTerm.forfeit(log.confirmedSlots()));
         cleanup.onReleased(
-                tenure.shard(), tenure.term(), tenure.checkpoints().retention().oldestPack());
+                primaryTerm.shard(),
+                primaryTerm.term(),
+                primaryTerm.checkpoints().retention().oldestPack());
     }
 
-    private Primary promote(Claim claim, Tenure tenure) {
-        Snapshot base = claim.manifest() == null ? null : claim.manifest().snapshot();
-        TenureLink link = new TenureLink(node.fibers(), this, tenure);
+    private Primary promote(WonTerm claim, PrimaryTerm primaryTerm) {
+        CommitPoint base = claim.manifest() == null ? null : claim.manifest().commitPoint();
+        PrimaryTermLink link = new PrimaryTermLink(node.fibers(), this, primaryTerm);
         return node.fibers().call(() -> node.host().promote(claim.shard(), claim.term(), base, link));
     }
 
-    private void replay(Claim claim, Primary primary) {
+    private void replay(WonTerm claim, Primary primary) {
         long start = node.now();
         Consumer<List<LogSlot.Item>> step = items -> {
             checkRunning();
@@ -211,7 +213,7 @@ public final class Writer {
         log.end(new DeposedException("writer " + id + " ended: " + reason));
         packer.wake();
         publisher.wake();
-        tenures.values().forEach(Tenure::wake);
+        primaryTerms.values().forEach(PrimaryTerm::wake);
     }
 
     /** Why some of its shards have been refusing writes, or null. */
@@ -220,8 +222,8 @@ public final class Writer {
         String full = log.lastingRefusal();
         return full != null
                 ? full
-                : tenures.values().stream()
-                        .map(Tenure::publishingRefusal)
+                : primaryTerms.values().stream()
+                        .map(PrimaryTerm::publishingRefusal)
                         .filter(Objects::nonNull)
                         .findFirst()
                         .orElse(null);
@@ -234,8 +236,9 @@ public final class Writer {
                 0,
                 log.unpublishedBytes(),
                 cleanup.backlog(),
-                tenures.values().stream()
-                        .mapToLong(tenure -> tenure.checkpoints().retention().heldCheckpoints())
+                primaryTerms.values().stream()
+                        .mapToLong(primaryTerm ->
+                                primaryTerm.checkpoints().retention().heldCheckpoints())
                         .max()
                         .orElse(0));
     }
@@ -243,8 +246,8 @@ public final class Writer {
     /** Ends on meeting a seal. Whichever fiber meets one first, the same manifests are left unpublished. */
     public void onSealed(String object) {
         if (!running) return;
-        fencedManifests = tenures.values().stream()
-                .filter(tenure -> tenure.checkpoints().hasUnpublished())
+        fencedManifests = primaryTerms.values().stream()
+                .filter(primaryTerm -> primaryTerm.checkpoints().hasUnpublished())
                 .count();
         end("its " + object + " is sealed");
     }
@@ -252,7 +255,7 @@ public final class Writer {
     /** A shard that pins much of the log publishes ahead of its refresh. Any thread may call it. */
     private void onLogGrown() {
         node.fibers().start(() -> {
-            tenures.values().forEach(Tenure::wake);
+            primaryTerms.values().forEach(PrimaryTerm::wake);
             publisher.wake();
         });
     }
@@ -264,7 +267,7 @@ public final class Writer {
             node.fibers().sleep(STUCK_MILLIS / 2);
             if (storeHealth().stuckWrite(STUCK_MILLIS) != null
                     && Stored.head(requests, id).value().sealed()) onSealed("head");
-            if (tenures.isEmpty() && storeHealth().hasStuckWriteUnder(Keys.logOf(id), STUCK_MILLIS))
+            if (primaryTerms.isEmpty() && storeHealth().hasStuckWriteUnder(Keys.logOf(id), STUCK_MILLIS))
                 end("it holds no shard, and cannot write its log");
         }
     }
@@ -278,16 +281,19 @@ public final class Writer {
         if (!running) throw new CancellationException("writer " + id + " has ended");
     }
 
-    List<Tenure> tenures() {
-        return List.copyOf(tenures.values());
+    List<PrimaryTerm> primaryTerms() {
+        return List.copyOf(primaryTerms.values());
     }
 
-    long nextRefreshAfter(Tenure tenure, long last, long intervalMillis) {
+    long nextRefreshAfter(PrimaryTerm primaryTerm, long last, long intervalMillis) {
         long stretched = RefreshPhases.stretched(intervalMillis, log.intervalMillis());
-        long shift = tenure.isBusy() ? phases.betweenPhases(stretched) : 0;
+        long shift = primaryTerm.isBusy() ? phases.betweenPhases(stretched) : 0;
         return shift
                 + phases.nextAfter(
-                        last - shift, stretched, tenures.headMap(tenure.shard()).size(), tenures.size());
+                        last - shift,
+                        stretched,
+                        primaryTerms.headMap(primaryTerm.shard()).size(),
+                        primaryTerms.size());
     }
 
     StoreHealth storeHealth() {

@@ -1,15 +1,15 @@
 package io.sluice.replication.publish;
 
 import io.sluice.blob.BlobStore;
-import io.sluice.blob.Chores;
 import io.sluice.blob.Deletions;
+import io.sluice.blob.PeriodicSteps;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
 import io.sluice.replication.cleanup.UploadNotes;
 import io.sluice.replication.message.NodeContext;
-import io.sluice.replication.takeover.Succession;
+import io.sluice.replication.takeover.TermExpiry;
 import io.sluice.snapshot.Borrowed;
 import io.sluice.snapshot.Pins;
 import java.util.ArrayList;
@@ -34,10 +34,10 @@ final class WriterCleanup {
     private final Writer writer;
     private final Requests requests;
     private final List<Released> released = new ArrayList<>();
-    private final Map<Tenure, Long> sweptInRound = new HashMap<>();
+    private final Map<PrimaryTerm, Long> sweptInRound = new HashMap<>();
     private final Pins pins;
-    private final Chores<String> steps;
-    private final Chores<String> items;
+    private final PeriodicSteps<String> steps;
+    private final PeriodicSteps<String> items;
     private final Deletions deletions;
     private long round;
 
@@ -50,8 +50,8 @@ final class WriterCleanup {
         this.requests = node.bucket().requests(Priority.CLEANUP, writer::running);
         this.pins = new Pins(node.fibers(), requests, node.cleanupGraceMillis());
         long sweepMillis = ROUNDS_PER_SWEEP * node.cleanupGraceMillis() / 2;
-        this.steps = requests.chores(node.cleanupGraceMillis() / 2, node.cleanupGraceMillis());
-        this.items = requests.chores(Chores.SHORT_MILLIS, sweepMillis);
+        this.steps = requests.steps(node.cleanupGraceMillis() / 2, node.cleanupGraceMillis());
+        this.items = requests.steps(PeriodicSteps.SHORT_MILLIS, sweepMillis);
         this.deletions = requests.deletions();
     }
 
@@ -79,10 +79,10 @@ final class WriterCleanup {
     }
 
     private void forgetReleased() {
-        Succession succession = new Succession(requests);
+        TermExpiry termExpiry = new TermExpiry(requests);
         for (Released past : List.copyOf(released)) {
             items.run(Keys.owner(past.shard()), () -> {
-                if (!succession.isOver(past.shard(), past.term())) return;
+                if (!termExpiry.isOver(past.shard(), past.term())) return;
                 released.remove(past);
                 writer.publisher().forget(past.shard(), past.term());
             });
@@ -91,47 +91,48 @@ final class WriterCleanup {
 
     /** Finds objects and uploads that earlier terms, or requests that landed late, left under the shards. */
     private void sweep() {
-        sweptInRound.keySet().retainAll(writer.tenures());
-        List<Tenure> due = writer.tenures().stream()
-                .filter(tenure -> tenure.checkpoints().retention().pastEarlierTerms())
-                .filter(tenure ->
-                        round - sweptInRound.getOrDefault(tenure, round - ROUNDS_PER_SWEEP) >= ROUNDS_PER_SWEEP)
+        sweptInRound.keySet().retainAll(writer.primaryTerms());
+        List<PrimaryTerm> due = writer.primaryTerms().stream()
+                .filter(primaryTerm -> primaryTerm.checkpoints().retention().pastEarlierTerms())
+                .filter(primaryTerm ->
+                        round - sweptInRound.getOrDefault(primaryTerm, round - ROUNDS_PER_SWEEP) >= ROUNDS_PER_SWEEP)
                 .toList();
         if (due.isEmpty()) return;
-        for (Tenure tenure : due) {
-            sweptInRound.put(tenure, round);
-            items.run(Keys.shard(tenure.shard()), () -> sweep(tenure));
+        for (PrimaryTerm primaryTerm : due) {
+            sweptInRound.put(primaryTerm, round);
+            items.run(Keys.shard(primaryTerm.shard()), () -> sweep(primaryTerm));
         }
         steps.run("unfinished uploads", () -> abortUploads(due));
     }
 
-    private void sweep(Tenure tenure) {
-        List<String> keys = new ArrayList<>(requests.list(Keys.shard(tenure.shard())));
+    private void sweep(PrimaryTerm primaryTerm) {
+        List<String> keys = new ArrayList<>(requests.list(Keys.shard(primaryTerm.shard())));
         if (keys.stream().anyMatch(key -> Keys.parseHistoryKey(key) != null)) {
-            tenure.history().onListed();
-            keys.addAll(requests.list(Keys.chapters(tenure.shard())));
+            primaryTerm.history().onListed();
+            keys.addAll(requests.list(Keys.chapters(primaryTerm.shard())));
         }
         keys.stream()
-                .filter(key -> mayJudge(tenure, key))
-                .forEach(tenure.checkpoints().retention()::onFound);
+                .filter(key -> mayJudge(primaryTerm, key))
+                .forEach(primaryTerm.checkpoints().retention()::onFound);
         // A restored shard never deletes what it borrowed. It only says what it is done with.
-        if (keys.contains(Keys.borrowed(tenure.shard())) && !tenure.history().lacksStart())
-            Borrowed.keepOnly(requests, tenure.shard(), tenure.inUse());
+        if (keys.contains(Keys.borrowed(primaryTerm.shard()))
+                && !primaryTerm.history().lacksStart())
+            Borrowed.keepOnly(requests, primaryTerm.shard(), primaryTerm.inUse());
     }
 
-    private void abortUploads(List<Tenure> tenures) {
+    private void abortUploads(List<PrimaryTerm> primaryTerms) {
         for (BlobStore.Upload upload : requests.unfinishedUploads()) {
-            if (tenures.stream()
-                    .anyMatch(tenure -> mayJudge(tenure, upload.key())
-                            && !tenure.checkpoints().isUploading(upload.key())))
+            if (primaryTerms.stream()
+                    .anyMatch(primaryTerm -> mayJudge(primaryTerm, upload.key())
+                            && !primaryTerm.checkpoints().isUploading(upload.key())))
                 items.run(upload.id(), () -> requests.abort(upload));
         }
     }
 
     /** An object of a later term belongs to a successor that this writer may not have heard of. */
-    private static boolean mayJudge(Tenure tenure, String key) {
+    private static boolean mayJudge(PrimaryTerm primaryTerm, String key) {
         Keys.SegmentKey segment = Keys.parseSegmentKey(key);
-        return segment != null && segment.shard().equals(tenure.shard()) && segment.term() <= tenure.term();
+        return segment != null && segment.shard().equals(primaryTerm.shard()) && segment.term() <= primaryTerm.term();
     }
 
     private void deleteSlotsAndPacks() {
@@ -154,19 +155,20 @@ final class WriterCleanup {
     }
 
     private void deleteObjects() {
-        List<Tenure> tenures = writer.tenures();
-        List<String> objects = pins.unpinned(tenures.stream()
-                .flatMap(tenure -> tenure.garbage().stream().filter(key -> mayJudge(tenure, key)))
+        List<PrimaryTerm> primaryTerms = writer.primaryTerms();
+        List<String> objects = pins.unpinned(primaryTerms.stream()
+                .flatMap(primaryTerm -> primaryTerm.garbage().stream().filter(key -> mayJudge(primaryTerm, key)))
                 .toList());
-        tenures.forEach(tenure -> tenure.checkpoints().retention().onDeleted(objects));
+        primaryTerms.forEach(
+                primaryTerm -> primaryTerm.checkpoints().retention().onDeleted(objects));
         new UploadNotes(requests, items, deletions).deleteWithTheirUploads(objects);
     }
 
     private long oldestPack() {
         return LongStream.concat(
-                        writer.tenures().stream()
-                                .mapToLong(tenure ->
-                                        tenure.checkpoints().retention().oldestPack()),
+                        writer.primaryTerms().stream()
+                                .mapToLong(primaryTerm ->
+                                        primaryTerm.checkpoints().retention().oldestPack()),
                         released.stream().mapToLong(Released::oldestPack))
                 .reduce(writer.publisher().packsPublished(), Math::min);
     }

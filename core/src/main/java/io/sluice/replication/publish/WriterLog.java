@@ -12,7 +12,7 @@ import io.sluice.format.LogSlot;
 import io.sluice.format.Stored;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
-import io.sluice.replication.takeover.Receipts;
+import io.sluice.replication.takeover.WitnessReceipts;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Fibers;
@@ -86,7 +86,7 @@ final class WriterLog {
     private final String writer;
     private final Requests writes;
     private final Requests reads;
-    private final Receipts receipts;
+    private final WitnessReceipts receipts;
     private final Consumer<String> onSealed;
     private final Runnable onGrown;
     private final Signal wake;
@@ -112,7 +112,7 @@ final class WriterLog {
             NodeContext node,
             String writer,
             Requests requests,
-            Receipts receipts,
+            WitnessReceipts receipts,
             Consumer<String> onSealed,
             Runnable onGrown) {
         this.node = node;

@@ -82,7 +82,7 @@ final class LogLengths {
         Requests requests =
                 node.bucket().requests(Priority.CLEANUP, () -> true).givingUp((_, failures) -> failures >= READ_TRIES);
         try {
-            return new Succession(requests)
+            return new TermExpiry(requests)
                     .isUnneeded(Stored.head(requests, writer).value());
         } catch (BlobException | CorruptDataException e) {
             LOG.debug("cannot tell whether the log of {} is needed", writer, e);

@@ -3,7 +3,7 @@ package io.sluice.replication.takeover;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
-import io.sluice.cluster.Stamp;
+import io.sluice.cluster.LayoutVersion;
 import io.sluice.error.Failures;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps outside the bucket how long each log has been. A bucket that has lost a log's last slots is just as a crash could have
  * left it, so only this tells the two apart. A writer's witnesses are its own node and two more, in other zones if there are any.
- * What they say is a lower bound, and {@link Receipts} has when it is exact. For fibers only.
+ * What they say is a lower bound, and {@link WitnessReceipts} has when it is exact. For fibers only.
  */
 public final class Witnesses {
 
@@ -52,7 +52,7 @@ public final class Witnesses {
     private final Map<String, Long> heardAt = new HashMap<>();
 
     private final Signal laidOut;
-    private @Nullable Receipts ownWriter;
+    private @Nullable WitnessReceipts ownWriter;
 
     /** Goes with each receipt. It changes when a takeover asks, and with each run, which cannot know what the last was asked. */
     private long token;
@@ -73,7 +73,7 @@ public final class Witnesses {
         }
     }
 
-    private Stamp chosenIn = Stamp.NONE;
+    private LayoutVersion chosenIn = LayoutVersion.NONE;
     private List<String> chosen = List.of();
 
     public Witnesses(NodeContext node) {
@@ -114,8 +114,8 @@ public final class Witnesses {
     }
 
     /** This node has a new writer, which tells of no slots yet. */
-    public Receipts begin(String writer) {
-        ownWriter = new Receipts(node.fibers(), this, writer);
+    public WitnessReceipts begin(String writer) {
+        ownWriter = new WitnessReceipts(node.fibers(), this, writer);
         ownWriter.tell(0);
         return ownWriter;
     }
@@ -123,9 +123,9 @@ public final class Witnesses {
     /** The other witnesses of this node's writer, as the layout is now. */
     List<String> chosen() {
         Layout layout = node.cluster().layout();
-        if (!Stamp.of(layout).equals(chosenIn)) {
+        if (!LayoutVersion.of(layout).equals(chosenIn)) {
             chosen = of(node.name(), layout, Layout.Member::alive).limit(TOLD).toList();
-            chosenIn = Stamp.of(layout);
+            chosenIn = LayoutVersion.of(layout);
         }
         return chosen;
     }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Layout.Assignment;
 import io.sluice.cluster.LayoutDelta;
+import io.sluice.cluster.LayoutVersion;
 import io.sluice.cluster.Registration;
-import io.sluice.cluster.Stamp;
 import io.sluice.id.ShardId;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -251,7 +251,7 @@ public final class PlannedCluster {
         Layout before = layout;
         pushes += delta.concerns(before).distinct().count();
         layout = LayoutDelta.fromBytes(bytes).applyTo(layout);
-        assertThat(Stamp.of(layout)).isEqualTo(delta.to());
+        assertThat(LayoutVersion.of(layout)).isEqualTo(delta.to());
         delta.shards().forEach((shard, change) -> {
             Assignment old = before.shards().get(shard);
             if (old != null) old.copies().forEach(node -> assigned.get(node).remove(shard));

@@ -55,14 +55,14 @@ final class CleanupReadsTest {
                 Head.empty(SUCCESSOR).next(0, entries, List.of()).encode());
         for (Head.Entry entry : entries)
             objects.put(Keys.owner(entry.shard()), new Owner(2, SUCCESSOR, Owner.Base.EMPTY).encode());
-        Succession succession = new Succession(requests);
+        TermExpiry termExpiry = new TermExpiry(requests);
 
-        assertThat(isOver(succession, 0, 1)).isTrue();
-        assertThat(isOver(succession, 1, 1)).isTrue();
+        assertThat(isOver(termExpiry, 0, 1)).isTrue();
+        assertThat(isOver(termExpiry, 1, 1)).isTrue();
         assertThat(reads).hasSize(2);
 
-        assertThat(isOver(succession, 1, 2)).as("the current term").isFalse();
-        assertThat(isOver(succession, 2, 1)).as("not settled").isFalse();
+        assertThat(isOver(termExpiry, 1, 2)).as("the current term").isFalse();
+        assertThat(isOver(termExpiry, 2, 1)).as("not settled").isFalse();
     }
 
     @Test
@@ -78,8 +78,8 @@ final class CleanupReadsTest {
         assertThat(reads).containsExactly(Keys.log(DEAD, 0), Keys.log(DEAD, 1));
     }
 
-    private boolean isOver(Succession succession, int shard, long term) {
-        return fibers.supply(() -> succession.isOver(new ShardId("u", shard), term))
+    private boolean isOver(TermExpiry termExpiry, int shard, long term) {
+        return fibers.supply(() -> termExpiry.isOver(new ShardId("u", shard), term))
                 .join();
     }
 

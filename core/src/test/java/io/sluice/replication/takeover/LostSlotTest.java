@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sluice.binary.AtFeatureLevel;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
-import io.sluice.blob.Errand;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
+import io.sluice.blob.StoreRequest;
 import io.sluice.format.Extent;
 import io.sluice.format.Head;
 import io.sluice.format.Keys;
@@ -58,7 +58,7 @@ final class LostSlotTest {
 
     @Test
     void theReadsAheadStandInForAListingThatIsRefused() {
-        store.fault = (verb, _) -> verb == Errand.Verb.LIST ? BlobException.Kind.REFUSED : null;
+        store.fault = (verb, _) -> verb == StoreRequest.Verb.LIST ? BlobException.Kind.REFUSED : null;
         writeLog(6, slot -> slot);
         store.remove(Keys.log(DEAD, 4));
         assertThat(seal().range().to()).isEqualTo(6);
@@ -82,14 +82,14 @@ final class LostSlotTest {
     @Test
     void noMarkerIsSentForASlotThatWasStoredJustAfterItWasRead() {
         writeLog(6, slot -> slot);
-        List<Errand.Verb> verbs = new CopyOnWriteArrayList<>();
+        List<StoreRequest.Verb> verbs = new CopyOnWriteArrayList<>();
         store.fault = (verb, key) -> {
             if (!key.equals(Keys.log(DEAD, 3))) return null;
             verbs.add(verb);
             return verbs.size() == 1 ? BlobException.Kind.NOT_FOUND : null;
         };
         assertThat(replay(seal())).hasSize(6);
-        assertThat(verbs).doesNotContain(Errand.Verb.PUT);
+        assertThat(verbs).doesNotContain(StoreRequest.Verb.PUT);
     }
 
     @Test

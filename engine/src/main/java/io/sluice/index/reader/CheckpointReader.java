@@ -1,7 +1,7 @@
 package io.sluice.index.reader;
 
 import io.sluice.index.folder.ShardFolder;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +16,7 @@ import org.apache.lucene.store.Directory;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
-/** The reader of one snapshot. It never reopens: the next snapshot gets its own, which shares what is unchanged. */
+/** The reader of one commit point. It never reopens: the next commit point gets its own, which shares what is unchanged. */
 public final class CheckpointReader extends DirectoryReader {
     private final List<LiveSegment> segments;
     private final Runnable unpinFiles;
@@ -29,18 +29,18 @@ public final class CheckpointReader extends DirectoryReader {
 
     /** The caller holds {@code previous} open during the call. */
     public static CheckpointReader open(
-            Snapshot snapshot, @Nullable CheckpointReader previous, ShardFolder folder, SegmentCores cores)
+            CommitPoint commitPoint, @Nullable CheckpointReader previous, ShardFolder folder, SegmentCores cores)
             throws IOException {
         Map<String, LiveSegment> reusable = new HashMap<>();
         if (previous != null) {
             for (LiveSegment segment : previous.segments)
                 reusable.put(segment.state().name(), segment);
         }
-        Runnable unpinFiles = folder.pinWhole(snapshot.files());
+        Runnable unpinFiles = folder.pinWhole(commitPoint.files());
         List<LiveSegment> segments = new ArrayList<>();
         try {
             List<ReaderState.Segment> states =
-                    ReaderState.decode(snapshot.readerState()).segments();
+                    ReaderState.decode(commitPoint.readerState()).segments();
             boolean merged = states.size() < reusable.size();
             for (ReaderState.Segment state : states)
                 segments.add(LiveSegment.open(state, reusable.get(state.name()), cores, merged));

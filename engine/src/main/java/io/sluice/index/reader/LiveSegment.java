@@ -1,6 +1,6 @@
 package io.sluice.index.reader;
 
-import io.sluice.capacity.Builders;
+import io.sluice.capacity.CacheBuilders;
 import io.sluice.index.amendment.AmendedReader;
 import io.sluice.index.document.Families;
 import java.io.Closeable;
@@ -118,13 +118,13 @@ public final class LiveSegment extends AmendedReader {
     }
 
     /**
-     * Has the {@link Builders} build something of this segment, so that no search waits for it. The build is given the segment at this
+     * Has the {@link CacheBuilders} build something of this segment, so that no search waits for it. The build is given the segment at this
      * position, open for as long as it runs, and is left out if the segment has closed by then. A failure is only logged: searches go
      * on reading the file, and report its damage if they meet it.
      */
     public void buildAside(IOConsumer<LiveSegment> build) {
         LiveSegment lasting = at(position);
-        Builders.SHARED.execute(() -> {
+        CacheBuilders.SHARED.execute(() -> {
             if (!lasting.core.tryIncRef()) return;
             try (Closeable _ = lasting.core::decRef) {
                 build.accept(lasting);

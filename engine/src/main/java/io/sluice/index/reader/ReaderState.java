@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What a copy needs beside a snapshot's files: the segments in order, and the deletes and amendments of each. */
+/** What a copy needs beside a commit point's files: the segments in order, and the deletes and amendments of each. */
 public record ReaderState(List<Segment> segments) {
     /** The Lucene major version that indexes of this format are created with. */
     public static final int LUCENE_MAJOR = 10;

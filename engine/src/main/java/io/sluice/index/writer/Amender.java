@@ -47,7 +47,7 @@ final class Amender {
     private final Map<String, Families> families = new HashMap<>();
 
     /** @param place where its document was, if it had been flushed */
-    record Waiting(String id, @Nullable Place place, Amendment amendment) {}
+    record Waiting(String id, @Nullable DocLocation place, Amendment amendment) {}
 
     Amender(List<LiveSegment> base) {
         Map<String, Amendments> inherited = new HashMap<>();
@@ -131,13 +131,14 @@ final class Amender {
         for (int doc : amendments.docsAfter(folded.getOrDefault(gone.getSegmentName(), -1L))) {
             if (!isLive(gone, doc)
                     || Objects.requireNonNull(amendments.row(doc)).isNested()) continue;
-            Place place = fresh.find(new BytesRef(documents.read(doc, false).id()));
+            DocLocation place =
+                    fresh.find(new BytesRef(documents.read(doc, false).id()));
             amend(place, Objects.requireNonNull(amendments.find(doc)), targets);
         }
     }
 
     /** An id may by now be that of a later document, or of none. */
-    private static void amend(@Nullable Place place, Amendment amendment, Map<String, Target> targets)
+    private static void amend(@Nullable DocLocation place, Amendment amendment, Map<String, Target> targets)
             throws IOException {
         Target target = place == null ? null : targets.get(place.segment());
         if (place != null && target != null && target.wasWrittenBefore(place.doc(), amendment.seqNo()))

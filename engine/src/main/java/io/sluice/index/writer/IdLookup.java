@@ -42,7 +42,7 @@ final class IdLookup {
 
     ShardWriter.@Nullable Found find(String id, boolean withSource, List<String> fields) throws IOException {
         BytesRef term = new BytesRef(id);
-        Place place = seeker.find(term);
+        DocLocation place = seeker.find(term);
         if (place == null) return null;
         Leaf leaf = Objects.requireNonNull(leaves.get(place.segment()));
         StoredDocument written = leaf.documents.read(place.doc(), withSource);

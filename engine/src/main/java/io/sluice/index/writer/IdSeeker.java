@@ -45,7 +45,7 @@ final class IdSeeker {
     }
 
     @Nullable
-    Place find(BytesRef id) throws IOException {
+    DocLocation find(BytesRef id) throws IOException {
         long hash = IdFilter.hash(id);
         for (Leaf leaf : leaves) {
             if (!leaf.filter().mayHave(hash)) continue;
@@ -61,7 +61,7 @@ final class IdSeeker {
             for (int doc = docs.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = docs.nextDoc()) {
                 if (live == null || live.get(doc)) last = doc;
             }
-            if (last >= 0) return new Place(leaf.segment().getSegmentName(), last);
+            if (last >= 0) return new DocLocation(leaf.segment().getSegmentName(), last);
         }
         return null;
     }

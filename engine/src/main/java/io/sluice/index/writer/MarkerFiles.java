@@ -35,7 +35,7 @@ public final class MarkerFiles {
         this.nextNumber = SegmentFiles.firstNumber(term);
     }
 
-    /** Takes over those among a snapshot's files, which the caller holds meanwhile. */
+    /** Takes over those among a commit point's files, which the caller holds meanwhile. */
     public synchronized void inherit(List<IndexFile> files) throws IOException {
         for (IndexFile file : files) {
             if (SegmentFiles.holdsMarkers(file.name())) take(file.name());

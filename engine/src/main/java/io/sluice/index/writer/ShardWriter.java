@@ -77,7 +77,7 @@ public final class ShardWriter implements Closeable {
      *
      * @param values those of the fields that were asked for, up to the first in which it has none or several
      */
-    public record Found(StoredDocument document, Place place, List<Long> values) {}
+    public record Found(StoredDocument document, DocLocation place, List<Long> values) {}
 
     public ShardWriter(long term, CheckpointReader base, Analyzer analyzer, PrimaryLink link, Home home)
             throws IOException {
@@ -146,7 +146,7 @@ public final class ShardWriter implements Closeable {
      *
      * @param place where {@link #find} found it, which saves a search, or null if it may have been put again since
      */
-    public void amend(String id, @Nullable Place place, Amendment amendment) throws IOException {
+    public void amend(String id, @Nullable DocLocation place, Amendment amendment) throws IOException {
         lucene.ensureOpen();
         amender.add(new Amender.Waiting(id, place, amendment));
     }

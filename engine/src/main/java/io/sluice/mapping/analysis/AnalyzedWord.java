@@ -24,7 +24,7 @@ public record AnalyzedWord(String text, int start, int end, int increment, int s
     private static final int BYTES_EACH = 160;
 
     /** All those of a text, which the meter counts. Without an analyzer the text is one word. */
-    public static List<AnalyzedWord> of(@Nullable Analyzer given, String text, Meter meter) {
+    public static List<AnalyzedWord> of(@Nullable Analyzer given, String text, AnalysisMeter meter) {
         Analyzer analyzer = Objects.requireNonNullElse(given, Analyzers.KEYWORD);
         meter.addText(analyzer, text.length());
         try {
@@ -34,7 +34,7 @@ public record AnalyzedWord(String text, int start, int end, int increment, int s
         }
     }
 
-    private static List<AnalyzedWord> read(Analyzer analyzer, String text, Meter meter) throws IOException {
+    private static List<AnalyzedWord> read(Analyzer analyzer, String text, AnalysisMeter meter) throws IOException {
         List<AnalyzedWord> words = new ArrayList<>();
         try (TokenStream tokens = analyzer.tokenStream("", text)) {
             var term = tokens.addAttribute(CharTermAttribute.class);

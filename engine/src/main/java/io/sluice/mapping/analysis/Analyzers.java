@@ -74,7 +74,7 @@ public final class Analyzers {
         complete = true;
     }
 
-    /** The same analysis with no {@link Meter}, for a text that has been measured, and must not be refused half-way. */
+    /** The same analysis with no {@link AnalysisMeter}, for a text that has been measured, and must not be refused half-way. */
     public static Analyzer unmetered(Analyzer analyzer) {
         return analyzer instanceof Chain.Built custom ? custom.unmetered() : analyzer;
     }

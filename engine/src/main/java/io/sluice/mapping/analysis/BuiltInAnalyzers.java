@@ -109,7 +109,7 @@ final class BuiltInAnalyzers {
                 words.addAll(language.stopWords().get());
             }
         }
-        Meter.onCompiled((long) BYTES_FOR_A_WORD * words.size());
+        AnalysisMeter.onCompiled((long) BYTES_FOR_A_WORD * words.size());
         return words;
     }
 

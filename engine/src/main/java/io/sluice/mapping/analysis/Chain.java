@@ -133,7 +133,7 @@ record Chain(
         @Override
         protected Reader initReader(String field, Reader text) {
             if (metered) {
-                MeteredText reader = new MeteredText(text, Meter.current());
+                MeteredText reader = new MeteredText(text, AnalysisMeter.current());
                 for (UnaryOperator<Reader> charFilter : charFilters) reader = reader.through(charFilter);
                 return reader;
             }

@@ -13,7 +13,7 @@ final class MeteredLookAhead extends CharFilter {
 
     private static final int CHARACTERS_FOR_A_STEP = 2;
 
-    private final Meter meter;
+    private final AnalysisMeter meter;
     private final byte[] steps;
 
     private MeteredLookAhead(MeteredText text, byte[] steps) {

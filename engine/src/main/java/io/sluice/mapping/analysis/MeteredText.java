@@ -6,22 +6,22 @@ import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.CharFilter;
 import org.jspecify.annotations.Nullable;
 
-/** One text on its way through a chain's character filters, which tells a {@link Meter} what they make of it. */
+/** One text on its way through a chain's character filters, which tells a {@link AnalysisMeter} what they make of it. */
 final class MeteredText extends CharFilter {
     /** A filter may hold its whole input and its whole output, and a table of their offsets. */
     private static final int BYTES_FOR_AN_ADDED_CHARACTER = 12;
 
-    final Meter meter;
+    final AnalysisMeter meter;
     private final @Nullable MeteredText source;
     private long characters;
     private long added;
 
     /** The text as it was given. */
-    MeteredText(Reader text, Meter meter) {
+    MeteredText(Reader text, AnalysisMeter meter) {
         this(text, meter, null);
     }
 
-    private MeteredText(Reader text, Meter meter, @Nullable MeteredText source) {
+    private MeteredText(Reader text, AnalysisMeter meter, @Nullable MeteredText source) {
         super(text);
         this.meter = meter;
         this.source = source;

@@ -13,7 +13,7 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.jspecify.annotations.Nullable;
 
-/** A chain's tokenizer and filters, with a {@link Meter} after each: a later filter can drop all that the earlier ones made. */
+/** A chain's tokenizer and filters, with a {@link AnalysisMeter} after each: a later filter can drop all that the earlier ones made. */
 final class MeteredTokens {
     private static final int CHARACTERS_FOR_A_STEP = 16;
     /** A filter that splits a token copies the whole of it, or walks it from its start, for each piece. */
@@ -32,8 +32,8 @@ final class MeteredTokens {
     /** {@code word_delimiter_graph} lists all the parts of a token before it yields the first. */
     private static final int BYTES_FOR_A_SPLIT_CHARACTER = 16;
 
-    private final Meter idle = Meter.forTexts();
-    private Meter meter = idle;
+    private final AnalysisMeter idle = AnalysisMeter.forTexts();
+    private AnalysisMeter meter = idle;
     private int longestWord;
     private boolean isLoneTerm;
 
@@ -55,7 +55,7 @@ final class MeteredTokens {
     /** For one lone term. */
     static TokenStream normalizing(List<Chain.Filter> filters, TokenStream source) {
         MeteredTokens metered = new MeteredTokens();
-        metered.meter = Meter.current();
+        metered.meter = AnalysisMeter.current();
         metered.isLoneTerm = true;
         return metered.through(
                 filters.stream()
@@ -137,7 +137,7 @@ final class MeteredTokens {
             if (length > LONG_TOKEN) countLongToken();
             if (remembered) meter.addBytes(BYTES_FOR_A_REMEMBERED_TOKEN + 2L * length);
             if (keptByPosition || keptInGraph) countKept();
-            if (before != null && before.keptInGraph) before.keptBytes -= Meter.bytesOfKeptToken(length);
+            if (before != null && before.keptInGraph) before.keptBytes -= AnalysisMeter.bytesOfKeptToken(length);
             return true;
         }
 
@@ -156,7 +156,7 @@ final class MeteredTokens {
         private void countKept() {
             int moved = increment.getPositionIncrement();
             if (keptByPosition && moved > 0) keptBytes = 0;
-            keptBytes += Meter.bytesOfKeptToken(length);
+            keptBytes += AnalysisMeter.bytesOfKeptToken(length);
             long held = keptBytes + (keptInGraph ? (long) BYTES_FOR_AN_EMPTY_POSITION * moved : 0);
             if (held <= mostKeptBytes) return;
             meter.addBytes(held - mostKeptBytes);

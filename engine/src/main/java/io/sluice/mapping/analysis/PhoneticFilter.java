@@ -97,7 +97,7 @@ final class PhoneticFilter extends TokenFilter {
         var engine = new PhoneticEngine(names, rules, true);
         var languages = Languages.LanguageSet.from(Set.copyOf(given));
         return word -> {
-            Meter.current().addSteps((long) BEIDER_MORSE_STEPS_FOR_A_CHARACTER * word.length());
+            AnalysisMeter.current().addSteps((long) BEIDER_MORSE_STEPS_FOR_A_CHARACTER * word.length());
             return Stream.of((given.isEmpty() ? engine.encode(word) : engine.encode(word, languages)).split("[()|-]"));
         };
     }

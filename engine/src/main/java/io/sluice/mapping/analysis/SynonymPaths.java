@@ -47,7 +47,7 @@ final class SynonymPaths {
 
     private record SidePath(int to, List<String> words) {}
 
-    private final Meter meter = Meter.current();
+    private final AnalysisMeter meter = AnalysisMeter.current();
     private final TreeMap<Integer, List<Token>> leaving = new TreeMap<>();
     private final Map<Integer, Set<SidePath>> sidePaths = new HashMap<>();
     private final Set<Place> matched = new HashSet<>();
@@ -62,7 +62,7 @@ final class SynonymPaths {
             leaving.computeIfAbsent(token.from(), _ -> new ArrayList<>()).add(token);
         for (int node = 0; node < leaving.lastKey(); node++) {
             if (leaving.putIfAbsent(node, List.of(new Token(node, node + 1, null, null))) == null)
-                meter.addBytes(Meter.bytesOfKeptToken(0));
+                meter.addBytes(AnalysisMeter.bytesOfKeptToken(0));
         }
     }
 
@@ -137,7 +137,7 @@ final class SynonymPaths {
         }
         tokens.stream().skip(1).map(Token::place).forEach(matched::add);
         for (List<String> words : synonyms) {
-            words.forEach(word -> meter.addBytes(Meter.bytesOfKeptToken(word.length())));
+            words.forEach(word -> meter.addBytes(AnalysisMeter.bytesOfKeptToken(word.length())));
             sidePaths
                     .computeIfAbsent(tokens.getFirst().from(), _ -> new LinkedHashSet<>())
                     .add(new SidePath(tokens.getLast().to(), words));

@@ -30,7 +30,7 @@ final class SynonymRules extends SolrSynonymParser {
     /** Null unless entries may be read without an earlier {@code synonym_graph}. */
     private final @Nullable Analyzer withoutSynonyms;
     /** Null for a definition that is stored already, and must compile. */
-    private final @Nullable Meter meter = Meter.isRunning() ? Meter.current() : null;
+    private final @Nullable AnalysisMeter meter = AnalysisMeter.isRunning() ? AnalysisMeter.current() : null;
 
     private long pairs;
 
@@ -66,14 +66,14 @@ final class SynonymRules extends SolrSynonymParser {
     }
 
     private static Analyzer analyzerOf(Chain steps) {
-        return Meter.isRunning() ? steps.toAnalyzer() : Analyzers.unmetered(steps.toAnalyzer());
+        return AnalysisMeter.isRunning() ? steps.toAnalyzer() : Analyzers.unmetered(steps.toAnalyzer());
     }
 
     @Override
     public SynonymMap build() throws IOException {
         SynonymMap map = super.build();
         if (meter != null) meter.releaseBytes(BYTES_FOR_A_PAIR * pairs);
-        if (map.fst != null) Meter.onCompiled(map.fst.ramBytesUsed() + map.words.ramBytesUsed());
+        if (map.fst != null) AnalysisMeter.onCompiled(map.fst.ramBytesUsed() + map.words.ramBytesUsed());
         return map;
     }
 

@@ -58,10 +58,10 @@ final class SynonymsFilter extends TokenFilter {
 
     private List<SynonymPaths.Token> readSource() throws IOException {
         List<SynonymPaths.Token> tokens = new ArrayList<>();
-        Meter meter = Meter.current();
+        AnalysisMeter meter = AnalysisMeter.current();
         for (int from = -1; source.incrementToken(); ) {
             from = Math.max(0, from + increment.getPositionIncrement());
-            meter.addBytes(Meter.bytesOfKeptToken(term.length()));
+            meter.addBytes(AnalysisMeter.bytesOfKeptToken(term.length()));
             String word = WholeGraph.isDropped(type) ? null : term.toString();
             tokens.add(new SynonymPaths.Token(from, from + length.getPositionLength(), word, captureState()));
         }

@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.io.Reader;
 import org.apache.lucene.analysis.CharFilter;
 
-/** A text that is read piece by piece, with a look at a {@link Meter}'s clock before each. */
+/** A text that is read piece by piece, with a look at a {@link AnalysisMeter}'s clock before each. */
 final class TimedText extends CharFilter {
-    private final Meter meter;
+    private final AnalysisMeter meter;
     private final int pieceLength;
 
-    TimedText(Reader text, Meter meter, int pieceLength) {
+    TimedText(Reader text, AnalysisMeter meter, int pieceLength) {
         super(text);
         this.meter = meter;
         this.pieceLength = pieceLength;

@@ -10,7 +10,7 @@ public enum Trait {
     METERED,
     /** Its tokens overlap so much that a query must not follow every path through them. */
     SHINGLED,
-    /** It can make more tokens, or longer ones, than a text has characters; see {@link Meter}. */
+    /** It can make more tokens, or longer ones, than a text has characters; see {@link AnalysisMeter}. */
     MULTIPLIES,
     /** It holds all the tokens of one position at once. */
     KEEPS_POSITION,

@@ -67,7 +67,7 @@ final class WordDelimiters {
         byte[] usual = WordDelimiterIterator.DEFAULT_WORD_DELIM_TABLE;
         if (given.isEmpty()) return usual;
         byte[] types = new byte[Math.max(usual.length, given.lastKey() + 1)];
-        Meter.onCompiled(types.length);
+        AnalysisMeter.onCompiled(types.length);
         for (int character = 0; character < types.length; character++)
             types[character] = WordDelimiterIterator.getType(character);
         given.forEach((character, type) -> types[character] = type.byteValue());

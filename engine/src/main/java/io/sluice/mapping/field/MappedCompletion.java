@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -124,7 +124,7 @@ public final class MappedCompletion extends MappedOpaque {
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
         for (Input input : inputs(token, text)) {
-            for (BytesRef form : forms(analyzer, input.text, FIRST_FORMS, Meter.current()))
+            for (BytesRef form : forms(analyzer, input.text, FIRST_FORMS, AnalysisMeter.current()))
                 out.add(fieldOf(input, form));
         }
     }
@@ -140,7 +140,7 @@ public final class MappedCompletion extends MappedOpaque {
         for (Input input : inputs(token, text)) {
             int besideForm = BYTES_FOR_A_FORM + new BytesRef(input.text).length;
             var seen = new AtomicInteger();
-            visitForms(analyzer, input.text, MAX_FORMS + 1, Meter.current(), form -> {
+            visitForms(analyzer, input.text, MAX_FORMS + 1, AnalysisMeter.current(), form -> {
                 if (seen.incrementAndGet() <= FIRST_FORMS) return true;
                 if (seen.get() > MAX_FORMS || room.get() <= 0) {
                     cut.accept(input.text);
@@ -187,7 +187,7 @@ public final class MappedCompletion extends MappedOpaque {
     }
 
     /** What the analyzed texts that complete it begin with. Synonyms give it several. */
-    public List<BytesRef> formsOfPrefix(String prefix, Meter meter) {
+    public List<BytesRef> formsOfPrefix(String prefix, AnalysisMeter meter) {
         if (prefix.length() > MAX_INPUT_LENGTH) return List.of();
         List<BytesRef> forms = meter.run(() -> forms(searchAnalyzer, prefix, MAX_FORMS + 1, meter));
         if (forms.size() > MAX_FORMS)
@@ -196,21 +196,21 @@ public final class MappedCompletion extends MappedOpaque {
         return forms;
     }
 
-    private List<BytesRef> forms(Analyzer used, String text, int most, Meter meter) {
+    private List<BytesRef> forms(Analyzer used, String text, int most, AnalysisMeter meter) {
         List<BytesRef> forms = new ArrayList<>(1);
         visitForms(used, text, most, meter, form -> forms.add(BytesRef.deepCopyOf(form)));
         return forms;
     }
 
     /** The visitor says whether to go on. It must copy a form to keep it. */
-    private void visitForms(Analyzer used, String text, int most, Meter meter, Predicate<BytesRef> visitor) {
+    private void visitForms(Analyzer used, String text, int most, AnalysisMeter meter, Predicate<BytesRef> visitor) {
         meter.addText(used, text.length());
         try (TokenStream paths = new ConcatenateGraphFilter(
                 used.tokenStream(name(), meter.timed(new StringReader(text))), keepsSeparators, keepsGaps, most)) {
             TermToBytesRefAttribute path = paths.getAttribute(TermToBytesRefAttribute.class);
             paths.reset();
             while (paths.incrementToken()) {
-                meter.addBytes(Meter.bytesOfKeptToken(path.getBytesRef().length));
+                meter.addBytes(AnalysisMeter.bytesOfKeptToken(path.getBytesRef().length));
                 if (path.getBytesRef().length > 0 && !visitor.test(path.getBytesRef())) break;
             }
             paths.end();

@@ -3,8 +3,8 @@ package io.sluice.mapping.field;
 import com.fasterxml.jackson.core.JsonToken;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Analyzers;
-import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.analysis.Trait;
 import java.io.IOException;
 import java.io.StringReader;
@@ -129,7 +129,7 @@ public final class MappedText extends MappedTerms {
     @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
         if (!indexed) return;
-        Meter meter = Meter.current();
+        AnalysisMeter meter = AnalysisMeter.current();
         if (keepsTerms) {
             indexWithDocValues(text, meter, out);
             return;
@@ -140,10 +140,10 @@ public final class MappedText extends MappedTerms {
         out.add(indexingAnalyzer.field(name(), text, luceneType));
     }
 
-    private void indexWithDocValues(String text, Meter meter, List<IndexableField> out) {
+    private void indexWithDocValues(String text, AnalysisMeter meter, List<IndexableField> out) {
         Set<BytesRef> terms = new LinkedHashSet<>();
         measure(text, meter, term -> {
-            if (terms.add(BytesRef.deepCopyOf(term))) meter.addBytes(Meter.bytesOfKeptToken(term.length));
+            if (terms.add(BytesRef.deepCopyOf(term))) meter.addBytes(AnalysisMeter.bytesOfKeptToken(term.length));
         });
         for (BytesRef term : terms) out.add(new SortedSetDocValuesField(name(), term));
         // Lucene wants doc values wherever the field is, so a text without terms only shows that it exists.
@@ -153,7 +153,7 @@ public final class MappedText extends MappedTerms {
                         : indexingAnalyzer.field(name(), text, luceneType));
     }
 
-    private void measure(String text, Meter meter, Consumer<BytesRef> onTerm) {
+    private void measure(String text, AnalysisMeter meter, Consumer<BytesRef> onTerm) {
         meter.addText(analyzer, text.length());
         try (TokenStream tokens = IndexingAnalyzer.tokensOf(
                 analyzer, text.length(), used -> used.tokenStream(name(), meter.timed(new StringReader(text))))) {

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.Schema;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedIndexName;
 import java.util.IdentityHashMap;
@@ -34,7 +34,7 @@ public final class QueryScope {
     private final Schema schema;
     private final List<String> indexNames;
     private final long nowMillis;
-    private final Meter meter = Meter.forTexts(RequestWork::claim);
+    private final AnalysisMeter meter = AnalysisMeter.forTexts(RequestWork::claim);
     private @Nullable MappedIndexName indexField;
     private boolean usedNow;
     private int clauses;
@@ -87,7 +87,7 @@ public final class QueryScope {
     }
 
     /** For all the texts that the query analyzes. */
-    public Meter meter() {
+    public AnalysisMeter meter() {
         return meter;
     }
 

@@ -1,6 +1,6 @@
 package io.sluice.query.limit;
 
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import java.io.IOException;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenStream;
@@ -26,7 +26,7 @@ public final class QueryTokens extends TokenFilter {
     @Override
     public boolean incrementToken() throws IOException {
         if (!input.incrementToken()) return false;
-        scope.meter().addBytes(fields * Meter.bytesOfKeptToken(term.getBytesRef().length));
+        scope.meter().addBytes(fields * AnalysisMeter.bytesOfKeptToken(term.getBytesRef().length));
         if (phrase) scope.phrases().onToken(++tokens, fields, length.getPositionLength());
         return true;
     }

@@ -2,7 +2,7 @@ package io.sluice.query.nested;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.mapping.Descent;
-import io.sluice.query.score.Probe;
+import io.sluice.query.score.MatchProbe;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -126,7 +126,7 @@ public final class NestedQuery extends Query {
 
             @Override
             public Explanation explain(LeafReaderContext segment, int doc) throws IOException {
-                Probe parents = Probe.of(this, segment);
+                MatchProbe parents = MatchProbe.of(this, segment);
                 Descent descent = Descent.of(segment.reader(), level, path);
                 if (descent == null || !parents.matches(doc))
                     return Explanation.noMatch("no object of [" + path + "] matches");

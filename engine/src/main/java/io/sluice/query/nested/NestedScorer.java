@@ -1,7 +1,7 @@
 package io.sluice.query.nested;
 
 import io.sluice.mapping.Descent;
-import io.sluice.query.score.Probe;
+import io.sluice.query.score.MatchProbe;
 import java.io.IOException;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Scorer;
@@ -9,7 +9,7 @@ import org.apache.lucene.search.TwoPhaseIterator;
 
 /** Goes through the parents that have a matching child. It looks at further children only for a score. */
 final class NestedScorer extends Scorer {
-    private final Probe matches;
+    private final MatchProbe matches;
     private final Descent descent;
     private final NestedQuery.Fold fold;
     private final TwoPhaseIterator parents;
@@ -18,7 +18,7 @@ final class NestedScorer extends Scorer {
     private float score;
 
     NestedScorer(Scorer children, Descent descent, NestedQuery.Fold fold) {
-        this.matches = new Probe(children);
+        this.matches = new MatchProbe(children);
         this.descent = descent;
         this.fold = fold;
         this.parents = new TwoPhaseIterator(new Candidates()) {

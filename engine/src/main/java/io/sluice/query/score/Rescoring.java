@@ -35,24 +35,24 @@ public final class Rescoring {
 
     public Cursor open(LeafReaderContext segment, IOFunction<String, ScoreFunction.Numbers> fields) throws IOException {
         ScoreFunction.Values[] values = new ScoreFunction.Values[filters.length];
-        @Nullable Probe[] applying = new Probe[filters.length];
+        @Nullable MatchProbe[] applying = new MatchProbe[filters.length];
         for (int i = 0; i < values.length; i++) {
             values[i] = scoring.parts().get(i).function().open(segment.reader(), fields);
             Weight weight = filters[i];
             if (weight == null) continue;
             // An iterator would go on to its next match, and run a script on documents that the search does not find.
-            applying[i] = new Probe(weight.scorer(segment));
+            applying[i] = new MatchProbe(weight.scorer(segment));
         }
         return (doc, queryScore) -> score(doc, queryScore, values, applying);
     }
 
-    private float score(int doc, float queryScore, ScoreFunction.Values[] values, @Nullable Probe[] applying)
+    private float score(int doc, float queryScore, ScoreFunction.Values[] values, @Nullable MatchProbe[] applying)
             throws IOException {
         double folded = 1;
         double weights = 0;
         boolean any = false;
         for (int i = 0; i < values.length && !(any && scoring.fold() == Scoring.Fold.FIRST); i++) {
-            Probe filter = applying[i];
+            MatchProbe filter = applying[i];
             if (filter != null && !filter.matches(doc)) continue;
             float weight = scoring.parts().get(i).weight();
             double value = values[i].of(doc, queryScore) * weight;

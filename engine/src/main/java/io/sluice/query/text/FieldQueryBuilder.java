@@ -1,6 +1,6 @@
 package io.sluice.query.text;
 
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
@@ -114,7 +114,7 @@ final class FieldQueryBuilder extends QueryBuilder {
     @Override
     protected @Nullable Query createFieldQuery(
             Analyzer analyzer, BooleanClause.Occur operator, String name, String text, boolean quoted, int slop) {
-        Meter meter = matcher.scope().meter();
+        AnalysisMeter meter = matcher.scope().meter();
         if (text.length() > LONG_TEXT) RequestWork.checkIn();
         meter.addText(analyzer, text.length());
         return meter.run(() -> readings(text, operator, quoted, slop));

@@ -1,6 +1,6 @@
 package io.sluice.query.text;
 
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.analysis.WholeGraph;
 import io.sluice.mapping.field.MappedText;
@@ -43,9 +43,9 @@ final class IndexedText {
     private final List<Token> asked;
     private final Wording storedRow;
     private final Set<String> terms;
-    private final Meter meter;
+    private final AnalysisMeter meter;
 
-    private IndexedText(String field, List<Token> stored, List<Token> asked, Meter meter) {
+    private IndexedText(String field, List<Token> stored, List<Token> asked, AnalysisMeter meter) {
         this.field = field;
         this.stored = stored;
         this.asked = asked;
@@ -55,7 +55,7 @@ final class IndexedText {
     }
 
     /** Null unless the field's documents could have the text otherwise than the paths that the query's analyzer makes of it. */
-    static @Nullable IndexedText ifUnlike(Analyzer searching, MappedText field, String text, Meter meter) {
+    static @Nullable IndexedText ifUnlike(Analyzer searching, MappedText field, String text, AnalysisMeter meter) {
         Analyzer indexing = field.analyzer();
         boolean tangles = Trait.TANGLES_PATHS.isOf(searching);
         if (!tangles && !Trait.BRANCHES.isOf(indexing) && !Trait.ADDS_SYNONYMS.isOf(indexing)) return null;
@@ -139,7 +139,7 @@ final class IndexedText {
                 .toList());
     }
 
-    private static List<Token> tokens(Analyzer analyzer, String field, String text, Meter meter) {
+    private static List<Token> tokens(Analyzer analyzer, String field, String text, AnalysisMeter meter) {
         meter.addText(analyzer, text.length());
         try (TokenStream stream = analyzer.tokenStream(field, text)) {
             var term = stream.addAttribute(CharTermAttribute.class);

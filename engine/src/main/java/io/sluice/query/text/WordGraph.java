@@ -1,6 +1,6 @@
 package io.sluice.query.text;
 
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.analysis.WholeGraph;
 import io.sluice.query.limit.QueryScope;
@@ -148,7 +148,7 @@ final class WordGraph {
         return links.computeIfAbsent(from, _ -> new LinkedHashMap<>()).computeIfAbsent(to, _ -> new Link(from, to));
     }
 
-    private void findStretches(Meter meter) {
+    private void findStretches(AnalysisMeter meter) {
         for (int start = 0, end; !links.isEmpty() && start <= links.lastKey(); start = end) {
             end = start + 1;
             for (int node = start; node < end; node++) {
@@ -159,7 +159,7 @@ final class WordGraph {
         }
     }
 
-    private List<List<Link>> paths(int start, int end, Meter meter) {
+    private List<List<Link>> paths(int start, int end, AnalysisMeter meter) {
         List<List<Link>> paths = new ArrayList<>();
         List<Link> walked = new ArrayList<>();
         List<Iterator<Link>> untried = new ArrayList<>(List.of(leaving(start)));

@@ -279,11 +279,11 @@ public final class Aggregations {
             collectChildren(doc, bucket);
         }
 
-        public void collect(MatchBatch batch, TallyBucket bucket, Runnable pulse) throws IOException {
+        public void collect(MatchBatch batch, TallyBucket bucket, Runnable checkCancelled) throws IOException {
             bucket.count += batch.size();
             batch.forgetNumbers();
             for (int i = 0; i < readers.length; i++) {
-                pulse.run();
+                checkCancelled.run();
                 if (readers[i] instanceof SingleBucket.Narrowing filter) {
                     if (firstAlike[i] == i) collectNarrowed(filter.narrow(batch), i, bucket);
                     continue;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Composite implements Aggregation {
     private static final int MAX_SOURCES = 64;
     private static final int MAX_KNOWN_CODES = 16_384;
-    private static final int STEPS_A_BEAT = 1 << 16;
+    private static final int STEPS_PER_CHECK = 1 << 16;
 
     private final List<CompositePart> parts;
     private final Aggregations children;
@@ -84,7 +84,7 @@ final class Composite implements Aggregation {
 
         private final @Nullable Object[] key = new Object[parts.size()];
         private final Aggregations.Filler filler;
-        private final Runnable pulse;
+        private final Runnable checkCancelled;
 
         /** The ordinals of a first keyword that are known to be off the page of the first tally. Most documents have one. */
         private final BitSet offThePage = new BitSet();
@@ -107,7 +107,7 @@ final class Composite implements Aggregation {
             this.columns = columns;
             this.start = start;
             this.filler = filler;
-            this.pulse = scope.pulse();
+            this.checkCancelled = scope.checkCancelled();
             this.codes = new CompositeCodes(parts, columns, scope, segment);
             for (Column column : columns) {
                 cursors.add(column.open(segment));
@@ -179,7 +179,7 @@ final class Composite implements Aggregation {
         private void combine(int part, int doc, FirstKeys page) throws IOException {
             List<@Nullable Object> keys = values.get(part);
             for (int i = 0; i < keys.size(); i++) {
-                if (++steps % STEPS_A_BEAT == 0) pulse.run();
+                if (++steps % STEPS_PER_CHECK == 0) checkCancelled.run();
                 key[part] = keys.get(i);
                 if (isOff(page, part + 1)) continue;
                 if (part + 1 < key.length) {

@@ -89,7 +89,7 @@ final class Filters implements Aggregation {
                 public boolean tookAll(MatchBatch batch, Tally tally) throws IOException {
                     if (!children.isEmpty() || keys.size() > members.length) return false;
                     for (int i = 0; i < members.length; i++) {
-                        scope.pulse().run();
+                        scope.checkCancelled().run();
                         MatchBatch kept = batch.copy();
                         members[i].keep(kept);
                         ((FixedBuckets) tally).bucket(i).count += kept.size();

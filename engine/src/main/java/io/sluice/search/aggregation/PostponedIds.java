@@ -17,7 +17,7 @@ final class PostponedIds implements Postponed {
     private final @Nullable String missing;
     private final Aggregations.Bound children;
     private final LeafReaderContext segment;
-    private final Runnable pulse;
+    private final Runnable checkCancelled;
     private final FixedBitSet docs;
 
     PostponedIds(
@@ -31,7 +31,7 @@ final class PostponedIds implements Postponed {
         this.missing = missing;
         this.children = children;
         this.segment = segment;
-        this.pulse = scope.pulse();
+        this.checkCancelled = scope.checkCancelled();
         this.docs = new FixedBitSet(segment.reader().maxDoc());
     }
 
@@ -51,7 +51,7 @@ final class PostponedIds implements Postponed {
         Aggregations.Filler filler = children.open(segment);
         MatchBatch batch = MatchBatch.ofThisThread();
         for (int from = 0; from < docs.length(); ) {
-            pulse.run();
+            checkCancelled.run();
             from = batch.takeFrom(docs, from);
             packed.column().forEach(batch, (doc, id) -> {
                 TallyBucket bucket = byId.get(id);

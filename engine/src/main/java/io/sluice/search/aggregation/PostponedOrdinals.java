@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Documents whose terms are read from the segment's file. */
 final class PostponedOrdinals implements Postponed {
-    private static final int DOCS_PER_PULSE = 4_096;
+    private static final int DOCS_PER_CHECK = 4_096;
 
     private final KeywordColumn column;
     private final Aggregations.Bound children;
     private final LeafReaderContext segment;
     private final @Nullable TallyBucket[] byOrdinal;
-    private final Runnable pulse;
+    private final Runnable checkCancelled;
     private final FixedBitSet docs;
 
     PostponedOrdinals(
@@ -33,7 +33,7 @@ final class PostponedOrdinals implements Postponed {
         this.children = children;
         this.segment = segment;
         this.byOrdinal = byOrdinal;
-        this.pulse = scope.pulse();
+        this.checkCancelled = scope.checkCancelled();
         this.docs = new FixedBitSet(segment.reader().maxDoc());
     }
 
@@ -51,7 +51,7 @@ final class PostponedOrdinals implements Postponed {
         Aggregations.Filler filler = children.open(segment);
         DocIdSetIterator each = new BitSetIterator(docs, 0);
         for (int seen = 0; each.nextDoc() != DocIdSetIterator.NO_MORE_DOCS; seen++) {
-            if (seen % DOCS_PER_PULSE == 0) pulse.run();
+            if (seen % DOCS_PER_CHECK == 0) checkCancelled.run();
             for (int left = ordinals.advance(each.docID()); left > 0; left--) {
                 TallyBucket bucket = byOrdinal[ordinals.next()];
                 if (bucket != null) filler.collectChildren(each.docID(), bucket);

@@ -20,7 +20,7 @@ import org.apache.lucene.search.Query;
  * @param query what is counted, which gives scripts their scores
  * @param candidates at most how many documents of a segment they will be shown
  * @param queries compiles a filter for this shard's index
- * @param pulse throws if the search is to stop
+ * @param checkCancelled throws if the search is to stop
  */
 public record Scope(
         String indexName,
@@ -32,7 +32,7 @@ public record Scope(
         LongSupplier nowMillis,
         SegmentTerms terms,
         Workspace workspace,
-        Runnable pulse,
+        Runnable checkCancelled,
         Function<SearchRequest, HitPicker> pickers) {
     public IndexSearcher searcher() {
         return conditions.searcher();
@@ -63,7 +63,7 @@ public record Scope(
                 nowMillis,
                 terms,
                 workspace,
-                pulse,
+                checkCancelled,
                 pickers);
     }
 
@@ -72,6 +72,7 @@ public record Scope(
     }
 
     public Scope with(Conditions other, long fewer, LongSupplier clock) {
-        return new Scope(indexName, schema, query, other, fewer, queries, clock, terms, workspace, pulse, pickers);
+        return new Scope(
+                indexName, schema, query, other, fewer, queries, clock, terms, workspace, checkCancelled, pickers);
     }
 }

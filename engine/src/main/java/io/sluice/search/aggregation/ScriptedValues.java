@@ -7,8 +7,8 @@ import io.sluice.query.script.SearchScript;
 import io.sluice.query.script.SegmentScript;
 import io.sluice.script.Purpose;
 import io.sluice.script.Script;
-import io.sluice.script.runtime.Access;
 import io.sluice.script.runtime.Casts;
+import io.sluice.script.runtime.ElementAccess;
 import io.sluice.script.runtime.Run;
 import io.sluice.script.runtime.Texts;
 import java.io.IOException;
@@ -62,7 +62,7 @@ final class ScriptedValues {
         }
         LongConsumer request = RequestWork.listener();
         this.listener = bytes -> {
-            scope.pulse().run();
+            scope.checkCancelled().run();
             request.accept(bytes);
         };
     }
@@ -105,7 +105,7 @@ final class ScriptedValues {
                 add(result, run);
             } else if (result instanceof Collection
                     || (result != null && result.getClass().isArray())) {
-                for (Iterator<?> each = Access.iterator(result); each.hasNext(); ) {
+                for (Iterator<?> each = ElementAccess.iterator(result); each.hasNext(); ) {
                     run.allocateElements(1);
                     Object value = each.next();
                     if (value != null) add(value, run);

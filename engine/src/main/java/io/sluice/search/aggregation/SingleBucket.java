@@ -82,7 +82,7 @@ final class SingleBucket implements Aggregation {
 
     Binding bind(Scope scope, Selection selection) throws IOException {
         Aggregations.Bound bound = children.bind(scope);
-        return segment -> new Narrowing(selection, bound, segment, scope.pulse());
+        return segment -> new Narrowing(selection, bound, segment, scope.checkCancelled());
     }
 
     /** It opens nothing before it is needed, since a sibling may narrow the batches for it, and often no document is left. */
@@ -90,15 +90,16 @@ final class SingleBucket implements Aggregation {
         private final Selection selection;
         private final Aggregations.Bound children;
         private final LeafReaderContext segment;
-        private final Runnable pulse;
+        private final Runnable checkCancelled;
         private Selection.@Nullable Members members;
         private Aggregations.@Nullable Filler filler;
 
-        private Narrowing(Selection selection, Aggregations.Bound children, LeafReaderContext segment, Runnable pulse) {
+        private Narrowing(
+                Selection selection, Aggregations.Bound children, LeafReaderContext segment, Runnable checkCancelled) {
             this.selection = selection;
             this.children = children;
             this.segment = segment;
-            this.pulse = pulse;
+            this.checkCancelled = checkCancelled;
         }
 
         private Selection.Members members() throws IOException {
@@ -124,7 +125,7 @@ final class SingleBucket implements Aggregation {
         }
 
         void take(MatchBatch narrowed, Tally tally) throws IOException {
-            if (narrowed.size() > 0) filler().collect(narrowed, ((FixedBuckets) tally).bucket(0), pulse);
+            if (narrowed.size() > 0) filler().collect(narrowed, ((FixedBuckets) tally).bucket(0), checkCancelled);
         }
     }
 

@@ -31,8 +31,8 @@ public final class BestKeywords {
     private final SortField by;
     private final boolean tiesByDoc;
     private final int wanted;
-    private final Effort effort;
-    private final Runnable pulse;
+    private final WalkBudget budget;
+    private final Runnable checkCancelled;
     private final Comparator<BytesRef> order;
 
     /** The terms of the page so far, with the last on top. */
@@ -40,12 +40,12 @@ public final class BestKeywords {
 
     private final List<Contender> contenders = new ArrayList<>();
 
-    private BestKeywords(Sort sort, int wanted, Effort effort, Runnable pulse) {
+    private BestKeywords(Sort sort, int wanted, WalkBudget budget, Runnable checkCancelled) {
         this.by = sort.getSort()[0];
         this.tiesByDoc = sort.getSort().length == 1;
         this.wanted = wanted;
-        this.effort = effort;
-        this.pulse = pulse;
+        this.budget = budget;
+        this.checkCancelled = checkCancelled;
         this.order = by.getReverse() ? Comparator.reverseOrder() : Comparator.naturalOrder();
         this.page = new PriorityQueue<>(order.reversed());
     }
@@ -55,15 +55,16 @@ public final class BestKeywords {
     }
 
     /** Ascending. They include the page, and whatever ties with its end. Null if a scan is needed, or would be quicker. */
-    public static int @Nullable [] find(Sort sort, List<Shard> shards, int wanted, Runnable pulse) throws IOException {
-        Effort effort = Effort.forPageOf(wanted, shards);
-        return effort == null ? null : new BestKeywords(sort, wanted, effort, pulse).in(shards);
+    public static int @Nullable [] find(Sort sort, List<CompetingShard> shards, int wanted, Runnable checkCancelled)
+            throws IOException {
+        WalkBudget budget = WalkBudget.forPageOf(wanted, shards);
+        return budget == null ? null : new BestKeywords(sort, wanted, budget, checkCancelled).in(shards);
     }
 
-    private int @Nullable [] in(List<Shard> shards) throws IOException {
+    private int @Nullable [] in(List<CompetingShard> shards) throws IOException {
         boolean missingFirst = SortField.STRING_LAST.equals(by.getMissingValue()) == by.getReverse();
         boolean someLackIt = false;
-        for (Shard shard : shards) {
+        for (CompetingShard shard : shards) {
             for (LeafReaderContext segment : shard.segments()) {
                 LeafReader reader = segment.reader();
                 Terms terms = reader.terms(by.getField());
@@ -88,7 +89,7 @@ public final class BestKeywords {
     }
 
     private final class Walk {
-        private final Shard shard;
+        private final CompetingShard shard;
         private final LeafReaderContext segment;
         private final KeyedDocs pending = new KeyedDocs();
 
@@ -98,7 +99,7 @@ public final class BestKeywords {
         private int batch = wanted;
         private int opened;
 
-        Walk(Shard shard, LeafReaderContext segment) {
+        Walk(CompetingShard shard, LeafReaderContext segment) {
             this.shard = shard;
             this.segment = segment;
         }
@@ -125,11 +126,11 @@ public final class BestKeywords {
         }
 
         private boolean check() throws IOException {
-            pulse.run();
+            checkCancelled.run();
             int checks = pending.size();
             int[] docs = pending.sorted();
-            int narrowed = shard.sieve().keepNarrowed(segment, docs, checks);
-            pending.retain(docs, narrowed == 0 ? 0 : shard.sieve().keepByTheRest(segment, docs, narrowed));
+            int narrowed = shard.accessFilter().keepNarrowed(segment, docs, checks);
+            pending.retain(docs, narrowed == 0 ? 0 : shard.accessFilter().keepByTheRest(segment, docs, narrowed));
             for (int i = 0; i < pending.size(); i++) {
                 BytesRef term = terms.get((int) pending.key(i));
                 contenders.add(new Contender(term, shard.firstDoc() + segment.docBase + pending.doc(i)));
@@ -140,7 +141,7 @@ public final class BestKeywords {
             batch = Math.max(batch, Math.min(BATCH, 4 * batch));
             int values = opened * VALUES_A_TERM * (by.getReverse() ? 4 : 1);
             opened = 0;
-            return effort.spend(values, checks, contenders.size());
+            return budget.spend(values, checks, contenders.size());
         }
     }
 }

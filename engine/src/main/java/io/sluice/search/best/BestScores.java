@@ -14,83 +14,84 @@ import org.jspecify.annotations.Nullable;
 /**
  * The best-scoring documents of some shards, for a query of words in fields.
  *
- * <p>Lucene goes through documents in order, and scores every posting of a word until the bar has risen above that word.
+ * <p>Lucene goes through documents in order, and scores every posting of a word until the minimum competitive score has risen above that word.
  * Here the most promising combination of words comes first, in whichever field and shard. Finding it reads no frequencies or
  * norms, and what it finds usually rules out the long postings altogether.
  */
 public final class BestScores {
-    /** Finalists score at least this share of the bar, which leaves room for scores to shift and for hits to be deleted. */
+    /** Top hits score at least this share of the minimum competitive score, which leaves room for scores to shift and for hits to be deleted. */
     private static final float SHARE_OF_A_FINALIST = 0.97f;
 
     /** Words are tried in pairs, so more would cost more than Lucene's one pass. */
     private static final int MAX_WORDS = 6;
 
-    /** A smaller shard is searched as quickly as its finalists are scored again. */
+    /** A smaller shard is searched as quickly as its top hits are scored again. */
     private static final int LEAST_DOCS_TO_KEEP = 100_000;
 
-    final Scratch scratch = new Scratch();
+    final PostingsBatch postingsBatch = new PostingsBatch();
     final Intersection intersection = new Intersection();
-    final Runnable pulse;
-    private final Podium podium;
+    final Runnable checkCancelled;
+    private final HitQueue hitQueue;
     private boolean keeping = true;
 
-    private BestScores(int wanted, Runnable pulse) {
-        this.podium = new Podium(wanted);
-        this.pulse = pulse;
+    private BestScores(int wanted, Runnable checkCancelled) {
+        this.hitQueue = new HitQueue(wanted);
+        this.checkCancelled = checkCancelled;
     }
 
     /** Best first. Null if Lucene would do as well. */
     public static ScoreDoc @Nullable [] find(
-            Query query, List<Shard> shards, int wanted, KeptFinalists kept, Runnable pulse) throws IOException {
+            Query query, List<CompetingShard> shards, int wanted, TopHitsCache kept, Runnable checkCancelled)
+            throws IOException {
         try {
-            return find(new BestScores(wanted, pulse), query, shards, kept);
-        } catch (Contest.GivenUp _) {
+            return find(new BestScores(wanted, checkCancelled), query, shards, kept);
+        } catch (ShardScoreState.GivenUp _) {
             return null;
         }
     }
 
-    private static ScoreDoc @Nullable [] find(BestScores best, Query query, List<Shard> shards, KeptFinalists kept)
-            throws IOException {
-        List<Contest> contests = new ArrayList<>();
+    private static ScoreDoc @Nullable [] find(
+            BestScores best, Query query, List<CompetingShard> shards, TopHitsCache kept) throws IOException {
+        List<ShardScoreState> scoreStates = new ArrayList<>();
         List<ScoreSearch> searches = new ArrayList<>();
-        for (Shard shard : shards) {
-            Contest contest = best.enter(query, shard);
-            if (contest == null) return null;
-            contests.add(contest);
-            searches.addAll(contest.searches);
+        for (CompetingShard shard : shards) {
+            ShardScoreState scoreState = best.enter(query, shard);
+            if (scoreState == null) return null;
+            scoreStates.add(scoreState);
+            searches.addAll(scoreState.searches);
         }
         if (best.keeping) {
-            for (Contest contest : contests) contest.recall(kept);
-            for (Contest contest : contests) contest.skipWhatCannotWin();
+            for (ShardScoreState scoreState : scoreStates) scoreState.recall(kept);
+            for (ShardScoreState scoreState : scoreStates) scoreState.skipWhatCannotWin();
         }
         for (ScoreSearch next; (next = mostPromising(searches)) != null; ) next.runNextPass();
         if (best.keeping) {
-            for (Contest contest : contests) contest.keep(kept);
+            for (ShardScoreState scoreState : scoreStates) scoreState.keep(kept);
         }
         List<ScoreDoc> found = new ArrayList<>();
-        for (Podium.Place place : best.podium.places()) found.add(new ScoreDoc(place.doc(), scoreOf(place.key())));
+        for (HitQueue.Place place : best.hitQueue.places()) found.add(new ScoreDoc(place.doc(), scoreOf(place.key())));
         return found.toArray(ScoreDoc[]::new);
     }
 
-    private @Nullable Contest enter(Query query, Shard shard) throws IOException {
+    private @Nullable ShardScoreState enter(Query query, CompetingShard shard) throws IOException {
         IndexSearcher searcher = shard.searcher();
         Query words = searcher.rewrite(query);
-        Contest.Functions functions = null;
+        ShardScoreState.Functions functions = null;
         if (words instanceof FunctionScoreQuery rescored) {
             ScoreBound bound = rescored.bound(searcher.getIndexReader());
-            if (bound == null || !Sieve.openCheaply(rescored.filters())) return null;
-            functions = new Contest.Functions(rescored.functions(searcher), bound);
+            if (bound == null || !RandomAccessFilter.openCheaply(rescored.filters())) return null;
+            functions = new ShardScoreState.Functions(rescored.functions(searcher), bound);
             words = rescored.query();
         }
         List<Formula> formulas = Formula.alternatives(words, MAX_WORDS);
-        if (!Sieve.opensCheaply(words) || (functions == null && isOneForLucene(formulas))) return null;
+        if (!RandomAccessFilter.opensCheaply(words) || (functions == null && isOneForLucene(formulas))) return null;
         // Other words are costly to prepare, beside which estimating a range is nothing.
         boolean plain = functions == null;
         for (Formula formula : formulas) plain &= formula.hasOnlyTerms();
-        if (!plain && shard.sieve().hasANarrowRange()) return null;
+        if (!plain && shard.accessFilter().hasANarrowRange()) return null;
         keeping &= functions == null && isWorthKeeping(formulas, shard);
-        Contest contest = new Contest(this, shard, words, formulas, functions);
-        return contest.mayOverflow() ? null : contest;
+        ShardScoreState scoreState = new ShardScoreState(this, shard, words, formulas, functions);
+        return scoreState.mayOverflow() ? null : scoreState;
     }
 
     private static boolean isOneForLucene(List<Formula> formulas) {
@@ -99,8 +100,8 @@ public final class BestScores {
                 && !formulas.getFirst().hasOnlyTerms();
     }
 
-    /** Only a steady word's scores move by a known bound. One word's bar lies on a plateau of equal scores, and is soon found. */
-    private static boolean isWorthKeeping(List<Formula> formulas, Shard shard) {
+    /** Only a steady word's scores move by a known bound. One word's minimum competitive score lies on a plateau of equal scores, and is soon found. */
+    private static boolean isWorthKeeping(List<Formula> formulas, CompetingShard shard) {
         boolean several = false;
         for (Formula formula : formulas) {
             for (Formula.Word word : formula.words()) {
@@ -126,7 +127,7 @@ public final class BestScores {
 
     /** No lower score can get a place. */
     float bar() {
-        return podium.isFull() ? scoreOf(podium.lastKey()) : 0;
+        return hitQueue.isFull() ? scoreOf(hitQueue.lastKey()) : 0;
     }
 
     /** No lower score is of interest. */
@@ -136,7 +137,7 @@ public final class BestScores {
 
     /** The same for this document and all later ones, which may lose a tie. */
     float leastFrom(int doc) {
-        return keeping || podium.admits(podium.lastKey(), doc) ? least() : Math.nextUp(least());
+        return keeping || hitQueue.admits(hitQueue.lastKey(), doc) ? least() : Math.nextUp(least());
     }
 
     boolean isKeeping() {
@@ -148,11 +149,11 @@ public final class BestScores {
     }
 
     boolean admits(float score, int doc) {
-        return podium.admits(keyOf(score), doc);
+        return hitQueue.admits(keyOf(score), doc);
     }
 
     void offer(float score, int doc) {
-        podium.offer(keyOf(score), doc);
+        hitQueue.offer(keyOf(score), doc);
     }
 
     private static long keyOf(float score) {

@@ -13,26 +13,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BestValues {
     final ValueOrder order;
-    final Runnable pulse;
-    private final Podium podium;
-    private final List<Podium.Place> contenders = new ArrayList<>();
-    private final Effort effort;
+    final Runnable checkCancelled;
+    private final HitQueue hitQueue;
+    private final List<HitQueue.Place> contenders = new ArrayList<>();
+    private final WalkBudget budget;
 
-    private BestValues(ValueOrder order, int wanted, Effort effort, Runnable pulse) {
+    private BestValues(ValueOrder order, int wanted, WalkBudget budget, Runnable checkCancelled) {
         this.order = order;
-        this.podium = new Podium(wanted);
-        this.effort = effort;
-        this.pulse = pulse;
+        this.hitQueue = new HitQueue(wanted);
+        this.budget = budget;
+        this.checkCancelled = checkCancelled;
     }
 
     /** Ascending. They include the page, and whatever ties with its ends. Null if a scan is needed, or would be quicker. */
     public static int @Nullable [] find(
-            ValueOrder order, List<Shard> shards, int wanted, KeptWalks kept, Runnable pulse) throws IOException {
-        Effort effort = Effort.forPageOf(wanted, shards);
-        if (effort == null) return null;
-        BestValues best = new BestValues(order, wanted, effort, pulse);
+            ValueOrder order, List<CompetingShard> shards, int wanted, SortWalkCache kept, Runnable checkCancelled)
+            throws IOException {
+        WalkBudget budget = WalkBudget.forPageOf(wanted, shards);
+        if (budget == null) return null;
+        BestValues best = new BestValues(order, wanted, budget, checkCancelled);
         List<ShardWalks> all = new ArrayList<>();
-        for (Shard shard : shards) {
+        for (CompetingShard shard : shards) {
             ShardWalks walks = ShardWalks.recall(best, shard, kept);
             if (walks == null) return null;
             all.add(walks);
@@ -43,7 +44,8 @@ public final class BestValues {
             someLackIt |= !walks.coverEveryDoc();
         }
         Long missing = order.missing();
-        if (someLackIt && missing != null && missing >= order.first() && missing <= best.podium.lastKey()) return null;
+        if (someLackIt && missing != null && missing >= order.first() && missing <= best.hitQueue.lastKey())
+            return null;
         return best.contenders();
     }
 
@@ -51,16 +53,16 @@ public final class BestValues {
     private int[] contenders() {
         int[] docs = new int[contenders.size()];
         int count = 0;
-        for (Podium.Place place : contenders) {
+        for (HitQueue.Place place : contenders) {
             if (admits(place.key(), place.doc())) docs[count++] = place.doc();
         }
         return Arrays.copyOf(docs, DocLists.sortDistinct(docs, count));
     }
 
     /** It admits this place and all before it, from the order's first key on. */
-    Podium.Place lastAdmitted() {
-        if (podium.lastKey() > order.last()) return new Podium.Place(order.last(), Integer.MAX_VALUE);
-        return new Podium.Place(podium.lastKey(), order.tiesByDoc() ? podium.lastDoc() : Integer.MAX_VALUE);
+    HitQueue.Place lastAdmitted() {
+        if (hitQueue.lastKey() > order.last()) return new HitQueue.Place(order.last(), Integer.MAX_VALUE);
+        return new HitQueue.Place(hitQueue.lastKey(), order.tiesByDoc() ? hitQueue.lastDoc() : Integer.MAX_VALUE);
     }
 
     /** If false, it is false for all later documents too. */
@@ -70,17 +72,17 @@ public final class BestValues {
 
     /** If true, it is true for all higher keys too. */
     boolean isPast(long key, int doc) {
-        return key > order.last() || !podium.admits(key, order.tiesByDoc() ? doc : -1);
+        return key > order.last() || !hitQueue.admits(key, order.tiesByDoc() ? doc : -1);
     }
 
     void offer(long key, int doc) {
-        contenders.add(new Podium.Place(key, doc));
+        contenders.add(new HitQueue.Place(key, doc));
         Long shown = order.shown();
-        if (shown == null || key != shown) podium.offer(key, doc);
+        if (shown == null || key != shown) hitQueue.offer(key, doc);
     }
 
     /** Returns whether the walk is still worth its cost. */
     boolean spend(int valuesRead, int checks) throws IOException {
-        return effort.spend(valuesRead, checks, contenders.size());
+        return budget.spend(valuesRead, checks, contenders.size());
     }
 }

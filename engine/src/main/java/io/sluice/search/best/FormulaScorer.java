@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 /** Scores a formula of terms, a term at a time. */
 final class FormulaScorer implements ListScorer {
     private final List<TermWord> words = new ArrayList<>();
-    private final Scratch scratch = new Scratch();
+    private final PostingsBatch postingsBatch = new PostingsBatch();
     private final Formula.Sheet sheet = new Formula.Sheet();
-    private final Contenders contenders;
+    private final CompetitiveCondition competitive;
 
-    /** The formula, less the alternatives that cannot reach the bar. */
+    /** The formula, less the alternatives that cannot reach the minimum competitive score. */
     private Formula.Node root;
 
     private final BitSet wordsInUse = new BitSet();
@@ -32,9 +32,9 @@ final class FormulaScorer implements ListScorer {
     FormulaScorer(Formula formula, Conditions shard) {
         for (Formula.Word word : formula.words())
             words.add(new TermWord(
-                    (TermQuery) word.query(), word.boost(), shard.searcher().getSimilarity(), shard.lexicon()));
+                    (TermQuery) word.query(), word.boost(), shard.searcher().getSimilarity(), shard.termStates()));
         this.root = formula.root();
-        this.contenders = new Contenders(words);
+        this.competitive = new CompetitiveCondition(words);
         this.scores = new float[words.size()][];
         Arrays.fill(scores, absent);
         wordsInUse.set(0, words.size());
@@ -43,7 +43,7 @@ final class FormulaScorer implements ListScorer {
     @Override
     public void raiseBar(float bar) throws IOException {
         least = bar;
-        root = contenders.withoutHopelessAlternatives(root, bar);
+        root = competitive.withoutHopelessAlternatives(root, bar);
         wordsInUse.clear();
         root.addWordsTo(wordsInUse);
     }
@@ -53,20 +53,20 @@ final class FormulaScorer implements ListScorer {
         return reaching(least);
     }
 
-    /** The same for a score that is no lower than the bar. */
+    /** The same for a score that is no lower than the minimum competitive score. */
     @Nullable
     Condition reaching(float score) throws IOException {
-        return contenders.of(root, score);
+        return competitive.of(root, score);
     }
 
     @Override
     public boolean hasFewContenders() {
-        return Contenders.oneWordSuffices(root);
+        return CompetitiveCondition.oneWordSuffices(root);
     }
 
     /** No document scores more. */
     float most() throws IOException {
-        return (float) contenders.most(root) * Passes.SLACK;
+        return (float) competitive.most(root) * ScorePasses.SLACK;
     }
 
     @Override
@@ -81,7 +81,7 @@ final class FormulaScorer implements ListScorer {
             Arrays.fill(each, absent);
             for (int i = wordsInUse.nextSetBit(0); i >= 0; i = wordsInUse.nextSetBit(i + 1)) {
                 if (cursors[i] == null && words.get(i).isIn(segment))
-                    cursors[i] = words.get(i).open(segment, scratch);
+                    cursors[i] = words.get(i).open(segment, postingsBatch);
                 ShardWord.Cursor cursor = cursors[i];
                 if (cursor == null) continue;
                 if (scores[i].length < size) scores[i] = new float[absent.length];

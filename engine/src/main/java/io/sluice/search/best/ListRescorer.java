@@ -7,7 +7,7 @@ import io.sluice.query.score.ScoreBound;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
-import io.sluice.search.match.Hint;
+import io.sluice.search.match.MatchHint;
 import io.sluice.search.match.NumberRange;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the functions of a {@code function_score} to another scorer's scores, unless they could not lift one to the bar. */
+/** Applies the functions of a {@code function_score} to another scorer's scores, unless they could not lift one to the minimum competitive score. */
 final class ListRescorer implements ListScorer {
     /** Bounding the functions in a segment costs about as much as applying them to so many documents. */
     private static final int DOCS_A_BOUND = 16;
@@ -36,7 +36,7 @@ final class ListRescorer implements ListScorer {
     private float least;
     private float leastOfWords = Float.NEGATIVE_INFINITY;
 
-    /** What a document's field must give, however well its words score. It may be that of a lower bar. */
+    /** What a document's field must give, however well its words score. It may be that of a lower minimum competitive score. */
     private FunctionLimits.@Nullable Floor floor;
 
     private float barOfFloor;
@@ -95,7 +95,7 @@ final class ListRescorer implements ListScorer {
         FunctionLimits.Floor needed = byWords == null || least == 0 ? null : limits().floorFor(least, high);
         if (byWords == null || needed == null) return byWords;
         NumberRange range = new NumberRange(needed.field(), needed.docValue(), Long.MAX_VALUE);
-        return new Condition.Hinted(byWords, new Hint.Values(range, shard.columns()));
+        return new Condition.Hinted(byWords, new MatchHint.Values(range, shard.columns()));
     }
 
     @Override

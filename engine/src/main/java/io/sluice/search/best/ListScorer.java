@@ -21,7 +21,7 @@ public interface ListScorer {
     /** From now on, a document that scores less than this may be given any score that is less. */
     default void raiseBar(float least) throws IOException {}
 
-    /** Some of the query's matches, among which are all that reach the bar. Null if it can tell none from the rest. */
+    /** Some of the query's matches, among which are all that reach the minimum competitive score. Null if it can tell none from the rest. */
     default @Nullable Condition contenders() throws IOException {
         return null;
     }

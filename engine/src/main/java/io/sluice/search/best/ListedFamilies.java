@@ -48,7 +48,7 @@ final class ListedFamilies implements ListScorer {
         return switch (query) {
             case NestedQuery nested -> answersForAnyDocument(nested.children());
             case BooleanQuery bool -> bool.clauses().stream().allMatch(clause -> answersForAnyDocument(clause.query()));
-            default -> Sieve.opensCheaply(query);
+            default -> RandomAccessFilter.opensCheaply(query);
         };
     }
 

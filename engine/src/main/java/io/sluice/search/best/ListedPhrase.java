@@ -25,7 +25,7 @@ final class ListedPhrase implements ListScorer {
     private final Formula.Word phrase;
     private final Conditions shard;
     private final TermWord first;
-    private final Scratch scratch = new Scratch();
+    private final PostingsBatch postingsBatch = new PostingsBatch();
     private @Nullable ListScorer byPositions;
     private float[] scores = {};
     private float least;
@@ -50,11 +50,11 @@ final class ListedPhrase implements ListScorer {
         Term[] terms = ((PhraseQuery) phrase.query()).getTerms();
         TermStatistics[] statistics = new TermStatistics[terms.length];
         for (int i = 0; i < terms.length; i++) {
-            TermStatistics own = shard.lexicon().find(terms[i]).statistics();
+            TermStatistics own = shard.termStates().find(terms[i]).statistics();
             if (own == null) return null;
             statistics[i] = own;
         }
-        ShardTerm term = shard.lexicon().find(terms[0]);
+        ShardTerm term = shard.termStates().find(terms[0]);
         SimScorer whole = shard.searcher().getSimilarity().scorer(phrase.boost(), term.fieldStatistics(), statistics);
         SimScorer ifOnce = new SimScorer() {
             @Override
@@ -77,7 +77,7 @@ final class ListedPhrase implements ListScorer {
 
     @Override
     public Cursor open(LeafReaderContext segment) {
-        ShardWord.Cursor byImpacts = first.open(segment, scratch);
+        ShardWord.Cursor byImpacts = first.open(segment, postingsBatch);
         return new Cursor() {
             private @Nullable Cursor ofLucene;
 

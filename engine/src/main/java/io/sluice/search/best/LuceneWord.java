@@ -83,7 +83,7 @@ final class LuceneWord implements ShardWord {
     }
 
     @Override
-    public Cursor open(LeafReaderContext segment, Scratch scratch) throws IOException {
+    public Cursor open(LeafReaderContext segment, PostingsBatch postingsBatch) throws IOException {
         return cursorOf(supplier(segment).get(1));
     }
 
@@ -99,7 +99,7 @@ final class LuceneWord implements ShardWord {
     }
 
     @Override
-    public void findAlone(LeafReaderContext segment, Finds finds, Scratch scratch) throws IOException {
+    public void findAlone(LeafReaderContext segment, Finds finds, PostingsBatch postingsBatch) throws IOException {
         ScorerSupplier supplier = supplier(segment);
         supplier.setTopLevelScoringClause();
         BulkScorer scorer = supplier.bulkScorer();

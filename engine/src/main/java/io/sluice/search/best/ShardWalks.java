@@ -18,16 +18,16 @@ final class ShardWalks {
 
     private final List<ValueWalk> walks = new ArrayList<>();
     private final List<LeafReaderContext> segments;
-    private final KeptWalks.@Nullable Key key;
+    private final SortWalkCache.@Nullable Key key;
 
-    private ShardWalks(ValueOrder order, Shard shard) {
+    private ShardWalks(ValueOrder order, CompetingShard shard) {
         this.segments = shard.segments();
-        ShardTerm among = shard.sieve().narrowingTerm();
+        ShardTerm among = shard.accessFilter().narrowingTerm();
         // Each later page begins at a key of its own.
         this.key = order.shown() != null
                 ? null
-                : new KeptWalks.Key(
-                        shard.lexicon().identity(),
+                : new SortWalkCache.Key(
+                        shard.termStates().identity(),
                         order.field(),
                         order.descending(),
                         order.first(),
@@ -35,9 +35,9 @@ final class ShardWalks {
     }
 
     /** Offers what was kept. Null if a segment cannot be walked. */
-    static @Nullable ShardWalks recall(BestValues best, Shard shard, KeptWalks kept) throws IOException {
+    static @Nullable ShardWalks recall(BestValues best, CompetingShard shard, SortWalkCache kept) throws IOException {
         ShardWalks all = new ShardWalks(best.order, shard);
-        Map<CacheKey, KeptWalks.Start> starts = all.key == null ? Map.of() : kept.get(all.key);
+        Map<CacheKey, SortWalkCache.Start> starts = all.key == null ? Map.of() : kept.get(all.key);
         for (LeafReaderContext segment : all.segments) {
             ValueWalk walk = ValueWalk.of(best, shard, segment);
             if (walk == null) return null;
@@ -49,15 +49,15 @@ final class ShardWalks {
 
     /** Returns false if it was given up. */
     @SuppressWarnings("ReferenceEquality")
-    boolean run(KeptWalks kept) throws IOException {
+    boolean run(SortWalkCache kept) throws IOException {
         int leastDocs = Thresholds.size(LEAST_DOCS_TO_KEEP, 1);
-        Map<CacheKey, KeptWalks.Start> starts = new HashMap<>();
+        Map<CacheKey, SortWalkCache.Start> starts = new HashMap<>();
         boolean changed = false;
         for (LeafReaderContext segment : segments) {
             ValueWalk walk = walks.get(segment.ord);
-            KeptWalks.Start before = walk.start();
+            SortWalkCache.Start before = walk.start();
             if (!walk.run()) return false;
-            KeptWalks.Start start = walk.start();
+            SortWalkCache.Start start = walk.start();
             if (start == null || segment.reader().maxDoc() < leastDocs) continue;
             starts.put(walk.key(), start);
             changed |= start != before;

@@ -1,6 +1,6 @@
 package io.sluice.search.best;
 
-import io.sluice.search.term.Lexicon;
+import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -9,9 +9,9 @@ import org.apache.lucene.search.TermQuery;
 
 /** A word of a formula in one shard. */
 sealed interface ShardWord permits TermWord, LuceneWord {
-    static ShardWord of(Formula.Word word, IndexSearcher shard, Lexicon lexicon) throws IOException {
+    static ShardWord of(Formula.Word word, IndexSearcher shard, ShardTermStates termStates) throws IOException {
         return word.query() instanceof TermQuery term
-                ? new TermWord(term, word.boost(), shard.getSimilarity(), lexicon)
+                ? new TermWord(term, word.boost(), shard.getSimilarity(), termStates)
                 : new LuceneWord(word, shard);
     }
 
@@ -30,10 +30,10 @@ sealed interface ShardWord permits TermWord, LuceneWord {
     /** At least the documents that have it. */
     DocIdSetIterator docs(LeafReaderContext segment) throws IOException;
 
-    Cursor open(LeafReaderContext segment, Scratch scratch) throws IOException;
+    Cursor open(LeafReaderContext segment, PostingsBatch postingsBatch) throws IOException;
 
     /** Offers each document whose score for this word alone may be of interest. */
-    void findAlone(LeafReaderContext segment, Finds finds, Scratch scratch) throws IOException;
+    void findAlone(LeafReaderContext segment, Finds finds, PostingsBatch postingsBatch) throws IOException;
 
     /** Takes documents in ascending order. */
     interface Finds {

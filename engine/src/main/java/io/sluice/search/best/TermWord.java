@@ -3,11 +3,11 @@ package io.sluice.search.best;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import io.sluice.search.match.Condition;
-import io.sluice.search.match.Hint;
+import io.sluice.search.match.MatchHint;
 import io.sluice.search.term.HeldImpacts;
-import io.sluice.search.term.ImpactBar;
-import io.sluice.search.term.Lexicon;
+import io.sluice.search.term.MinCompetitiveImpact;
 import io.sluice.search.term.ShardTerm;
+import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
@@ -43,8 +43,8 @@ final class TermWord implements ShardWord {
     private @Nullable BulkSimScorer bulk;
     private float most = Formula.ABSENT;
 
-    TermWord(TermQuery query, float boost, Similarity similarity, Lexicon lexicon) {
-        this.term = lexicon.find(query.getTerm());
+    TermWord(TermQuery query, float boost, Similarity similarity, ShardTermStates termStates) {
+        this.term = termStates.find(query.getTerm());
         // Statistics to score by in place of the term's own.
         TermStates given = query.getTermStates();
         this.weighing = own -> similarity.scorer(
@@ -74,9 +74,9 @@ final class TermWord implements ShardWord {
     }
 
     /** Likewise. */
-    KeptFinalists.Scale scale() throws IOException {
+    TopHitsCache.Scale scale() throws IOException {
         CollectionStatistics field = term.fieldStatistics();
-        return new KeptFinalists.Scale(most(), (float) field.sumTotalTermFreq() / field.docCount());
+        return new TopHitsCache.Scale(most(), (float) field.sumTotalTermFreq() / field.docCount());
     }
 
     @Override
@@ -111,7 +111,9 @@ final class TermWord implements ShardWord {
     /** Its documents, of which only those that score so much are of interest. If that is above zero, some document must have it. */
     Condition reaching(float least) throws IOException {
         Condition all = new Condition.HasTerm(term);
-        return least > 0 ? new Condition.Hinted(all, new Hint.Scoring(new ImpactBar(scoring(), least))) : all;
+        return least > 0
+                ? new Condition.Hinted(all, new MatchHint.Scoring(new MinCompetitiveImpact(scoring(), least)))
+                : all;
     }
 
     PostingsEnum withFrequencies(LeafReaderContext segment) throws IOException {
@@ -119,7 +121,7 @@ final class TermWord implements ShardWord {
     }
 
     @Override
-    public Cursor open(LeafReaderContext segment, Scratch scratch) {
+    public Cursor open(LeafReaderContext segment, PostingsBatch postingsBatch) {
         return new Cursor() {
             private @Nullable Cursor source;
             private boolean inMemory;
@@ -133,7 +135,7 @@ final class TermWord implements ShardWord {
                 HeldImpacts held = inMemory ? null : term.impacts(segment, (long) POSTINGS_A_SCORE * size);
                 if (held != null) source = inMemory(held);
                 inMemory |= held != null;
-                if (source == null) source = inFile(segment, scratch);
+                if (source == null) source = inFile(segment, postingsBatch);
                 source.score(docs, size, scores);
             }
         };
@@ -145,10 +147,10 @@ final class TermWord implements ShardWord {
         return (docs, size, scores) -> held.score(scorer, docs, size, scores, Formula.ABSENT);
     }
 
-    private Cursor inFile(LeafReaderContext segment, Scratch scratch) throws IOException {
+    private Cursor inFile(LeafReaderContext segment, PostingsBatch postingsBatch) throws IOException {
         PostingsEnum postings = withFrequencies(segment);
-        Scores scorer = new Scores(segment, scratch);
-        DocAndFloatFeatureBuffer found = scratch.postings;
+        Scores scorer = new Scores(segment, postingsBatch);
+        DocAndFloatFeatureBuffer found = postingsBatch.postings;
         return (docs, size, scores) -> {
             found.growNoCopy(size);
             int count = 0;
@@ -167,10 +169,10 @@ final class TermWord implements ShardWord {
      * document that repeats the word, so here only the postings that are frequent enough have their norms read.
      */
     @Override
-    public void findAlone(LeafReaderContext segment, Finds finds, Scratch scratch) throws IOException {
+    public void findAlone(LeafReaderContext segment, Finds finds, PostingsBatch postingsBatch) throws IOException {
         ImpactsEnum postings = term.impacts(segment);
-        Scores scorer = new Scores(segment, scratch);
-        DocAndFloatFeatureBuffer found = scratch.postings;
+        Scores scorer = new Scores(segment, postingsBatch);
+        DocAndFloatFeatureBuffer found = postingsBatch.postings;
         int leastNorm = term.leastNorm(segment);
         int openUpTo = -1;
         for (int from = 0, upTo; from != NO_MORE_DOCS; from = Math.max(postings.docID(), after(upTo))) {
@@ -186,7 +188,8 @@ final class TermWord implements ShardWord {
             if (leastFreq == NEVER) continue;
             if (postings.docID() < from) postings.advance(from);
             postings.nextPostings(after(upTo), found);
-            // A field without frequencies has one block for all its postings, and the bar rises within it.
+            // A field without frequencies has one block for all its postings, and the minimum competitive score rises
+            // within it.
             if (found.size > 0) upTo = found.docs[found.size - 1];
             scorer.score(keepFrequent(found, leastFreq));
             for (int i = 0; i < found.size; i++) {
@@ -226,30 +229,30 @@ final class TermWord implements ShardWord {
     /** Opens one segment's norms once there is something to score. */
     final class Scores {
         private final LeafReaderContext segment;
-        private final Scratch scratch;
+        private final PostingsBatch postingsBatch;
         private @Nullable NumericDocValues norms;
 
-        Scores(LeafReaderContext segment, Scratch scratch) {
+        Scores(LeafReaderContext segment, PostingsBatch postingsBatch) {
             this.segment = segment;
-            this.scratch = scratch;
+            this.postingsBatch = postingsBatch;
         }
 
         /** Scores the scratch's postings, which are of some of these documents, into those documents' places. */
         void spread(int postings, int[] docs, int size, float[] scores) throws IOException {
             score(postings);
             Arrays.fill(scores, 0, size, Formula.ABSENT);
-            DocAndFloatFeatureBuffer found = scratch.postings;
+            DocAndFloatFeatureBuffer found = postingsBatch.postings;
             for (int i = 0, next = 0; next < postings; i++) {
                 if (docs[i] == found.docs[next]) scores[i] = found.features[next++];
             }
         }
 
         void score(int postings) throws IOException {
-            scratch.postings.size = postings;
+            postingsBatch.postings.size = postings;
             if (postings == 0) return;
             if (norms == null)
                 norms = segment.reader().getNormValues(term.term().field());
-            scratch.score(scoring(), norms);
+            postingsBatch.score(scoring(), norms);
         }
     }
 }

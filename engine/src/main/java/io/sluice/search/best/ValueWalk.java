@@ -26,7 +26,7 @@ final class ValueWalk implements IntersectVisitor {
 
     private final BestValues best;
     private final ValueOrder order;
-    private final Sieve sieve;
+    private final RandomAccessFilter accessFilter;
     private final LeafReaderContext segment;
     private final int base;
     private final @Nullable PointValues points;
@@ -37,16 +37,16 @@ final class ValueWalk implements IntersectVisitor {
     /** What the points have given that passes the narrowing term. Null while amended values are walked. */
     private @Nullable KeyedDocs found;
 
-    private KeptWalks.@Nullable Start start;
+    private SortWalkCache.@Nullable Start start;
     private int batch = FIRST_BATCH;
     private int valuesRead;
     private boolean affordable = true;
 
-    private ValueWalk(BestValues best, Shard shard, LeafReaderContext segment) throws IOException {
+    private ValueWalk(BestValues best, CompetingShard shard, LeafReaderContext segment) throws IOException {
         LiveSegment live = LiveSegment.of(segment.reader());
         this.best = best;
         this.order = best.order;
-        this.sieve = shard.sieve();
+        this.accessFilter = shard.accessFilter();
         this.segment = segment;
         this.base = shard.firstDoc() + segment.docBase;
         this.points = live.core().getPointValues(order.field());
@@ -54,7 +54,7 @@ final class ValueWalk implements IntersectVisitor {
     }
 
     /** Null if the segment has the field without points, or has a document with several values. */
-    static @Nullable ValueWalk of(BestValues best, Shard shard, LeafReaderContext segment) throws IOException {
+    static @Nullable ValueWalk of(BestValues best, CompetingShard shard, LeafReaderContext segment) throws IOException {
         ValueWalk walk = new ValueWalk(best, shard, segment);
         PointValues points = walk.points;
         boolean walkable = points == null
@@ -72,12 +72,12 @@ final class ValueWalk implements IntersectVisitor {
     }
 
     /** What it recalled or has found since, if that is worth keeping. */
-    KeptWalks.@Nullable Start start() {
+    SortWalkCache.@Nullable Start start() {
         return start;
     }
 
     /** Offers what an earlier walk found. */
-    void recall(KeptWalks.@Nullable Start known) throws IOException {
+    void recall(SortWalkCache.@Nullable Start known) throws IOException {
         start = known;
         if (known == null) return;
         for (int i = 0; i < known.docs().length; i++) {
@@ -118,8 +118,8 @@ final class ValueWalk implements IntersectVisitor {
         int[] docs = admitted.sorted();
         long[] keys = new long[docs.length];
         Arrays.setAll(keys, admitted::key);
-        Podium.Place last = best.lastAdmitted();
-        start = new KeptWalks.Start(docs, keys, last.key(), Math.max(-1, last.doc() - base));
+        HitQueue.Place last = best.lastAdmitted();
+        start = new SortWalkCache.Start(docs, keys, last.key(), Math.max(-1, last.doc() - base));
     }
 
     private void walk(OrderedValues values) throws IOException {
@@ -179,10 +179,10 @@ final class ValueWalk implements IntersectVisitor {
     }
 
     private void check() throws IOException {
-        best.pulse.run();
+        best.checkCancelled.run();
         int checks = pending.size();
         int[] docs = pending.sorted();
-        pending.retain(docs, sieve.keepNarrowed(segment, docs, checks));
+        pending.retain(docs, accessFilter.keepNarrowed(segment, docs, checks));
         for (int i = 0; found != null && i < pending.size(); i++) found.add(pending.doc(i), pending.key(i));
         offer(found != null);
         affordable &= best.spend(valuesRead, checks);
@@ -194,7 +194,7 @@ final class ValueWalk implements IntersectVisitor {
     private void offer(boolean fromPoints) throws IOException {
         if (pending.size() == 0) return;
         int[] docs = pending.sorted();
-        pending.retain(docs, sieve.keepByTheRest(segment, docs, docs.length));
+        pending.retain(docs, accessFilter.keepByTheRest(segment, docs, docs.length));
         for (int i = 0; i < pending.size(); i++) {
             int doc = pending.doc(i);
             if (best.admits(pending.key(i), base + doc) && !(fromPoints && amended.has(doc)))

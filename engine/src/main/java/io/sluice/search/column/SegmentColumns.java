@@ -1,6 +1,6 @@
 package io.sluice.search.column;
 
-import io.sluice.capacity.Builders;
+import io.sluice.capacity.CacheBuilders;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.memory.HeapCache;
@@ -51,20 +51,20 @@ public final class SegmentColumns {
     public record Terms(PackedTerms column, TermIds dictionary) {}
 
     private final ColumnCache cache;
-    private final FieldsInUse keywordsInUse;
-    private final FieldsInUse numbersInUse;
+    private final FacetFieldUsage keywordsInUse;
+    private final FacetFieldUsage numbersInUse;
     private final long maxColumnBytes;
     private final boolean hasNumbers;
 
     /** @param onDropped hears of a dictionary that no longer counts against the limit, so that nothing else keeps it */
     public SegmentColumns(MemoryLedger memory, Consumer<TermIds> onDropped) {
-        this(memory, onDropped, Builders.SHARED);
+        this(memory, onDropped, CacheBuilders.SHARED);
     }
 
     SegmentColumns(MemoryLedger memory, Consumer<TermIds> onDropped, Executor packers) {
         this.cache = new ColumnCache(memory, onDropped, packers);
-        this.keywordsInUse = new FieldsInUse();
-        this.numbersInUse = new FieldsInUse();
+        this.keywordsInUse = new FacetFieldUsage();
+        this.numbersInUse = new FacetFieldUsage();
         this.maxColumnBytes = Math.min(memory.heapBytes() / LEAST_COLUMNS, Integer.MAX_VALUE / COLUMNS_IN_ROWS);
         this.hasNumbers = true;
     }

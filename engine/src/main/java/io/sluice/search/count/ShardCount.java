@@ -47,8 +47,8 @@ final class ShardCount {
         return scope.searcher().getLeafContexts();
     }
 
-    KeptCounts.Question question(Object shard) {
-        return new KeptCounts.Question(
+    CountCache.Question question(Object shard) {
+        return new CountCache.Question(
                 shard, query, aggregations.text(), global, scope.conditions().meanings());
     }
 
@@ -58,7 +58,7 @@ final class ShardCount {
     }
 
     void count(LeafReaderContext segment, int from, int to, TallyBucket bucket, MatchBatch batch) throws IOException {
-        Scan scan = new Scan(scanned, segment, from, to, scope.pulse());
+        Scan scan = new Scan(scanned, segment, from, to, scope.checkCancelled());
         if (aggregations.isEmpty()) {
             bucket.addDocuments(scan.count(Long.MAX_VALUE, batch));
             return;
@@ -66,7 +66,7 @@ final class ShardCount {
         // Most of a shard's small segments hold no match, and opening their values would be the main cost.
         if (!scan.next(batch)) return;
         Aggregations.Filler filler = bound.open(segment);
-        do filler.collect(batch, bucket, scope.pulse());
+        do filler.collect(batch, bucket, scope.checkCancelled());
         while (scan.next(batch));
     }
 
@@ -90,7 +90,7 @@ final class ShardCount {
             int[] docs, LeafReaderContext segment, Conditions conditions, TallyBucket bucket, MatchBatch batch)
             throws IOException {
         if (docs.length == 0) return;
-        scope.pulse().run();
+        scope.checkCancelled().run();
         // Other threads may be using the shard's own.
         Conditions own = conditions.copy();
         batch.clear();
@@ -101,6 +101,6 @@ final class ShardCount {
         aggregations
                 .bind(scope.with(own, batch.size(), scope.nowMillis()), global)
                 .open(segment)
-                .collect(batch, bucket, scope.pulse());
+                .collect(batch, bucket, scope.checkCancelled());
     }
 }

@@ -1,7 +1,7 @@
 package io.sluice.search.highlight;
 
 import io.sluice.error.SluiceException;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.query.WantedText;
 import java.io.IOException;
 import java.io.Reader;
@@ -59,7 +59,7 @@ final class CandidateLimit extends AnalyzerWrapper {
 
     @Override
     protected Reader wrapReader(String field, Reader text) {
-        return Meter.current().timed(text);
+        return AnalysisMeter.current().timed(text);
     }
 
     @Override

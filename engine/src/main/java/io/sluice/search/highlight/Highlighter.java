@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Trait;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
@@ -109,7 +109,7 @@ public final class Highlighter {
                         "a hit's [" + target.field().name() + "] has more than the " + MAX_TEXT_LENGTH
                                 + " characters that can be highlighted");
             }
-            Passage[] matches = Meter.forTexts(_ -> check.run()).run(() -> matches(target, text, check));
+            Passage[] matches = AnalysisMeter.forTexts(_ -> check.run()).run(() -> matches(target, text, check));
             int perMatch = LENGTH_PER_MATCH
                     + target.options().preTag().length()
                     + target.options().postTag().length();

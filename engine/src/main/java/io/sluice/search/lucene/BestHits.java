@@ -4,8 +4,8 @@ import io.sluice.query.clause.FurtherReading;
 import io.sluice.search.best.BestKeywords;
 import io.sluice.search.best.BestScores;
 import io.sluice.search.best.BestValues;
-import io.sluice.search.best.Shard;
-import io.sluice.search.best.Sieve;
+import io.sluice.search.best.CompetingShard;
+import io.sluice.search.best.RandomAccessFilter;
 import io.sluice.search.best.ValueOrder;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,17 +30,18 @@ final class BestHits {
 
     private final ShardGroup group;
     private final Conjunction query;
-    private final Kept kept;
+    private final HitCaches caches;
     private final boolean countsFar;
 
     private BestHits(ShardGroup group, Conjunction query, int countLimit) {
         this.countsFar = countLimit >= FAR_COUNT;
         this.group = group;
         this.query = query;
-        this.kept = group.shards.getFirst().kept;
+        this.caches = group.shards.getFirst().caches;
     }
 
-    static @Nullable BestHits of(ShardGroup group, Conjunction query, Shortlist.Use use, int window, int countLimit)
+    static @Nullable BestHits of(
+            ShardGroup group, Conjunction query, MatchListPolicy.Use use, int window, int countLimit)
             throws IOException {
         return window <= MAX_WANTED && !group.isShortlisted(query, use) ? new BestHits(group, query, countLimit) : null;
     }
@@ -51,8 +52,8 @@ final class BestHits {
         if (words == null) return first(wanted, 0);
         if (words instanceof MatchAllDocsQuery || words instanceof ConstantScoreQuery) return first(wanted, 1);
         if (countsFar && isPhrases(words)) return null;
-        List<Shard> shards = shards(query.filters);
-        return shards == null ? null : BestScores.find(words, shards, wanted, kept.finalists(), group::beat);
+        List<CompetingShard> shards = shards(query.filters);
+        return shards == null ? null : BestScores.find(words, shards, wanted, caches.finalists(), group::beat);
     }
 
     /** Phrases seldom pass the count's limit, and checking them once for the count gives their scores too. */
@@ -68,7 +69,7 @@ final class BestHits {
 
     /** When every match has the same score. The count opens each clause again, so none may be costly to open. */
     private ScoreDoc @Nullable [] first(int wanted, float score) throws IOException {
-        if (!Sieve.openCheaply(List.of(query.whole))) return null;
+        if (!RandomAccessFilter.openCheaply(List.of(query.whole))) return null;
         List<ScoreDoc> hits = new ArrayList<>();
         int firstDoc = 0;
         for (ShardScanner shard : group.shards) {
@@ -85,31 +86,31 @@ final class BestHits {
      * @param after the sort values of the previous page's last hit, if any
      */
     @Nullable
-    Leaders leaders(Sort sort, List<@Nullable Object> after, int wanted) throws IOException {
+    TopMatches topMatches(Sort sort, List<@Nullable Object> after, int wanted) throws IOException {
         if (sort.getSort()[0].equals(SortField.FIELD_SCORE)) {
             ScoreDoc[] best = after.isEmpty() ? byScore(wanted) : null;
-            return best == null ? null : Leaders.of(best, wanted, sort.getSort().length == 1);
+            return best == null ? null : TopMatches.of(best, wanted, sort.getSort().length == 1);
         }
         ValueOrder order = ValueOrder.of(sort, after.isEmpty() ? null : after.getFirst(), query.filters);
         if (order == null && !(after.isEmpty() && BestKeywords.takes(sort))) return null;
         List<Query> required = new ArrayList<>(query.filters);
         if (order != null) required.removeIf(order::implies);
         if (query.scored != null) required.add(query.scored);
-        List<Shard> shards = shards(required);
+        List<CompetingShard> shards = shards(required);
         if (shards == null) return null;
         int[] docs = order != null
-                ? BestValues.find(order, shards, wanted, kept.walks(), group::beat)
+                ? BestValues.find(order, shards, wanted, caches.walks(), group::beat)
                 : BestKeywords.find(sort, shards, wanted, group::beat);
-        return docs == null ? null : new Leaders(docs, null, docs.length < wanted);
+        return docs == null ? null : new TopMatches(docs, null, docs.length < wanted);
     }
 
-    private @Nullable List<Shard> shards(List<Query> required) throws IOException {
-        List<Shard> shards = new ArrayList<>();
+    private @Nullable List<CompetingShard> shards(List<Query> required) throws IOException {
+        List<CompetingShard> shards = new ArrayList<>();
         int firstDoc = 0;
         for (ShardScanner scanner : group.shards) {
-            Sieve sieve = Sieve.of(scanner.conditions(), required, query.exclusions);
-            if (sieve == null) return null;
-            shards.add(new Shard(scanner, scanner.lexicon, firstDoc, sieve));
+            RandomAccessFilter accessFilter = RandomAccessFilter.of(scanner.conditions(), required, query.exclusions);
+            if (accessFilter == null) return null;
+            shards.add(new CompetingShard(scanner, scanner.termStates, firstDoc, accessFilter));
             firstDoc += scanner.getIndexReader().maxDoc();
         }
         return shards;

@@ -20,26 +20,26 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's hits for a {@code top_hits}. The search's query scores them, and is prepared once for all buckets. */
 final class BucketHits implements HitPicker {
-    private final Plan plan;
+    private final CompiledRequest plan;
     private final Query query;
     private final ShardScanner shard;
-    private final Pulse pulse;
+    private final CancellationCheck cancellation;
     private final MatchedNames names;
     private @Nullable Weight weight;
     private @Nullable StoredDocuments documents;
     private InnerHits.@Nullable Finder innerHits;
 
-    BucketHits(Plan plan, Query query, ShardScanner shard, Pulse pulse) {
+    BucketHits(CompiledRequest plan, Query query, ShardScanner shard, CancellationCheck cancellation) {
         this.plan = plan;
         this.query = query;
         this.shard = shard;
-        this.pulse = pulse;
+        this.cancellation = cancellation;
         this.names = new MatchedNames(shard);
     }
 
     @Override
     public Matches best(Matches earlier, int[] docs) throws IOException {
-        pulse.beat();
+        cancellation.check();
         float[] scores = new float[docs.length];
         Arrays.fill(scores, Float.NaN);
         if (plan.needsScores()) bySegment(shard, docs, (segment, from, to) -> score(segment, docs, scores, from, to));
@@ -48,7 +48,7 @@ final class BucketHits implements HitPicker {
 
     @Override
     public Matches rescored(Matches best, int wanted) throws IOException {
-        return SecondRanking.of(best, plan, shard, wanted);
+        return RescorePhase.of(best, plan, shard, wanted);
     }
 
     @FunctionalInterface
@@ -68,7 +68,7 @@ final class BucketHits implements HitPicker {
     }
 
     /** The best of some ascending documents, of which there is at least one. */
-    static Matches rank(Plan plan, ShardScanner shard, int[] docs, float[] scores) throws IOException {
+    static Matches rank(CompiledRequest plan, ShardScanner shard, int[] docs, float[] scores) throws IOException {
         try (ShardGroup group = new ShardGroup(List.of(shard))) {
             HitFinder finder = new HitFinder(plan, group, null, false);
             TopDocsCollector<?> collector = finder.collector(Integer.MAX_VALUE);
@@ -76,7 +76,7 @@ final class BucketHits implements HitPicker {
                     shard,
                     docs,
                     (segment, from, to) ->
-                            new Showing(collector, segment).show(docs, scores, from, to, segment.docBase));
+                            new MatchFeeder(collector, segment).show(docs, scores, from, to, segment.docBase));
             float maxScore = scores[0];
             for (float score : scores) maxScore = Math.max(maxScore, score);
             return new Matches(
@@ -105,12 +105,12 @@ final class BucketHits implements HitPicker {
 
     @Override
     public Hit fetch(Hit hit) throws IOException {
-        pulse.beat();
+        cancellation.check();
         if (documents == null) documents = new StoredDocuments(shard.getIndexReader());
-        byte[] json =
-                names.added(plan, plan.renderer.render(hit, shard.getIndexReader(), documents, null, pulse), hit.doc());
+        byte[] json = names.added(
+                plan, plan.renderer.render(hit, shard.getIndexReader(), documents, null, cancellation), hit.doc());
         if (plan.innerHits == null || isNested(hit.doc())) return hit.withJson(json);
-        if (innerHits == null) innerHits = new InnerHits.Finder(shard, documents, pulse);
+        if (innerHits == null) innerHits = new InnerHits.Finder(shard, documents, cancellation);
         return hit.withJson(innerHits.added(plan.innerHits, json, hit.doc()));
     }
 

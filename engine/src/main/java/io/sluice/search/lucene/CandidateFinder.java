@@ -14,7 +14,7 @@ import java.util.Objects;
 final class CandidateFinder {
     private CandidateFinder() {}
 
-    static Matches find(Plan plan, List<ShardScanner> shards, int countLimit) throws IOException {
+    static Matches find(CompiledRequest plan, List<ShardScanner> shards, int countLimit) throws IOException {
         Hybrid hybrid = Objects.requireNonNull(plan.request.fusing());
         List<Matches> found = new ArrayList<>();
         long total = 0;
@@ -27,14 +27,14 @@ final class CandidateFinder {
         return Matches.merge(found, plan.request);
     }
 
-    private static Matches best(Plan plan, ShardScanner shard, int depth) throws IOException {
+    private static Matches best(CompiledRequest plan, ShardScanner shard, int depth) throws IOException {
         // Each is copied when it is marked.
-        shard.pulse.hold(2
+        shard.cancellation.hold(2
                 * Hit.memoryBytes(1)
                 * Math.min(plan.request.window(), shard.getIndexReader().maxDoc()));
         try (ShardGroup group = new ShardGroup(List.of(shard))) {
             Matches first = new HitFinder(plan, group, null, false).find(SearchRequest.COUNT_NONE);
-            return SecondRanking.of(first, plan, shard, depth);
+            return RescorePhase.of(first, plan, shard, depth);
         }
     }
 }

@@ -4,12 +4,12 @@ package io.sluice.search.lucene;
 final class GrowingHold {
     private static final int STEP_BYTES = 64 << 10;
 
-    private final Pulse pulse;
+    private final CancellationCheck cancellation;
     private long bytes;
     private long heldBytes;
 
-    GrowingHold(Pulse pulse) {
-        this.pulse = pulse;
+    GrowingHold(CancellationCheck cancellation) {
+        this.cancellation = cancellation;
     }
 
     long bytes() {
@@ -20,8 +20,8 @@ final class GrowingHold {
     void add(long more) {
         bytes += more;
         if (bytes - heldBytes < STEP_BYTES) return;
-        pulse.beat();
-        pulse.holdBriefly(bytes);
+        cancellation.check();
+        cancellation.holdBriefly(bytes);
         heldBytes = bytes;
     }
 }

@@ -43,14 +43,14 @@ final class HitFinder {
     /** And then this many times more. */
     private static final int MORE = 8;
 
-    private final Plan plan;
+    private final CompiledRequest plan;
     private final SearchRequest request;
     private final ShardGroup group;
     private final @Nullable Hit after;
     private final @Nullable PageEnd pageEnd;
 
     /** With a scroll's last hit, the group is a single shard. */
-    HitFinder(Plan plan, ShardGroup group, @Nullable Hit after, boolean mixedSort) {
+    HitFinder(CompiledRequest plan, ShardGroup group, @Nullable Hit after, boolean mixedSort) {
         this.plan = plan;
         this.request = plan.request;
         this.group = group;
@@ -99,7 +99,7 @@ final class HitFinder {
             return best.length < request.window() && pageEnd == null
                     ? matches(best.length, false, hits(best))
                     : counted(countLimit, hits(best));
-        if (use() == Shortlist.Use.FIRST_FEW
+        if (use() == MatchListPolicy.Use.FIRST_FEW
                 ? group.isShortlisted(plan.hitQuery, use())
                 : group.listsQuickly(plan.hitQuery) || ranksByTerms()) return listed(countLimit);
         TopDocsCollector<?> collector = collector(Math.max(0, countLimit));
@@ -110,15 +110,15 @@ final class HitFinder {
     }
 
     /** In the documents' own order, Lucene starts at the last page's end and stops at this one's. So it does if all score alike. */
-    private Shortlist.Use use() {
+    private MatchListPolicy.Use use() {
         boolean inDocOrder = plan.sort.isEmpty()
                 ? plan.hitQuery.scoresAlike()
                 : plan.sort.getFirst().field().getType() == SortField.Type.DOC;
-        return inDocOrder ? Shortlist.Use.FIRST_FEW : Shortlist.Use.RANKING;
+        return inDocOrder ? MatchListPolicy.Use.FIRST_FEW : MatchListPolicy.Use.RANKING;
     }
 
     private boolean ranksInOnePass() throws IOException {
-        if (use() != Shortlist.Use.RANKING) return false;
+        if (use() != MatchListPolicy.Use.RANKING) return false;
         if (group.isShortlisted(plan.hitQuery, use())) return true;
         if (!plan.sort.isEmpty()) {
             FirstKey key = FirstKey.of(plan.sort.getFirst().field(), group);
@@ -142,15 +142,15 @@ final class HitFinder {
     private Matches listed(int countLimit) throws IOException {
         // A collector that has counted enough prepares to skip, which is wasted if it is shown every match anyway.
         TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
-        Finalists finalists = plan.sort.isEmpty()
-                ? new Finalists(
+        CompetitiveMatches competitiveMatches = plan.sort.isEmpty()
+                ? new CompetitiveMatches(
                         group, Sort.RELEVANCE, after == null ? null : after.score(), request.window(), collector)
-                : new Finalists(
+                : new CompetitiveMatches(
                         group, sort(), pageEnd == null ? null : pageEnd.values()[0], request.window(), collector);
-        boolean sawAll = group.list(plan.hitQuery, finalists);
-        finalists.finish();
+        boolean sawAll = group.list(plan.hitQuery, competitiveMatches);
+        competitiveMatches.finish();
         List<Hit> hits = hits(collector.topDocs().scoreDocs);
-        return sawAll ? matches(finalists.seen(), false, hits) : counted(countLimit, hits);
+        return sawAll ? matches(competitiveMatches.seen(), false, hits) : counted(countLimit, hits);
     }
 
     private Matches counted(int countLimit, List<Hit> hits) throws IOException {
@@ -163,24 +163,25 @@ final class HitFinder {
         BestHits best = BestHits.of(group, plan.hitQuery, use(), request.window(), countLimit);
         if (best == null) return null;
         if (plan.sort.isEmpty()) return after == null ? best.byScore(request.window()) : null;
-        List<ScoreDoc> page = amongLeaders(best, request.sort().getFirst().isBestScoreFirst() ? SPARE : 1, leaders -> {
-            TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
-            group.replay(leaders, collector);
-            return List.of(collector.topDocs().scoreDocs);
-        });
+        List<ScoreDoc> page =
+                amongLeaders(best, request.sort().getFirst().isBestScoreFirst() ? SPARE : 1, topMatches -> {
+                    TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
+                    group.replay(topMatches, collector);
+                    return List.of(collector.topDocs().scoreDocs);
+                });
         return page == null ? null : page.toArray(ScoreDoc[]::new);
     }
 
     /** Takes more of the first matches until they fill a page. Null if the matches must be scanned. */
-    private <T> @Nullable List<T> amongLeaders(BestHits best, int spare, IOFunction<Leaders, List<T>> pager)
+    private <T> @Nullable List<T> amongLeaders(BestHits best, int spare, IOFunction<TopMatches, List<T>> pager)
             throws IOException {
         Sort order = plan.sort.isEmpty() ? Sort.RELEVANCE : sort();
         for (int wanted = spare * request.window(); wanted <= BestHits.MAX_WANTED; wanted *= MORE) {
-            Leaders leaders =
-                    best.leaders(order, pageEnd == null ? List.of() : Arrays.asList(pageEnd.values()), wanted);
-            if (leaders == null) return null;
-            List<T> page = pager.apply(leaders);
-            if (leaders.all() || page.size() == request.window()) return page;
+            TopMatches topMatches =
+                    best.topMatches(order, pageEnd == null ? List.of() : Arrays.asList(pageEnd.values()), wanted);
+            if (topMatches == null) return null;
+            List<T> page = pager.apply(topMatches);
+            if (topMatches.all() || page.size() == request.window()) return page;
             // The scores lie on a plateau, whose end may be thousands of matches away.
             if (plan.collapse == null && group.listsQuickly(plan.hitQuery)) return null;
         }
@@ -231,7 +232,7 @@ final class HitFinder {
     }
 
     private GrowingHold newHold() {
-        return new GrowingHold(group.shards.getFirst().pulse);
+        return new GrowingHold(group.shards.getFirst().cancellation);
     }
 
     private List<SortField> countedKeys(GrowingHold memory) {
@@ -262,7 +263,8 @@ final class HitFinder {
         BestHits best = pageEnd == null ? BestHits.of(group, plan.hitQuery, use(), request.window(), 0) : null;
         List<Hit> page = best == null
                 ? null
-                : amongLeaders(best, SPARE, leaders -> collapsed(field, collector -> group.replay(leaders, collector)));
+                : amongLeaders(
+                        best, SPARE, topMatches -> collapsed(field, collector -> group.replay(topMatches, collector)));
         if (page != null) return page;
         return collapsed(
                 field,

@@ -80,7 +80,11 @@ final class HitRenderer {
     }
 
     byte[] render(
-            Hit hit, IndexReader reader, StoredDocuments documents, @Nullable Explanation explanation, Pulse pulse)
+            Hit hit,
+            IndexReader reader,
+            StoredDocuments documents,
+            @Nullable Explanation explanation,
+            CancellationCheck cancellation)
             throws IOException {
         LeafReaderContext segment = reader.leaves().get(ReaderUtil.subIndex(hit.doc(), reader.leaves()));
         NestedPlace nested = NestedPlace.of(segment.reader(), hit.doc() - segment.docBase, schema);
@@ -89,7 +93,7 @@ final class HitRenderer {
         StoredDocument document = withSource && (nested != null || showsWholeSource)
                 ? documents.whole(root)
                 : documents.read(root, withSource, neededTexts);
-        GrowingHold memory = new GrowingHold(pulse);
+        GrowingHold memory = new GrowingHold(cancellation);
         if (document.source().length > LARGE_SOURCE_BYTES) memory.add(memoryFor(document.source()));
         byte[] whole = nested == null ? document.source() : nested.alone(document.source());
         byte[] visible = withSource ? shown.apply(whole) : Hit.NOT_FETCHED;
@@ -115,11 +119,11 @@ final class HitRenderer {
         }
         if (!fields.isEmpty() || !contents.scriptFields().isEmpty()) {
             ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, visible, whole, memory);
-            scriptFields.addTo(values, segment.reader(), hit.doc() - segment.docBase, memory, pulse);
+            scriptFields.addTo(values, segment.reader(), hit.doc() - segment.docBase, memory, cancellation);
             if (!values.isEmpty()) json.writeObjectField("fields", values);
         }
         if (highlighter != null) {
-            ObjectNode fragments = highlighter.highlight(visible, whole, pulse::beat, memory::add);
+            ObjectNode fragments = highlighter.highlight(visible, whole, cancellation::check, memory::add);
             if (!fragments.isEmpty()) json.writeObjectField("highlight", fragments);
         }
         if (!hit.sortValues().isEmpty()) {

@@ -31,12 +31,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The nested objects that each hit shows, for one version of one index. Threads share it. */
 final class InnerHits {
-    private record Entry(String name, NestedQuery query, Plan plan, InnerHits inner) {}
+    private record Entry(String name, NestedQuery query, CompiledRequest plan, InnerHits inner) {}
 
     private final Map<String, Entry> entries = new LinkedHashMap<>();
 
     /** As in OpenSearch, a {@code nested} query that is excluded, or is inside one without {@code inner_hits}, shows none. */
-    InnerHits(Query query, Plan search) {
+    InnerHits(Query query, CompiledRequest search) {
         query.visit(new QueryVisitor() {
             @Override
             public QueryVisitor getSubVisitor(BooleanClause.Occur occur, Query parent) {
@@ -52,11 +52,11 @@ final class InnerHits {
         });
     }
 
-    private void add(NestedQuery query, NestedQuery.Shown shown, Plan search) {
+    private void add(NestedQuery query, NestedQuery.Shown shown, CompiledRequest search) {
         InnerRequest wanted = InnerRequest.parse(shown.options(), shown.query());
         wanted.requireWindowWithin(search.schema.rules().maxInnerWindow());
         String name = Objects.requireNonNullElse(wanted.name(), query.path());
-        Plan plan = search.ofInnerHits(wanted.request(), query.path());
+        CompiledRequest plan = search.ofInnerHits(wanted.request(), query.path());
         Entry entry = new Entry(name, query, plan, new InnerHits(query.children(), search));
         if (entries.put(name, entry) != null) throw InnerRequest.namedTwice(name);
     }
@@ -79,14 +79,14 @@ final class InnerHits {
 
         private final ShardScanner shard;
         private final StoredDocuments documents;
-        private final Pulse pulse;
+        private final CancellationCheck cancellation;
         private final MatchedNames names;
         private final IdentityHashMap<Entry, Prepared> prepared = new IdentityHashMap<>();
 
-        Finder(ShardScanner shard, StoredDocuments documents, Pulse pulse) {
+        Finder(ShardScanner shard, StoredDocuments documents, CancellationCheck cancellation) {
             this.shard = shard;
             this.documents = documents;
-            this.pulse = pulse;
+            this.cancellation = cancellation;
             this.names = new MatchedNames(shard);
         }
 
@@ -107,7 +107,7 @@ final class InnerHits {
         }
 
         private void write(Entry entry, int doc, JsonOutput out) throws IOException {
-            pulse.beat();
+            cancellation.check();
             Matches found = find(entry, doc);
             JsonGenerator json = out.json();
             json.writeObjectFieldStart("hits");
@@ -120,9 +120,10 @@ final class InnerHits {
                 Hit hit = found.hits().get(i);
                 Explanation why =
                         request.contents().explain() ? explain(entry.query().children(), hit.doc()) : null;
-                byte[] rendered = entry.plan().renderer.render(hit, shard.getIndexReader(), documents, why, pulse);
+                byte[] rendered =
+                        entry.plan().renderer.render(hit, shard.getIndexReader(), documents, why, cancellation);
                 rendered = names.added(entry.plan(), rendered, hit.doc());
-                pulse.hold(2L * rendered.length);
+                cancellation.hold(2L * rendered.length);
                 out.raw(added(entry.inner(), rendered, hit.doc()));
             }
             json.writeEndArray();

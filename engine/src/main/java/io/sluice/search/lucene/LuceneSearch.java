@@ -15,22 +15,22 @@ import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.Thresholds;
-import io.sluice.search.count.Census;
-import io.sluice.search.count.KeptCounts;
+import io.sluice.search.count.AggregationPhase;
+import io.sluice.search.count.CountCache;
 import io.sluice.search.hit.Candidates;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.match.Condition;
-import io.sluice.search.match.Listing;
+import io.sluice.search.match.MatchList;
 import io.sluice.search.match.Scan;
-import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.NodeQuery.Share;
-import io.sluice.search.message.Task;
+import io.sluice.search.message.NodeResult;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.suggest.SuggestShard;
-import io.sluice.search.term.Glossary;
+import io.sluice.search.term.IndexTermStates;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -70,43 +70,46 @@ public final class LuceneSearch {
     private static final int MIN_DOCS_TO_CACHE = 2_000;
 
     private final SearchLimits limits;
-    private final Plans plans;
-    private final Kept keptHits;
+    private final CompiledRequests plans;
+    private final HitCaches keptHits;
     private final SegmentTerms terms;
     private final SegmentColumns columns;
-    private final KeptCounts kept;
+    private final CountCache kept;
     private final FilterCache filters;
     private final QueryCachingPolicy frequentFilters = new UsageTrackingQueryCachingPolicy(FILTER_HISTORY);
 
     /** It is timeless if the same request would find the same at any time. */
-    public record Result(Findings findings, boolean timeless) {}
+    public record Result(NodeResult nodeResult, boolean timeless) {}
 
     public LuceneSearch(MemoryLedger memory) {
         this.limits = new SearchLimits(memory.heapBytes());
-        this.plans = new Plans(memory);
+        this.plans = new CompiledRequests(memory);
         this.terms = new SegmentTerms(memory);
-        this.kept = new KeptCounts(memory);
-        this.keptHits = Kept.within(memory, kept::logOf);
+        this.kept = new CountCache(memory);
+        this.keptHits = HitCaches.within(memory, kept::logOf);
         this.columns = new SegmentColumns(memory, kept::dropUsersOf);
         this.filters = new FilterCache(memory, MIN_DOCS_TO_CACHE);
     }
 
-    public KeptCounts keptCounts() {
+    public CountCache countCache() {
         return kept;
     }
 
     /** The shards are in the order of their ranks. */
-    public Result search(Task task, List<OpenShard> shards, Share share, int countLimit, Pulse pulse)
+    public Result search(
+            SearchContext task, List<OpenShard> shards, Share share, int countLimit, CancellationCheck cancellation)
             throws IOException {
-        return PhraseMemory.searching(readersOf(shards), () -> run(task, shards, share, countLimit, pulse));
+        return PhraseMemory.searching(readersOf(shards), () -> run(task, shards, share, countLimit, cancellation));
     }
 
     private static List<DirectoryReader> readersOf(List<OpenShard> shards) {
         return shards.stream().map(OpenShard::reader).toList();
     }
 
-    private Result run(Task task, List<OpenShard> shards, Share share, int countLimit, Pulse pulse) throws IOException {
-        Run run = new Run(task, shards, pulse);
+    private Result run(
+            SearchContext task, List<OpenShard> shards, Share share, int countLimit, CancellationCheck cancellation)
+            throws IOException {
+        Run run = new Run(task, shards, cancellation);
         SearchRequest request = task.body().request();
         // A scroll counts and aggregates on its first page only.
         boolean firstPage = task.after() == null;
@@ -131,13 +134,13 @@ public final class LuceneSearch {
         boolean outdated = false;
         for (var used : run.compiled.entrySet())
             outdated |= plans.forgetIfOutdated(task, used.getKey(), used.getValue());
-        if (outdated) return run(task, shards, share, countLimit, pulse);
+        if (outdated) return run(task, shards, share, countLimit, cancellation);
         // A scroll's later pages do not aggregate, so their plans have not shown whether they read the clock.
         if (firstPage) run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
         boolean timeless = true;
-        for (Plan plan : run.compiled.values()) timeless &= !plan.usesClock();
+        for (CompiledRequest plan : run.compiled.values()) timeless &= !plan.usesClock();
         return new Result(
-                new Findings(
+                new NodeResult(
                         new Matches(matches.total(), matches.atLeast(), matches.maxScore(), hits), buckets.toBytes()),
                 timeless);
     }
@@ -150,20 +153,21 @@ public final class LuceneSearch {
     }
 
     /** Renders hits that an earlier search found in these same readers. */
-    public List<Hit> fetch(Task task, List<OpenShard> shards, List<Hit> hits, Pulse pulse) throws IOException {
-        return PhraseMemory.searching(readersOf(shards), () -> new Run(task, shards, pulse).fetch(hits, 0));
+    public List<Hit> fetch(SearchContext task, List<OpenShard> shards, List<Hit> hits, CancellationCheck cancellation)
+            throws IOException {
+        return PhraseMemory.searching(readersOf(shards), () -> new Run(task, shards, cancellation).fetch(hits, 0));
     }
 
     /** One shard in one search. */
     private static final class Part {
         final Object identity;
-        final Plan plan;
+        final CompiledRequest plan;
         final ShardScanner scanner;
         private @Nullable StoredDocuments documents;
         private InnerHits.@Nullable Finder innerHits;
         private @Nullable MatchedNames names;
 
-        Part(OpenShard shard, Plan plan, ShardScanner scanner) {
+        Part(OpenShard shard, CompiledRequest plan, ShardScanner scanner) {
             this.identity = List.of(shard.index(), shard.reader().directory());
             this.plan = plan;
             this.scanner = scanner;
@@ -176,53 +180,55 @@ public final class LuceneSearch {
 
         String render(int doc, float score) throws IOException {
             var hit = new Hit(scanner.rank, doc, score, List.of(), null, Hit.NOT_FETCHED);
-            return new String(fetch(hit, null, scanner.pulse).json(), StandardCharsets.UTF_8);
+            return new String(fetch(hit, null, scanner.cancellation).json(), StandardCharsets.UTF_8);
         }
 
         boolean hasMatch(JsonNode query) throws IOException {
             return scanner.count(new Conjunction(AnyLevel.of(plan.passing(query), plan.schema), false, null), 0) > 0;
         }
 
-        Hit fetch(Hit hit, Pulse pulse) throws IOException {
+        Hit fetch(Hit hit, CancellationCheck cancellation) throws IOException {
             Explanation explanation =
                     plan.request.contents().explain() ? scanner.explain(plan.query.whole, hit.doc()) : null;
-            return fetch(hit, explanation, pulse);
+            return fetch(hit, explanation, cancellation);
         }
 
-        private Hit fetch(Hit hit, @Nullable Explanation explanation, Pulse pulse) throws IOException {
-            byte[] json = plan.renderer.render(hit, scanner.getIndexReader(), documents(), explanation, pulse);
+        private Hit fetch(Hit hit, @Nullable Explanation explanation, CancellationCheck cancellation)
+                throws IOException {
+            byte[] json = plan.renderer.render(hit, scanner.getIndexReader(), documents(), explanation, cancellation);
             if (!plan.named.isEmpty()) {
                 if (names == null) names = new MatchedNames(scanner);
                 json = names.added(plan, json, hit.doc());
             }
             if (plan.innerHits == null) return hit.withJson(json);
-            if (innerHits == null) innerHits = new InnerHits.Finder(scanner, documents(), pulse);
+            if (innerHits == null) innerHits = new InnerHits.Finder(scanner, documents(), cancellation);
             return hit.withJson(innerHits.added(plan.innerHits, json, hit.doc()));
         }
     }
 
     private final class Run {
-        private final Task task;
+        private final SearchContext task;
         private final SearchRequest request;
-        private final Pulse pulse;
+        private final CancellationCheck cancellation;
         private final OpenClauses open;
         private int largestSegment;
-        private final Map<IndexRef, Plan> compiled = new LinkedHashMap<>();
+        private final Map<IndexRef, CompiledRequest> compiled = new LinkedHashMap<>();
         private final Map<Integer, Part> byRank = new LinkedHashMap<>();
 
         /** They are claimed only once. Each helper would open them for itself, and each waiting shard keep its own. */
         private volatile boolean hasLargeFilters;
 
-        Run(Task task, List<OpenShard> shards, Pulse pulse) {
+        Run(SearchContext task, List<OpenShard> shards, CancellationCheck cancellation) {
             this.task = task;
             this.request = task.body().request();
-            this.pulse = pulse;
-            this.open = new OpenClauses(pulse::beatAndHold, limits.openClauses());
-            Map<String, Glossary> glossaries = new HashMap<>(2);
+            this.cancellation = cancellation;
+            this.open = new OpenClauses(cancellation::checkAndHold, limits.openClauses());
+            Map<String, IndexTermStates> glossaries = new HashMap<>(2);
             for (OpenShard shard : shards) {
-                Glossary glossary = glossaries.computeIfAbsent(shard.index().uuid(), keptHits.terms()::glossary);
-                ShardScanner scanner =
-                        new ShardScanner(shard.rank(), shard.reader(), glossary, keptHits, columns, open, pulse);
+                IndexTermStates indexTerms =
+                        glossaries.computeIfAbsent(shard.index().uuid(), keptHits.terms()::indexTerms);
+                ShardScanner scanner = new ShardScanner(
+                        shard.rank(), shard.reader(), indexTerms, keptHits, columns, open, cancellation);
                 scanner.setQueryCache(filters.claimingIn(open));
                 scanner.setQueryCachingPolicy(frequentFilters);
                 scanner.setSimilarity(shard.schema().similarity());
@@ -237,29 +243,30 @@ public final class LuceneSearch {
             }
         }
 
-        TallyBucket count(Aggregations aggregations, Function<Plan, Conjunction> queries) throws IOException {
-            pulse.enter(Pulse.Step.COUNT);
-            Workspace workspace = new Workspace(limits.oneSearch(), pulse::hold);
+        TallyBucket count(Aggregations aggregations, Function<CompiledRequest, Conjunction> queries)
+                throws IOException {
+            cancellation.enter(CancellationCheck.Step.COUNT);
+            Workspace workspace = new Workspace(limits.oneSearch(), cancellation::hold);
             TallyBucket root = aggregations.newBucket(workspace);
-            pulse.hold(Census.bindingBytes(aggregations, byRank.size()));
-            Census census = new Census(aggregations, root, workspace, kept, this::lend);
+            cancellation.hold(AggregationPhase.bindingBytes(aggregations, byRank.size()));
+            AggregationPhase aggregationPhase = new AggregationPhase(aggregations, root, workspace, kept, this::lend);
             for (Part part : byRank.values()) {
                 Conjunction query = queries.apply(part.plan);
-                Listing few = part.scanner.shortlist(
-                        query, request.window() == 0 ? Shortlist.Use.FIRST_FEW : Shortlist.Use.FACETS);
+                MatchList few = part.scanner.shortlist(
+                        query, request.window() == 0 ? MatchListPolicy.Use.FIRST_FEW : MatchListPolicy.Use.FACETS);
                 Scope scope = scope(part, query.whole, few == null ? Long.MAX_VALUE : few.size(), workspace);
                 if (few != null) scope.conditions().remember(query.whole, few);
                 if (few == null || few.size() > Thresholds.size(MAX_COUNTED_AFRESH, 64))
-                    census.add(part.identity, scope, query.whole, false);
+                    aggregationPhase.add(part.identity, scope, query.whole, false);
                 else countAfresh(few, aggregations, scope, root);
-                if (hasLargeFilters) census.finish();
+                if (hasLargeFilters) aggregationPhase.finish();
             }
-            census.finish();
+            aggregationPhase.finish();
             if (aggregations.hasGlobal()) countGlobal(aggregations, root, workspace);
             return root;
         }
 
-        private void countAfresh(Listing matches, Aggregations aggregations, Scope scope, TallyBucket root)
+        private void countAfresh(MatchList matches, Aggregations aggregations, Scope scope, TallyBucket root)
                 throws IOException {
             if (aggregations.isEmpty()) {
                 root.addDocuments(matches.size());
@@ -270,27 +277,29 @@ public final class LuceneSearch {
             Condition listed = new Condition.Listed(matches);
             for (LeafReaderContext segment : scope.searcher().getLeafContexts()) {
                 if (listed.rulesOut(segment)) continue;
-                Scan scan = new Scan(listed, segment, 0, segment.reader().maxDoc(), pulse::beat);
+                Scan scan = new Scan(listed, segment, 0, segment.reader().maxDoc(), cancellation::check);
                 Aggregations.Filler filler = bound.open(segment);
-                while (scan.next(batch)) filler.collect(batch, root, pulse::beat);
+                while (scan.next(batch)) filler.collect(batch, root, cancellation::check);
             }
         }
 
         /** The bucket's own count stays that of the query. */
         private void countGlobal(Aggregations aggregations, TallyBucket root, Workspace workspace) throws IOException {
             long matches = root.count();
-            Census census = new Census(aggregations, root, workspace, kept, this::lend);
+            AggregationPhase aggregationPhase = new AggregationPhase(aggregations, root, workspace, kept, this::lend);
             for (Part part : byRank.values()) {
                 Query everything = part.plan.everything;
-                census.add(part.identity, scope(part, everything, Long.MAX_VALUE, workspace), everything, true);
-                if (hasLargeFilters) census.finish();
+                aggregationPhase.add(
+                        part.identity, scope(part, everything, Long.MAX_VALUE, workspace), everything, true);
+                if (hasLargeFilters) aggregationPhase.finish();
             }
-            census.finish();
+            aggregationPhase.finish();
             root.addDocuments(matches - root.count());
         }
 
         private boolean lend(BooleanSupplier step) {
-            return hasRoomForHelpers() && pulse.helpers().lend(() -> hasRoomForHelpers() && step.getAsBoolean());
+            return hasRoomForHelpers()
+                    && cancellation.idleThreads().lend(() -> hasRoomForHelpers() && step.getAsBoolean());
         }
 
         private boolean hasRoomForHelpers() {
@@ -298,7 +307,7 @@ public final class LuceneSearch {
         }
 
         private Scope scope(Part part, Query counted, long candidates, Workspace workspace) {
-            Plan plan = part.plan;
+            CompiledRequest plan = part.plan;
             return new Scope(
                     plan.index.name(),
                     plan.schema,
@@ -309,8 +318,8 @@ public final class LuceneSearch {
                     plan::now,
                     terms,
                     workspace,
-                    pulse::beat,
-                    hits -> new BucketHits(new Plan(hits, plan), counted, part.scanner, pulse));
+                    cancellation::check,
+                    hits -> new BucketHits(new CompiledRequest(hits, plan), counted, part.scanner, cancellation));
         }
 
         void suggest(Encoder out) throws IOException {
@@ -321,15 +330,15 @@ public final class LuceneSearch {
                         part.scanner.getIndexReader(),
                         part::hasMatch,
                         part::render,
-                        pulse::beatAndHold));
+                        cancellation::checkAndHold));
             request.refinements().suggesters().write(shards, out);
         }
 
         Matches find(int countLimit) throws IOException {
-            pulse.enter(Pulse.Step.FIND);
+            cancellation.enter(CancellationCheck.Step.FIND);
             List<Matches> found = new ArrayList<>();
             boolean hasValues = !request.sort().isEmpty() || request.collapse() != null;
-            for (Plan plan : compiled.values()) {
+            for (CompiledRequest plan : compiled.values()) {
                 for (List<ShardScanner> shards : groups(plan)) {
                     if (request.fusing() != null) {
                         found.add(CandidateFinder.find(plan, shards, countLimit));
@@ -338,26 +347,26 @@ public final class LuceneSearch {
                     long docs = 0;
                     for (ShardScanner shard : shards)
                         docs += shard.getIndexReader().maxDoc();
-                    pulse.hold(Math.min(plan.request.window(), docs)
+                    cancellation.hold(Math.min(plan.request.window(), docs)
                             * Hit.memoryBytes(request.sort().size()));
                     try (ShardGroup group = new ShardGroup(shards)) {
                         Matches first = new HitFinder(plan, group, task.after(), task.mixedSort()).find(countLimit);
-                        found.add(SecondRanking.of(first, plan, shards.getFirst(), request.window()));
+                        found.add(RescorePhase.of(first, plan, shards.getFirst(), request.window()));
                     }
                     // Every group's hits are kept until they are merged.
                     if (hasValues)
-                        pulse.hold(found.getLast().hits().stream()
+                        cancellation.hold(found.getLast().hits().stream()
                                 .mapToLong(Hit::textBytes)
                                 .sum());
                 }
             }
             Matches best = Matches.merge(found, request);
             // Their sort values are encoded too.
-            if (hasValues) pulse.hold(2 * best.memoryBytes());
+            if (hasValues) cancellation.hold(2 * best.memoryBytes());
             return best;
         }
 
-        private List<List<ShardScanner>> groups(Plan plan) {
+        private List<List<ShardScanner>> groups(CompiledRequest plan) {
             long room = HitFinder.needsSingleShards(request, task.after()) || !plan.rescorers.isEmpty()
                     ? -1
                     : IndexWriter.MAX_DOCS;
@@ -376,7 +385,7 @@ public final class LuceneSearch {
         }
 
         List<Hit> fetch(List<Hit> hits, int from) throws IOException {
-            if (from < hits.size()) pulse.enter(Pulse.Step.FETCH);
+            if (from < hits.size()) cancellation.enter(CancellationCheck.Step.FETCH);
             List<Hit> fetched = new ArrayList<>(hits);
             for (int i = from; i < Math.min(hits.size(), from + MAX_PREFETCHED); i++) {
                 Hit hit = hits.get(i);
@@ -384,13 +393,13 @@ public final class LuceneSearch {
             }
             long bytes = 0;
             for (int i = from; i < hits.size(); i++) {
-                pulse.beat();
+                cancellation.check();
                 fetched.set(
                         i,
-                        Objects.requireNonNull(byRank.get(hits.get(i).rank())).fetch(hits.get(i), pulse));
+                        Objects.requireNonNull(byRank.get(hits.get(i).rank())).fetch(hits.get(i), cancellation));
                 bytes += fetched.get(i).json().length;
                 // A hit is kept, and then encoded in a buffer that doubles and is copied.
-                pulse.hold(4L * fetched.get(i).json().length);
+                cancellation.hold(4L * fetched.get(i).json().length);
                 // One hit is always allowed, so that any document can be read.
                 if (i > from) limits.requireRoomForAnswer(bytes);
             }

@@ -2,7 +2,7 @@ package io.sluice.search.lucene;
 
 import io.sluice.json.Json;
 import io.sluice.json.RawJson;
-import io.sluice.query.score.Probe;
+import io.sluice.query.score.MatchProbe;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -22,14 +22,14 @@ final class MatchedNames {
     }
 
     /** A rendered hit, with its {@code matched_queries} if it has any. */
-    byte[] added(Plan plan, byte[] hit, int doc) throws IOException {
+    byte[] added(CompiledRequest plan, byte[] hit, int doc) throws IOException {
         if (plan.named.isEmpty()) return hit;
         boolean scored = plan.namedScores;
         LeafReaderContext segment = shard.segmentOf(doc);
         Map<String, Float> matched = new LinkedHashMap<>();
         for (Map.Entry<String, Query> named : plan.named.entrySet()) {
-            shard.pulse.beat();
-            Probe probe = Probe.of(weightOf(named.getValue(), scored), segment);
+            shard.cancellation.check();
+            MatchProbe probe = MatchProbe.of(weightOf(named.getValue(), scored), segment);
             if (probe.matches(doc - segment.docBase)) matched.put(named.getKey(), scored ? probe.score() : 0);
         }
         if (matched.isEmpty()) return hit;

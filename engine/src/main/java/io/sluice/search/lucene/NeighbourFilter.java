@@ -4,7 +4,7 @@ import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.Position;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.match.Condition;
-import io.sluice.search.match.Listing;
+import io.sluice.search.match.MatchList;
 import io.sluice.search.match.Scan;
 import io.sluice.vector.nearest.SegmentFilter;
 import java.io.IOException;
@@ -14,7 +14,8 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.FixedBitSet;
 
 /** The filter of a {@code knn} query in one segment, answered from the terms and columns that other searches keep in memory. */
-record NeighbourFilter(Condition condition, LeafReaderContext segment, Pulse pulse) implements SegmentFilter {
+record NeighbourFilter(Condition condition, LeafReaderContext segment, CancellationCheck cancellation)
+        implements SegmentFilter {
     /** Fewer matches are listed in the time that asking about documents would take. */
     private static final int LEAST_BROAD = 8_192;
 
@@ -26,9 +27,9 @@ record NeighbourFilter(Condition condition, LeafReaderContext segment, Pulse pul
     @Override
     public FixedBitSet list() throws IOException {
         int maxDoc = segment.reader().maxDoc();
-        pulse.hold(maxDoc / Byte.SIZE);
+        cancellation.hold(maxDoc / Byte.SIZE);
         FixedBitSet matches = new FixedBitSet(maxDoc);
-        Scan scan = new Scan(condition, segment, 0, maxDoc, pulse::beat);
+        Scan scan = new Scan(condition, segment, 0, maxDoc, cancellation::check);
         for (MatchBatch batch = new MatchBatch(); scan.next(batch); ) batch.markIn(matches);
         return matches;
     }
@@ -48,8 +49,8 @@ record NeighbourFilter(Condition condition, LeafReaderContext segment, Pulse pul
     public float shareIfBroad() throws IOException {
         int maxDoc = segment.reader().maxDoc();
         if (maxDoc < LEAST_BROAD
-                || !Shortlist.opensCheaply(condition)
-                || Listing.bound(condition, segment) < LEAST_BROAD) return 0;
+                || !MatchListPolicy.opensCheaply(condition)
+                || MatchList.bound(condition, segment) < LEAST_BROAD) return 0;
         // At random, since even steps could fall in with a pattern of the documents.
         SplittableRandom random = new SplittableRandom(maxDoc);
         int stretch = maxDoc / SAMPLES;

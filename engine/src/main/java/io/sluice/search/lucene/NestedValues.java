@@ -7,7 +7,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.query.NestedQueries;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.query.limit.RequestWork;
-import io.sluice.query.score.Probe;
+import io.sluice.query.score.MatchProbe;
 import io.sluice.search.request.NestedOrder;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -50,7 +50,7 @@ final class NestedValues {
         }
     }
 
-    private record Filter(FixedBitSet level, Probe probe) {}
+    private record Filter(FixedBitSet level, MatchProbe probe) {}
 
     @FunctionalInterface
     private interface Values {
@@ -98,8 +98,8 @@ final class NestedValues {
         }
         List<Filter> filters = new ArrayList<>();
         for (Map.Entry<String, Weight> weight : weights.entrySet())
-            filters.add(
-                    new Filter(families.at(weight.getKey(), segment.reader()), Probe.of(weight.getValue(), segment)));
+            filters.add(new Filter(
+                    families.at(weight.getKey(), segment.reader()), MatchProbe.of(weight.getValue(), segment)));
         return filters;
     }
 

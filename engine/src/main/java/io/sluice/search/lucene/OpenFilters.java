@@ -35,7 +35,7 @@ final class OpenFilters {
 
     private static final int LARGE_BYTES = 4 << 20;
 
-    private final Plan plan;
+    private final CompiledRequest plan;
     private final ShardScanner shard;
     private final Runnable onLarge;
     private final GrowingHold memory;
@@ -43,11 +43,11 @@ final class OpenFilters {
     private final Map<Query, Integer> bytesByClause = new HashMap<>(2);
 
     /** @param onLarge is run once they take megabytes */
-    OpenFilters(Plan plan, ShardScanner shard, Runnable onLarge) {
+    OpenFilters(CompiledRequest plan, ShardScanner shard, Runnable onLarge) {
         this.onLarge = onLarge;
         this.plan = plan;
         this.shard = shard;
-        this.memory = new GrowingHold(shard.pulse);
+        this.memory = new GrowingHold(shard.cancellation);
     }
 
     synchronized CompiledQuery compile(JsonNode json) {

@@ -4,8 +4,8 @@ import io.sluice.search.best.ListScorer;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
-import io.sluice.search.match.Hint;
-import io.sluice.search.match.Listing;
+import io.sluice.search.match.MatchHint;
+import io.sluice.search.match.MatchList;
 import io.sluice.search.match.NumberRange;
 import io.sluice.search.match.Scan;
 import java.io.IOException;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a sink the matches of one shard, scored if the search needs that. Once the sink has a page, only <i>contenders</i> can still
- * get onto it. They are a condition like any other, which is made anew as the bar rises, and scanned in the query's place.
+ * get onto it. They are a condition like any other, which is made anew as the minimum competitive score rises, and scanned in the query's place.
  */
 final class Ranking {
     /** Each word of the query needs a score for each. */
@@ -65,11 +65,11 @@ final class Ranking {
      * @param listed the matches, if they are known
      * @param base the number of the shard's first document in its group
      */
-    boolean run(@Nullable Listing listed, int base) throws IOException {
+    boolean run(@Nullable MatchList listed, int base) throws IOException {
         for (LeafReaderContext segment : shard.getLeafContexts()) {
             int[] known = listed == null ? null : listed.in(segment);
             if (known != null ? known.length == 0 : shard.conditionOf(query).rulesOut(segment)) continue;
-            shard.pulse.beat();
+            shard.cancellation.check();
             scores = scorer == null ? null : scorer.open(segment);
             sink.open(segment, base + segment.docBase);
             if (known == null) scan(segment, 0);
@@ -82,10 +82,10 @@ final class Ranking {
     private boolean isWorthScanningAgain(LeafReaderContext segment, int matches) throws IOException {
         if (matches < Thresholds.size(LEAST_SCANNED_AGAIN, 4)) return false;
         if (!(sink.ranksByScore() ? scorer != null && scorer.hasFewContenders() : sink.ranksByValue())) return false;
-        return (long) matches * POSTINGS_A_MATCH >= Listing.bound(shard.conditionOf(query), segment);
+        return (long) matches * POSTINGS_A_MATCH >= MatchList.bound(shard.conditionOf(query), segment);
     }
 
-    /** The matches that are known serve until they have set a bar. */
+    /** The matches that are known serve until they have set a minimum competitive score. */
     private void scanWithAHeadStart(LeafReaderContext segment, int[] known) throws IOException {
         int next = 0;
         while (next < known.length && contenders() == null) {
@@ -103,7 +103,8 @@ final class Ranking {
         for (int from = first; from < end; ) {
             Condition few = contenders();
             skipped |= few != null;
-            Scan scan = new Scan(few != null ? few : shard.conditionOf(query), segment, from, end, shard.pulse::beat);
+            Scan scan = new Scan(
+                    few != null ? few : shard.conditionOf(query), segment, from, end, shard.cancellation::check);
             while (scan.reached() < end && isStillCurrent(few)) {
                 IntsRef found = scan.step(step);
                 give(found.ints, 0, found.length);
@@ -120,14 +121,14 @@ final class Ranking {
 
     /** Null if any match may be one. */
     private @Nullable Condition contenders() throws IOException {
-        // A clause that is costly to open must not be opened for each new bar.
-        if (given < matchesAScan || !sink.hasRaisedBar() || !Shortlist.opensCheaply(shard.conditionOf(query)))
+        // A clause that is costly to open must not be opened for each new minimum competitive score.
+        if (given < matchesAScan || !sink.hasRaisedBar() || !MatchListPolicy.opensCheaply(shard.conditionOf(query)))
             return contenders;
         given = 0;
         NumberRange values = sink.valuesOfInterest();
         Condition scoring = scorer != null && leastScore > 0 ? scorer.contenders() : null;
         if (values != null)
-            contenders = new Condition.Hinted(shard.conditionOf(query), new Hint.Values(values, shard.columns));
+            contenders = new Condition.Hinted(shard.conditionOf(query), new MatchHint.Values(values, shard.columns));
         else if (scoring != null) contenders = filters().and(scoring);
         return contenders;
     }
@@ -147,7 +148,7 @@ final class Ranking {
         for (int first = from; first < to; first += DOCS_AT_ONCE) {
             int size = Math.min(DOCS_AT_ONCE, to - first);
             if (first > 0) {
-                shard.pulse.beat();
+                shard.cancellation.check();
                 if (some.length == 0) some = new int[DOCS_AT_ONCE];
                 System.arraycopy(docs, first, some, 0, size);
             }

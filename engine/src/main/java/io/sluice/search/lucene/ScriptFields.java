@@ -29,12 +29,12 @@ final class ScriptFields {
             scripts.put(field, new SearchScript(field.script(), Purpose.FIELD, schema, nowMillis));
     }
 
-    void addTo(ObjectNode fields, LeafReader segment, int doc, GrowingHold memory, Pulse pulse) {
+    void addTo(ObjectNode fields, LeafReader segment, int doc, GrowingHold memory, CancellationCheck cancellation) {
         scripts.forEach((field, script) -> {
             if (fields.has(field.name())) return;
             try {
                 SegmentScript values = script.open(segment, bytes -> {
-                    pulse.beat();
+                    cancellation.check();
                     memory.add(bytes);
                 });
                 RawJson list = values.value(

@@ -65,15 +65,15 @@ final class ShardGroup implements Closeable {
         }
     }
 
-    void replay(Leaders leaders, Collector collector) throws IOException {
-        int[] docs = leaders.docs();
+    void replay(TopMatches topMatches, Collector collector) throws IOException {
+        int[] docs = topMatches.docs();
         for (int from = 0, to = 0; from < docs.length; from = to) {
             LeafReaderContext segment = segmentOf(docs[from]);
             while (to < docs.length
                     && docs[to] < segment.docBase + segment.reader().maxDoc()) to++;
-            Showing showing = new Showing(collector, segment);
-            showing.show(docs, leaders.scores(), from, to, segment.docBase);
-            showing.finish();
+            MatchFeeder feeder = new MatchFeeder(collector, segment);
+            feeder.show(docs, topMatches.scores(), from, to, segment.docBase);
+            feeder.finish();
         }
     }
 
@@ -84,14 +84,14 @@ final class ShardGroup implements Closeable {
     }
 
     void beat() {
-        shards.getFirst().pulse.beat();
+        shards.getFirst().cancellation.check();
     }
 
     private IndexReader reader() {
         return combined != null ? combined : shards.getFirst().getIndexReader();
     }
 
-    boolean isShortlisted(Conjunction query, Shortlist.Use use) throws IOException {
+    boolean isShortlisted(Conjunction query, MatchListPolicy.Use use) throws IOException {
         for (ShardScanner shard : shards) {
             if (shard.shortlist(query, use) == null) return false;
         }

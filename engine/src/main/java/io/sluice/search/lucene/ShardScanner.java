@@ -7,14 +7,14 @@ import io.sluice.query.knn.QuickFilters;
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.pattern.Expansions;
 import io.sluice.search.best.ListScorer;
-import io.sluice.search.best.Sieve;
+import io.sluice.search.best.RandomAccessFilter;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
-import io.sluice.search.match.Listing;
+import io.sluice.search.match.MatchList;
 import io.sluice.search.match.Scan;
-import io.sluice.search.term.Glossary;
-import io.sluice.search.term.Lexicon;
+import io.sluice.search.term.IndexTermStates;
+import io.sluice.search.term.ShardTermStates;
 import io.sluice.search.total.Total;
 import io.sluice.vector.nearest.SegmentFilter;
 import java.io.IOException;
@@ -50,30 +50,30 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     private static final int FIRST_POSTINGS = 1_024;
 
     final int rank;
-    final Lexicon lexicon;
-    final Kept kept;
+    final ShardTermStates termStates;
+    final HitCaches caches;
     final SegmentColumns columns;
-    final Pulse pulse;
+    final CancellationCheck cancellation;
     private final Map<Query, Query> expansions = new ConcurrentHashMap<>(1);
     private @Nullable Conjunction compiledFor;
     private @Nullable Condition condition;
     private @Nullable Conjunction listedFor;
-    private @Nullable Listing shortlist;
+    private @Nullable MatchList shortlist;
 
     ShardScanner(
             int rank,
             DirectoryReader reader,
-            Glossary terms,
-            Kept kept,
+            IndexTermStates terms,
+            HitCaches caches,
             SegmentColumns columns,
             OpenClauses open,
-            Pulse pulse) {
+            CancellationCheck cancellation) {
         super(reader, open);
         this.rank = rank;
-        this.kept = kept;
+        this.caches = caches;
         this.columns = columns;
-        this.lexicon = terms.lexicon(reader, System.identityHashCode(reader.directory()));
-        this.pulse = pulse;
+        this.termStates = terms.termStates(reader, System.identityHashCode(reader.directory()));
+        this.cancellation = cancellation;
     }
 
     @Override
@@ -83,18 +83,18 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
 
     @Override
     public TermStates statesOf(Term term) throws IOException {
-        return lexicon.find(term).states();
+        return termStates.find(term).states();
     }
 
     @Override
     public @Nullable List<Neighbour> neighboursOf(FuzzyQuery word, int most) throws IOException {
-        return lexicon.neighbours(word, most);
+        return termStates.neighbours(word, most);
     }
 
     @Override
     public Function<LeafReaderContext, SegmentFilter> inEachSegment(Query filter) throws IOException {
         Condition matching = conditions().of(filter);
-        return segment -> new NeighbourFilter(matching, segment, pulse);
+        return segment -> new NeighbourFilter(matching, segment, cancellation);
     }
 
     LeafReaderContext segmentOf(int doc) {
@@ -102,7 +102,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     }
 
     Conditions conditions() {
-        return new Conditions(this, lexicon, columns);
+        return new Conditions(this, termStates, columns);
     }
 
     /** Some mistakes show only now, such as boosts that multiply to more than a float holds. No other copy would do better. */
@@ -117,13 +117,13 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
 
     /** Every match, or null if there are many. The last answer is remembered, and serves that query with a post filter too. */
     @Nullable
-    Listing shortlist(Conjunction query, Shortlist.Use use) throws IOException {
+    MatchList shortlist(Conjunction query, MatchListPolicy.Use use) throws IOException {
         if (query.equals(listedFor)) return shortlist;
         shortlist = shortlist != null
                         && query.narrowing != null
                         && query.narrowing.wider().equals(listedFor)
-                ? shortlist.narrowed(conditions().of(query.narrowing.filter()), leafContexts, pulse::beat)
-                : Shortlist.of(conditionOf(query), use, this, pulse);
+                ? shortlist.narrowed(conditions().of(query.narrowing.filter()), leafContexts, cancellation::check)
+                : MatchListPolicy.of(conditionOf(query), use, this, cancellation);
         listedFor = query;
         return shortlist;
     }
@@ -136,15 +136,15 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         return condition;
     }
 
-    private @Nullable Listing alreadyListed(Conjunction query) {
+    private @Nullable MatchList alreadyListed(Conjunction query) {
         return query.equals(listedFor) ? shortlist : null;
     }
 
     /** The number of matches, if that is at most the limit, or else some number above the limit. */
     long count(Conjunction query, long limit) throws IOException {
-        Listing few = alreadyListed(query);
+        MatchList few = alreadyListed(query);
         if (few != null) return few.size();
-        return Total.of(conditionOf(query), conditions(), limit, kept.totals(), pulse::beat);
+        return Total.of(conditionOf(query), conditions(), limit, caches.totals(), cancellation::check);
     }
 
     /** The first matches, ascending. */
@@ -154,7 +154,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         int found = 0;
         for (LeafReaderContext segment : leafContexts) {
             if (found == wanted) break;
-            Scan scan = new Scan(matching, segment, 0, segment.reader().maxDoc(), pulse::beat);
+            Scan scan = new Scan(matching, segment, 0, segment.reader().maxDoc(), cancellation::check);
             while (found < wanted && scan.reached() < segment.reader().maxDoc()) {
                 IntsRef some = scan.step(FIRST_POSTINGS);
                 for (int i = 0; i < some.length && found < wanted; i++) docs[found++] = segment.docBase + some.ints[i];
@@ -165,16 +165,16 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
 
     /** Whether to {@link #list} it. Lucene's ways of skipping cost more than they save, unless much of the shard matches. */
     boolean listsQuickly(Conjunction query) throws IOException {
-        if (shortlist(query, Shortlist.Use.RANKING) != null || leafContexts.isEmpty()) return true;
+        if (shortlist(query, MatchListPolicy.Use.RANKING) != null || leafContexts.isEmpty()) return true;
         if (query.scoring) {
             if (query.scored == null) return false;
             Query scored = rewrite(query.scored);
             if (!ListScorer.goesByImpacts(scored)) return ListScorer.goesByFamilies(scored);
         }
-        LeafReaderContext largest = lexicon.largest();
+        LeafReaderContext largest = termStates.largest();
         double share = query.scoring ? MAX_SHARE_TO_SCORE : MAX_SHARE_TO_LIST;
         // The terms alone mostly tell, and spare estimating a range.
-        return Listing.bound(conditionOf(query), largest)
+        return MatchList.bound(conditionOf(query), largest)
                         <= share * largest.reader().maxDoc()
                 || conditionOf(query).shareOf(largest) <= share;
     }
@@ -183,28 +183,28 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     boolean scoresOnlyTerms(Conjunction query) throws IOException {
         return query.scored != null
                 && ListScorer.goesByImpacts(rewrite(query.scored))
-                && Shortlist.opensCheaply(conditionOf(query));
+                && MatchListPolicy.opensCheaply(conditionOf(query));
     }
 
     /** Whether terms in memory lead it, so that a {@link Ranking} skips most matches. */
     boolean ranksByNotes(Conjunction query) throws IOException {
         if (alreadyListed(query) != null || leafContexts.isEmpty()) return true;
-        if (!listsQuickly(query) || !Shortlist.opensCheaply(conditionOf(query))) return false;
+        if (!listsQuickly(query) || !MatchListPolicy.opensCheaply(conditionOf(query))) return false;
         // Totals are counted in the first segments, so those are the first to have terms in memory.
-        return Scan.readsNotes(conditionOf(query), lexicon.largest())
+        return Scan.readsNotes(conditionOf(query), termStates.largest())
                 || Scan.readsNotes(conditionOf(query), leafContexts.getFirst());
     }
 
     /** As {@link Ranking#run}. */
     boolean list(Conjunction query, int base, MatchSink sink) throws IOException {
-        Listing few = alreadyListed(query);
+        MatchList few = alreadyListed(query);
         return (few != null && few.size() == 0) || new Ranking(this, query, sink).run(few, base);
     }
 
     /** Lets Lucene skip what the collector has no use for. */
     void scan(Conjunction query, Collector collector) throws IOException {
-        if (shortlist(query, Shortlist.Use.FIRST_FEW) != null) {
-            Showing.All showing = new Showing.All(collector);
+        if (shortlist(query, MatchListPolicy.Use.FIRST_FEW) != null) {
+            MatchFeeder.All showing = new MatchFeeder.All(collector);
             list(query, 0, showing);
             showing.finish();
             return;
@@ -218,15 +218,15 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     }
 
     private boolean hasANarrowRange(Conjunction query) throws IOException {
-        Sieve sieve = Sieve.of(conditions(), query.filters, List.of());
-        return sieve != null && sieve.hasANarrowRange();
+        RandomAccessFilter accessFilter = RandomAccessFilter.of(conditions(), query.filters, List.of());
+        return accessFilter != null && accessFilter.hasANarrowRange();
     }
 
     private void scanAmong(List<Bits> passed, Query query, Collector collector) throws IOException {
         Weight weight = createWeight(rewrite(query), collector.scoreMode(), 1);
         collector.setWeight(weight);
         for (LeafReaderContext segment : leafContexts) {
-            pulse.beat();
+            cancellation.check();
             BulkScorer scorer = weight.bulkScorer(segment);
             if (scorer != null) score(scorer, segment, passed.get(segment.ord), collector);
         }
@@ -236,7 +236,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
             throws IOException {
         try {
             LeafCollector leaf = collector.getLeafCollector(segment);
-            for (int next = 0; next < passed.length(); pulse.beat())
+            for (int next = 0; next < passed.length(); cancellation.check())
                 next = scorer.score(leaf, passed, next, Math.min(passed.length(), next + LARGE_SEGMENT_DOCS));
             leaf.finish();
         } catch (CollectionTerminatedException enough) {
@@ -248,13 +248,13 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         Weight weight = createWeight(rewrite(query), collector.scoreMode(), 1);
         collector.setWeight(weight);
         for (LeafReaderContext segment : leafContexts) {
-            pulse.beat();
+            cancellation.check();
             // Lucene scores in many small windows once it has a timeout to check, which a small segment does not repay.
             setTimeout(
                     segment.reader().maxDoc() < LARGE_SEGMENT_DOCS
                             ? null
                             : () -> {
-                                pulse.beat();
+                                cancellation.check();
                                 return false;
                             });
             searchLeaf(segment, 0, DocIdSetIterator.NO_MORE_DOCS, weight, collector);

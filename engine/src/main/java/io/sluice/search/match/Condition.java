@@ -148,7 +148,7 @@ public sealed interface Condition {
     }
 
     /** Another condition, of whose matches a {@link Scan} may leave out those that the hint has no use for. */
-    record Hinted(Condition condition, Hint hint) implements Condition {
+    record Hinted(Condition condition, MatchHint hint) implements Condition {
         @Override
         public boolean rulesOut(LeafReaderContext segment) throws IOException {
             return condition.rulesOut(segment);
@@ -161,7 +161,7 @@ public sealed interface Condition {
     }
 
     /** The live matches of another condition, which are already found. It is for a {@link Scan} alone. */
-    record Listed(Listing listing) implements Condition {
+    record Listed(MatchList listing) implements Condition {
         @Override
         public boolean rulesOut(LeafReaderContext segment) {
             return listing.in(segment).length == 0;

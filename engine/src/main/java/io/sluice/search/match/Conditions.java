@@ -8,7 +8,7 @@ import io.sluice.query.nested.NestedQuery;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.script.ScriptQuery;
 import io.sluice.search.column.SegmentColumns;
-import io.sluice.search.term.Lexicon;
+import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,47 +48,50 @@ public final class Conditions {
     private static final int MAX_TERMS_OF_A_SET = 16;
 
     private final StoppableSearcher searcher;
-    private final Lexicon lexicon;
+    private final ShardTermStates termStates;
     private final SegmentColumns columns;
     private final Map<Query, Query> rewritten;
     private final List<Weight> weights = new ArrayList<>();
     private @Nullable Query listedFor;
-    private @Nullable Listing listing;
+    private @Nullable MatchList listing;
 
-    public Conditions(StoppableSearcher searcher, Lexicon lexicon, SegmentColumns columns) {
-        this(searcher, lexicon, columns, new HashMap<>(4));
+    public Conditions(StoppableSearcher searcher, ShardTermStates termStates, SegmentColumns columns) {
+        this(searcher, termStates, columns, new HashMap<>(4));
     }
 
     private Conditions(
-            StoppableSearcher searcher, Lexicon lexicon, SegmentColumns columns, Map<Query, Query> rewritten) {
+            StoppableSearcher searcher,
+            ShardTermStates termStates,
+            SegmentColumns columns,
+            Map<Query, Query> rewritten) {
         this.searcher = searcher;
-        this.lexicon = lexicon;
+        this.termStates = termStates;
         this.columns = columns;
         this.rewritten = rewritten;
     }
 
     /** For the same shard. It remembers nothing. */
     public Conditions blank() {
-        return new Conditions(searcher, lexicon, columns);
+        return new Conditions(searcher, termStates, columns);
     }
 
     /** For another thread. */
     public Conditions copy() {
-        return new Conditions(searcher, lexicon, columns, new HashMap<>(rewritten));
+        return new Conditions(searcher, termStates, columns, new HashMap<>(rewritten));
     }
 
     /** The same queries, as this shard rewrote them, for a reader that no cache may learn from. */
     public Conditions on(LeafReader segment) {
         return new Conditions(
-                searcher.on(segment), new Lexicon(segment), columns.withoutNumbers(), new HashMap<>(rewritten));
+                searcher.on(segment), new ShardTermStates(segment), columns.withoutNumbers(), new HashMap<>(rewritten));
     }
 
     public IndexSearcher searcher() {
         return searcher;
     }
 
-    public Lexicon lexicon() {
-        return lexicon;
+    public ShardTermStates termStates() {
+        return termStates;
     }
 
     public SegmentColumns columns() {
@@ -109,7 +112,7 @@ public final class Conditions {
     }
 
     /** Says that these are the query's matches. */
-    public void remember(Query query, Listing matches) {
+    public void remember(Query query, MatchList matches) {
         listedFor = query;
         listing = matches;
     }
@@ -158,7 +161,7 @@ public final class Conditions {
 
     private Condition compile(Query query) throws IOException {
         return switch (query) {
-            case TermQuery term -> new Condition.HasTerm(lexicon.find(term.getTerm()));
+            case TermQuery term -> new Condition.HasTerm(termStates.find(term.getTerm()));
             case MatchAllDocsQuery _ -> new Condition.Everything();
             case ConstantScoreQuery constant -> compile(constant.getQuery());
             case FilterClause filter -> compile(filter.query());
@@ -171,7 +174,7 @@ public final class Conditions {
             case CrossFieldsQuery word -> anyTerm(word.terms());
             case TermInSetQuery set
             when isSmall(set) ->
-                lexicon.mayOpen(set.getTermsCount()) ? anyTerm(termsOf(set)) : whole(searcher.rewrite(set));
+                termStates.mayOpen(set.getTermsCount()) ? anyTerm(termsOf(set)) : whole(searcher.rewrite(set));
             case PhraseQuery phrase when phrase.getTerms().length > 1 -> phrase(phrase);
             case DisjunctionMaxQuery best -> any(best.getDisjuncts());
             case BooleanQuery bool when bool.getMinimumNumberShouldMatch() <= 1 -> all(bool);
@@ -239,7 +242,7 @@ public final class Conditions {
 
     private List<Condition> hasEach(Collection<Term> terms) {
         List<Condition> each = new ArrayList<>(terms.size() + 1);
-        for (Term term : terms) each.add(new Condition.HasTerm(lexicon.find(term)));
+        for (Term term : terms) each.add(new Condition.HasTerm(termStates.find(term)));
         return each;
     }
 

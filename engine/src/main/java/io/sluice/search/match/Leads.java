@@ -27,7 +27,7 @@ final class Leads {
     private static final int FEW_DOCS = 256;
 
     /** What stands around a clause. */
-    record Others(List<Condition> required, List<Condition> excluded, List<Hint> hints) {
+    record Others(List<Condition> required, List<Condition> excluded, List<MatchHint> hints) {
         private static final Others NONE = new Others(List.of(), List.of(), List.of());
     }
 
@@ -57,7 +57,7 @@ final class Leads {
 
     private List<Lead> choose(Condition condition) throws IOException {
         if (isRareEnoughForNotes(leastNoted, maxDoc)) {
-            long postings = Listing.bound(condition, segment);
+            long postings = MatchList.bound(condition, segment);
             if (postings >= leastNoted && isRareEnoughForNotes(postings, maxDoc)) add(condition, Others.NONE);
         }
         if (!found.isEmpty()) {
@@ -83,7 +83,7 @@ final class Leads {
                 if (notes == null) addUnnoted(clause, others);
                 else found.add(new NotedLead(new NoteTaker(has.term(), notes, segment, position), others));
             }
-            case Condition.Hinted(Condition inner, Hint hint) ->
+            case Condition.Hinted(Condition inner, MatchHint hint) ->
                 add(inner, new Others(others.required, others.excluded, joined(others.hints, List.of(hint))));
             case Condition.All all -> addRarest(all, others);
             case Condition.Any any -> addEach(any, others);
@@ -104,7 +104,7 @@ final class Leads {
         int rarest = 0;
         long fewest = Long.MAX_VALUE;
         for (int i = 0; i < all.required().size(); i++) {
-            long postings = Listing.bound(all.required().get(i), segment);
+            long postings = MatchList.bound(all.required().get(i), segment);
             if (postings < fewest) rarest = i;
             fewest = Math.min(fewest, postings);
         }
@@ -116,7 +116,7 @@ final class Leads {
     private void addEach(Condition.Any any, Others others) throws IOException {
         List<Condition> small = new ArrayList<>();
         for (Condition member : any.members()) {
-            long postings = Listing.bound(member, segment);
+            long postings = MatchList.bound(member, segment);
             if (postings >= leastNoted) add(member, others);
             else if (postings > 0) small.add(member);
         }

@@ -3,12 +3,12 @@ package io.sluice.search.match;
 import io.sluice.index.reader.Position;
 import io.sluice.search.column.PackedNumbers;
 import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.term.ChangedPostings;
 import io.sluice.search.term.Grades;
 import io.sluice.search.term.HeldDocs;
 import io.sluice.search.term.PostingList;
 import io.sluice.search.term.PostingNotes;
 import io.sluice.search.term.ShardTerm;
-import io.sluice.search.term.Touched;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
@@ -37,7 +37,7 @@ final class NoteTaker {
     final Position position;
 
     private final PostingNotes notes;
-    private @Nullable Touched touched;
+    private @Nullable ChangedPostings touched;
     private int lacked = NO_SLOT;
 
     NoteTaker(ShardTerm term, PostingNotes notes, LeafReaderContext segment, Position position) {
@@ -51,19 +51,19 @@ final class NoteTaker {
 
     /** Where the notes that it has given may be out of date, if any can be. */
     @Nullable
-    Touched touched() {
+    ChangedPostings touched() {
         return touched;
     }
 
     /** A bit for each posting whose document meets the condition, if that is noted. */
-    long @Nullable [] verdicts(Condition condition, Question question) throws IOException {
-        Object name = question.name;
+    long @Nullable [] verdicts(Condition condition, NoteKey noteKey) throws IOException {
+        Object name = noteKey.name;
         if (name == null) return null;
         int slot = notes.slotOf(name);
         if (notes.answers(slot, name, touched) instanceof long[] known) return known;
-        if (!isDue(slot, question.isAmendable())) return null;
+        if (!isDue(slot, noteKey.isAmendable())) return null;
         long[] made = judge(judgeOf(condition));
-        return keep(slot, name, made, question.isAmendable(), question.bytes() + (long) Long.BYTES * made.length);
+        return keep(slot, name, made, noteKey.isAmendable(), noteKey.bytes() + (long) Long.BYTES * made.length);
     }
 
     long @Nullable [] live() throws IOException {
@@ -106,7 +106,7 @@ final class NoteTaker {
 
     private long[] judge(Judge judge) throws IOException {
         long[] verdicts = new long[FixedBitSet.bits2words(docs.size())];
-        IntsRefBuilder some = Workbench.ofThisThread().sifted;
+        IntsRefBuilder some = ScanBuffers.ofThisThread().sifted;
         for (int first = 0; first < docs.size(); first += POSTINGS_AT_ONCE) {
             some.clear();
             docs.list(first, Math.min(docs.size(), first + POSTINGS_AT_ONCE), some);
@@ -124,7 +124,7 @@ final class NoteTaker {
             return (some, size, verdicts, firstWord) -> markSet(bits.getBits(), some, size, verdicts, firstWord);
         Matcher matcher = condition.open(segment, POSTINGS_AT_ONCE);
         return (some, size, verdicts, firstWord) -> {
-            int[] passed = Workbench.ofThisThread().spare(size + 1);
+            int[] passed = ScanBuffers.ofThisThread().spare(size + 1);
             System.arraycopy(some, 0, passed, 0, size);
             passed[matcher.keep(passed, size)] = -1;
             mark(some, size, passed, verdicts, firstWord);

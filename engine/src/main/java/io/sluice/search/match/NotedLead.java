@@ -2,11 +2,11 @@ package io.sluice.search.match;
 
 import io.sluice.search.column.PackedNumbers;
 import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.term.ChangedPostings;
 import io.sluice.search.term.Grades;
 import io.sluice.search.term.HeldImpacts;
-import io.sluice.search.term.ImpactBar;
+import io.sluice.search.term.MinCompetitiveImpact;
 import io.sluice.search.term.PostingList;
-import io.sluice.search.term.Touched;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,9 +34,9 @@ final class NotedLead implements Lead {
     private final List<Range> ranges = new ArrayList<>(2);
 
     /** The noted clauses that can leave a document in doubt. */
-    private final Sifting unsure;
+    private final LookupClauses unsure;
 
-    private final Sifting unnoted;
+    private final LookupClauses unnoted;
 
     /** Stands in for the grades that a hint lacks. It goes first, since it leaves far fewer than a filter does. */
     private PackedNumbers.@Nullable Within hinted;
@@ -44,16 +44,16 @@ final class NotedLead implements Lead {
     private int slotOfHint = NoteTaker.NO_SLOT;
 
     private @Nullable HeldImpacts impacts;
-    private @Nullable ImpactBar bar;
+    private @Nullable MinCompetitiveImpact bar;
 
     NotedLead(NoteTaker notes, Leads.Others others) throws IOException {
         this.notes = notes;
         this.docs = notes.docs;
-        this.unsure = new Sifting(notes);
-        this.unnoted = new Sifting(notes);
+        this.unsure = new LookupClauses(notes);
+        this.unnoted = new LookupClauses(notes);
         for (Condition clause : others.required()) require(clause);
         for (Condition clause : others.excluded()) add(clause, false);
-        for (Hint hint : others.hints()) take(hint);
+        for (MatchHint hint : others.hints()) take(hint);
         if (notes.position.deletedCount() == 0) return;
         long[] live = notes.live();
         if (live != null) verdicts.add(new Verdicts(live, 0, true));
@@ -72,14 +72,14 @@ final class NotedLead implements Lead {
     }
 
     private void add(Condition clause, boolean wanted) throws IOException {
-        Question question = new Question(clause);
-        long[] bits = notes.verdicts(clause, question);
+        NoteKey noteKey = new NoteKey(clause);
+        long[] bits = notes.verdicts(clause, noteKey);
         if (bits == null) {
             unnoted.add(clause, wanted);
             return;
         }
-        verdicts.add(new Verdicts(bits, wanted ? 0 : -1, question.isAmendable()));
-        if (question.isAmendable()) unsure.add(clause, wanted);
+        verdicts.add(new Verdicts(bits, wanted ? 0 : -1, noteKey.isAmendable()));
+        if (noteKey.isAmendable()) unsure.add(clause, wanted);
     }
 
     private boolean addRange(NumberRange range, SegmentColumns columns, boolean exact) throws IOException {
@@ -87,14 +87,14 @@ final class NotedLead implements Lead {
         return grades != null && ranges.add(new Range(grades, grades.cut(range.least(), range.most()), exact));
     }
 
-    private void take(Hint hint) throws IOException {
+    private void take(MatchHint hint) throws IOException {
         switch (hint) {
-            case Hint.Values values -> {
+            case MatchHint.Values values -> {
                 if (addRange(values.range(), values.columns(), false)) return;
                 slotOfHint = notes.lacked();
                 hinted = values.range().inMemory(notes.segment.reader(), values.columns(), 1);
             }
-            case Hint.Scoring scoring -> {
+            case MatchHint.Scoring scoring -> {
                 bar = scoring.bar();
                 impacts = notes.term.impacts(notes.segment, 0);
             }
@@ -108,11 +108,11 @@ final class NotedLead implements Lead {
 
     @Override
     public void list(int from, int to, IntsRefBuilder out) throws IOException {
-        Workbench bench = Workbench.ofThisThread();
+        ScanBuffers bench = ScanBuffers.ofThisThread();
         int end = docs.placeOf(to);
         for (int first = docs.placeOf(from), next; first < end; first = next) {
             int firstWord = first / Long.SIZE;
-            next = Math.min(end, (firstWord + Workbench.WORDS) * Long.SIZE);
+            next = Math.min(end, (firstWord + ScanBuffers.WORDS) * Long.SIZE);
             int words = FixedBitSet.bits2words(next) - firstWord;
             Arrays.fill(bench.left, 0, words, -1);
             bench.left[0] &= -1L << first;
@@ -123,18 +123,18 @@ final class NotedLead implements Lead {
         }
     }
 
-    private void readNotes(Workbench bench, int firstWord, int words) {
+    private void readNotes(ScanBuffers bench, int firstWord, int words) {
         long[] left = bench.left;
         long[] marks = bench.marks;
         long[] changed = bench.changed;
         long[] doubts = bench.doubts;
-        Touched touched = notes.touched();
+        ChangedPostings touched = notes.touched();
         if (touched != null) touched.copy(firstWord, words, changed);
         else Arrays.fill(changed, 0, words, 0);
         System.arraycopy(changed, 0, doubts, 0, words);
         for (Verdicts noted : verdicts) {
             System.arraycopy(noted.bits, firstWord, marks, 0, words);
-            keep(left, marks, noted.flip, noted.amendable ? changed : Workbench.NO_BITS, words);
+            keep(left, marks, noted.flip, noted.amendable ? changed : ScanBuffers.NO_BITS, words);
         }
         for (Range range : ranges) {
             range.grades.mark(range.cut.first(), range.cut.last(), firstWord, words, marks);
@@ -145,14 +145,14 @@ final class NotedLead implements Lead {
         }
         if (impacts == null || bar == null) return;
         impacts.markReaching(bar, firstWord, words, marks);
-        keep(left, marks, 0, Workbench.NO_BITS, words);
+        keep(left, marks, 0, ScanBuffers.NO_BITS, words);
     }
 
     private static void keep(long[] left, long[] marks, long flip, long[] spared, int words) {
         for (int i = 0; i < words; i++) left[i] &= (marks[i] ^ flip) | spared[i];
     }
 
-    private void settleDoubts(Workbench bench, int firstWord, int words) throws IOException {
+    private void settleDoubts(ScanBuffers bench, int firstWord, int words) throws IOException {
         long[] left = bench.left;
         long[] doubts = bench.doubts;
         int changed = 0;
@@ -164,7 +164,7 @@ final class NotedLead implements Lead {
         asked.clear();
         docs.list(firstWord, words, doubts, asked);
         if (asked.length() == 0) return;
-        Touched touched = notes.touched();
+        ChangedPostings touched = notes.touched();
         if (touched != null) touched.onChecked(changed);
         int[] passed = bench.spare(asked.length() + 1);
         System.arraycopy(asked.ints(), 0, passed, 0, asked.length());
@@ -177,7 +177,7 @@ final class NotedLead implements Lead {
         }
     }
 
-    private void listWhatIsLeft(Workbench bench, int firstWord, int words, IntsRefBuilder out) throws IOException {
+    private void listWhatIsLeft(ScanBuffers bench, int firstWord, int words, IntsRefBuilder out) throws IOException {
         int before = out.length();
         IntsRefBuilder some = bench.sifted;
         some.clear();

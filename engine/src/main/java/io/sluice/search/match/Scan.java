@@ -21,7 +21,7 @@ public final class Scan {
     /** About a batch of matches. */
     private static final int SHORT_STEP = 4_096;
 
-    private final Runnable pulse;
+    private final Runnable checkCancelled;
     private final int end;
     private List<Lead> leads = List.of();
     private @Nullable WindowScan windows;
@@ -36,14 +36,15 @@ public final class Scan {
 
     /**
      * @param from a multiple of 64
-     * @param pulse throws if the search is to stop
+     * @param checkCancelled throws if the search is to stop
      */
-    public Scan(Condition condition, LeafReaderContext segment, int from, int to, Runnable pulse) throws IOException {
-        this.pulse = pulse;
+    public Scan(Condition condition, LeafReaderContext segment, int from, int to, Runnable checkCancelled)
+            throws IOException {
+        this.checkCancelled = checkCancelled;
         this.next = to;
         this.end = to;
         if (condition.rulesOut(segment)) return;
-        if (condition instanceof Condition.Listed(Listing listing)) {
+        if (condition instanceof Condition.Listed(MatchList listing)) {
             waiting = listing.in(segment);
             nextWaiting = from == 0 ? 0 : placeOf(waiting, from);
             endOfWaiting = to == segment.reader().maxDoc() ? waiting.length : placeOf(waiting, to);
@@ -57,7 +58,7 @@ public final class Scan {
                     segment,
                     from,
                     to,
-                    pulse);
+                    checkCancelled);
     }
 
     /** Whether a term that leads the condition there has its postings in memory, and room for notes beside them. */
@@ -78,7 +79,7 @@ public final class Scan {
             nextWaiting = 0;
             endOfWaiting = waiting.length;
         }
-        pulse.run();
+        checkCancelled.run();
         return batch.size() > 0;
     }
 
@@ -108,12 +109,12 @@ public final class Scan {
             boolean _ = postings < LONG_STEP ? windows.nextFew(ofWindows) : windows.next(ofWindows);
             return new IntsRef(ofWindows.docs(), 0, ofWindows.size());
         }
-        pulse.run();
+        checkCancelled.run();
         long reach = end;
         for (Lead lead : leads)
             reach = Math.min(reach, lead.reach(next, Thresholds.size(postings, 1 + postings / 100)));
         int to = (int) Math.min(end, (reach | (Long.SIZE - 1)) + 1);
-        Workbench bench = Workbench.ofThisThread();
+        ScanBuffers bench = ScanBuffers.ofThisThread();
         IntsRefBuilder found = bench.found();
         for (Lead lead : leads) {
             int earlier = found.length();

@@ -27,11 +27,12 @@ final class WindowScan {
     private final List<RangeMatcher> checked = new ArrayList<>();
     private final List<Bits> masks = new ArrayList<>();
     private final FixedBitSet window;
-    private final Runnable pulse;
+    private final Runnable checkCancelled;
     private final int end;
     private int next;
 
-    WindowScan(Condition condition, LeafReaderContext segment, int from, int to, Runnable pulse) throws IOException {
+    WindowScan(Condition condition, LeafReaderContext segment, int from, int to, Runnable checkCancelled)
+            throws IOException {
         Condition.All all =
                 condition instanceof Condition.All own ? own : new Condition.All(List.of(condition), List.of());
         int maxDoc = segment.reader().maxDoc();
@@ -64,7 +65,7 @@ final class WindowScan {
         Bits live = segment.reader().getLiveDocs();
         if (live != null) masks.add(live);
         this.window = new FixedBitSet(Math.min(to - from, windowDocs));
-        this.pulse = pulse;
+        this.checkCancelled = checkCancelled;
         this.next = from;
         this.end = to;
     }
@@ -121,7 +122,7 @@ final class WindowScan {
 
     /** Returns where the window begins. */
     private int fillWindow() throws IOException {
-        pulse.run();
+        checkCancelled.run();
         int from = next;
         int to = from + Math.min(window.length(), end - from);
         window.clear();

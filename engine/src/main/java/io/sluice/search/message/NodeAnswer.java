@@ -8,7 +8,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A node's reply to a {@link NodeQuery}. The findings cover exactly the served shards. */
-public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings findings) {
+public record NodeAnswer(List<Served> served, List<Refusal> refusals, NodeResult nodeResult) {
     /**
      * The checkpoint that answered for a shard.
      *
@@ -73,7 +73,7 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
                         in.strings(),
                         in.optional(CallProfile::readFrom))),
                 in.list(_ -> new Refusal(in.count(), in.choice(Cause.values()), in.string())),
-                Findings.readFrom(in));
+                NodeResult.readFrom(in));
     }
 
     public void writeTo(Encoder out) {
@@ -90,6 +90,6 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, Findings f
                 (refusal, _) -> out.number(refusal.rank())
                         .number(refusal.cause().ordinal())
                         .string(refusal.reason()));
-        findings.writeTo(out);
+        nodeResult.writeTo(out);
     }
 }

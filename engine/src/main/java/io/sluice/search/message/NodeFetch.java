@@ -11,12 +11,12 @@ import java.util.List;
  *
  * @param shards each pinned to the checkpoint that found the hits
  */
-public record NodeFetch(Task task, List<ShardRef> shards, List<Hit> hits) {
+public record NodeFetch(SearchContext task, List<ShardRef> shards, List<Hit> hits) {
     public static final Transport.Action ACTION = new Transport.Action("search/fetch", Transport.Lane.SEARCH);
 
     public static NodeFetch decode(byte[] bytes, SearchBodies bodies) {
         Decoder in = new Decoder(bytes);
-        return new NodeFetch(Task.readFrom(in, bodies), ShardRef.readAll(in), in.list(Hit::readFrom));
+        return new NodeFetch(SearchContext.readFrom(in, bodies), ShardRef.readAll(in), in.list(Hit::readFrom));
     }
 
     public byte[] encode() {

@@ -12,7 +12,7 @@ import java.util.List;
  * @param countLimit the request's, or this call's part of it
  * @param patient whether a copy that is behind a token may wait to catch up
  */
-public record NodeQuery(Task task, List<ShardRef> shards, Share share, int countLimit, boolean patient) {
+public record NodeQuery(SearchContext task, List<ShardRef> shards, Share share, int countLimit, boolean patient) {
     public static final Transport.Action ACTION = new Transport.Action("search/query", Transport.Lane.SEARCH);
 
     /** Of a page of ten from twelve nodes, none has more than this in nine searches out of ten. */
@@ -33,7 +33,7 @@ public record NodeQuery(Task task, List<ShardRef> shards, Share share, int count
     public static NodeQuery decode(byte[] bytes, SearchBodies bodies) {
         Decoder in = new Decoder(bytes);
         return new NodeQuery(
-                Task.readFrom(in, bodies),
+                SearchContext.readFrom(in, bodies),
                 ShardRef.readAll(in),
                 in.choice(Share.values()),
                 Math.toIntExact(in.number()),

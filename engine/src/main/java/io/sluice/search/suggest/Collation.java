@@ -62,7 +62,7 @@ record Collation(String template, JsonNode params, boolean prune) {
                         "the query of [collate] has more than " + MAX_CHARACTERS + " characters");
         }
         byte[] json = tags.appendTail(query).toString().getBytes(StandardCharsets.UTF_8);
-        shard.pulse().accept(JsonSize.of(json).treeBytes());
+        shard.checkCancelled().accept(JsonSize.of(json).treeBytes());
         return shard.hasMatch().apply(Json.parse(json));
     }
 }

@@ -1,7 +1,7 @@
 package io.sluice.search.suggest;
 
 import io.sluice.error.SluiceException;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.field.MappedCompletion;
 import io.sluice.mapping.field.MappedCompletion.Completion;
 import io.sluice.search.suggest.Suggestion.Proposal;
@@ -59,10 +59,10 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         if (basics.analyzer() != null || !shard.schema().levelOf(field.name()).isEmpty())
             throw SluiceException.illegalArgument(
                     "[completion] does not support [analyzer], or a field of a [nested] object");
-        List<BytesRef> forms = field.formsOfPrefix(basics.text(), Meter.forTexts(shard.pulse()));
+        List<BytesRef> forms = field.formsOfPrefix(basics.text(), AnalysisMeter.forTexts(shard.checkCancelled()));
         FuzzyPrefix near = fuzzy == null || forms.isEmpty() ? null : new FuzzyPrefix(forms, fuzzy);
-        if (near != null) shard.pulse().accept(near.terms.ramBytesUsed());
-        var best = new Best(basics.size(), distinct, shard.pulse());
+        if (near != null) shard.checkCancelled().accept(near.terms.ramBytesUsed());
+        var best = new Best(basics.size(), distinct, shard.checkCancelled());
         do {
             for (LeafReaderContext segment : shard.reader().leaves()) {
                 Terms terms = Terms.getTerms(segment.reader(), field.name());
@@ -77,7 +77,7 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
                     find.completion().text(), score, 0, null, null, shard.hits().render(find.doc(), score)));
         }
         var suggestion = new Suggestion(basics.text(), 0, basics.text().length(), Double.NEGATIVE_INFINITY, options);
-        shard.pulse().accept(suggestion.memoryBytes());
+        shard.checkCancelled().accept(suggestion.memoryBytes());
         return List.of(suggestion);
     }
 
@@ -89,12 +89,12 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         private final Set<String> settledTexts = new HashSet<>();
         private int size;
         private final boolean distinct;
-        private final LongConsumer pulse;
+        private final LongConsumer checkCancelled;
 
-        Best(int size, boolean distinct, LongConsumer pulse) {
+        Best(int size, boolean distinct, LongConsumer checkCancelled) {
             this.size = size;
             this.distinct = distinct;
-            this.pulse = pulse;
+            this.checkCancelled = checkCancelled;
         }
 
         /**
@@ -127,7 +127,7 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
                 BytesRef term = terms.term();
                 int next = Math.max(grade + 1, Byte.toUnsignedInt(term.bytes[term.offset]));
                 for (; term != null && StringHelper.startsWith(term, start.get()); term = terms.next()) {
-                    pulse.accept(0);
+                    checkCancelled.accept(0);
                     int weight = Completion.weightOf(term);
                     // If the grade's heaviest loses, so does every later term of the grade.
                     if (weight >= leastScore()
@@ -141,7 +141,7 @@ record CompletionSuggester(boolean distinct, FuzzyPrefix.@Nullable Rules fuzzy) 
         void searchNear(Terms all, FuzzyPrefix near, LeafReaderContext segment) throws IOException {
             TermsEnum terms = all.intersect(near.terms, null);
             for (BytesRef term = terms.next(); term != null; term = terms.next()) {
-                pulse.accept(0);
+                checkCancelled.accept(0);
                 int heaviest = MappedCompletion.heaviestOf(Byte.toUnsignedInt(term.bytes[term.offset]));
                 if (scoreOf(heaviest, near.mostBoost) < leastScore()) return;
                 Completion completion = Completion.of(term);

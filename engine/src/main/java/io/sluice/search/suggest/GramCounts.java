@@ -21,7 +21,7 @@ final class GramCounts {
 
     private final TermsEnum dictionary;
     private final String separator;
-    private final LongConsumer pulse;
+    private final LongConsumer checkCancelled;
     private final Map<String, Long> known = new HashMap<>();
 
     GramCounts(SuggestShard shard, String field, String separator) throws IOException {
@@ -30,14 +30,14 @@ final class GramCounts {
         this.distinct = terms == null || terms.size() < 0 ? shard.reader().maxDoc() : terms.size();
         this.dictionary = terms == null ? TermsEnum.EMPTY : terms.iterator();
         this.separator = separator;
-        this.pulse = shard.pulse();
+        this.checkCancelled = shard.checkCancelled();
     }
 
     double of(String... words) throws IOException {
         String gram = words.length == 1 ? words[0] : String.join(separator, words);
         Long count = known.get(gram);
         if (count == null) {
-            pulse.accept(BYTES_EACH + 2L * gram.length());
+            checkCancelled.accept(BYTES_EACH + 2L * gram.length());
             count = dictionary.seekExact(new BytesRef(gram)) ? dictionary.totalTermFreq() : 0;
             known.put(gram, count);
         }

@@ -101,7 +101,8 @@ final class PhraseSuggester implements Suggester {
                     .mapToInt(AnalyzedWord::span)
                     .max()
                     .orElse(1);
-            var walk = new Walk(places, counts, gramSize > 0 ? gramSize : longest, basics.shardSize(), shard.pulse());
+            var walk = new Walk(
+                    places, counts, gramSize > 0 ? gramSize : longest, basics.shardSize(), shard.checkCancelled());
             cutoff = walk.cutoff;
             for (Phrase phrase : walk.best()) {
                 String text = String.join(separator, phrase.words());
@@ -145,11 +146,11 @@ final class PhraseSuggester implements Suggester {
         long characters = basics.text().length()
                 + (long) places.size()
                         * (separator.length() + String.join("", marks).length());
-        shard.pulse().accept(basics.shardSize() * (256 + 12 * characters));
+        shard.checkCancelled().accept(basics.shardSize() * (256 + 12 * characters));
         for (List<Candidate> place : places) {
             Map<String, Candidate> others = new HashMap<>();
             for (WordGenerator generator : generators) {
-                shard.pulse().accept(generator.speller().workingBytes(generator.size()));
+                shard.checkCancelled().accept(generator.speller().workingBytes(generator.size()));
                 for (Candidate other : generator.candidates(place.getFirst().word(), trust, shard))
                     others.put(other.word(), other);
             }
@@ -181,25 +182,25 @@ final class PhraseSuggester implements Suggester {
 
     /** Tries every phrase with few enough corrections. */
     private final class Walk {
-        private static final int STEPS_A_BEAT = 1_024;
+        private static final int STEPS_PER_CHECK = 1_024;
 
         private final List<List<Candidate>> places;
         private final GramCounts counts;
         private final int grams;
         private final int size;
-        private final LongConsumer pulse;
+        private final LongConsumer checkCancelled;
         private final String[] path;
         private final PriorityQueue<Phrase> kept = new PriorityQueue<>(WORST_FIRST);
         private final double cutoff;
         private int steps;
 
-        Walk(List<List<Candidate>> places, GramCounts counts, int grams, int size, LongConsumer pulse)
+        Walk(List<List<Candidate>> places, GramCounts counts, int grams, int size, LongConsumer checkCancelled)
                 throws IOException {
             this.places = places;
             this.counts = counts;
             this.grams = grams;
             this.size = size;
-            this.pulse = pulse;
+            this.checkCancelled = checkCancelled;
             this.path = new String[places.size()];
             double typed = 0;
             for (int i = 0; i < path.length; i++) typed += step(i, places.get(i).getFirst());
@@ -212,7 +213,7 @@ final class PhraseSuggester implements Suggester {
         }
 
         private void from(int place, int errorsLeft, double sum) throws IOException {
-            if (++steps % STEPS_A_BEAT == 0) pulse.accept(0);
+            if (++steps % STEPS_PER_CHECK == 0) checkCancelled.accept(0);
             if (place == path.length) {
                 // OpenSearch's scores mix the two bases like this.
                 double score = Math.exp(sum);

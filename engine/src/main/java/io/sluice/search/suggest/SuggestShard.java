@@ -3,8 +3,8 @@ package io.sluice.search.suggest;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.AnalyzedWord;
-import io.sluice.mapping.analysis.Meter;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
 import java.io.IOException;
@@ -19,10 +19,14 @@ import org.jspecify.annotations.Nullable;
  * One shard as suggesters see it.
  *
  * @param hasMatch tells whether a query finds any document
- * @param pulse is told of further bytes, or of none, and throws if the search is to stop
+ * @param checkCancelled is told of further bytes, or of none, and throws if the search is to stop
  */
 public record SuggestShard(
-        Schema schema, IndexReader reader, IOFunction<JsonNode, Boolean> hasMatch, HitJson hits, LongConsumer pulse) {
+        Schema schema,
+        IndexReader reader,
+        IOFunction<JsonNode, Boolean> hasMatch,
+        HitJson hits,
+        LongConsumer checkCancelled) {
     /** Shows a document as the search shows its hits. */
     @FunctionalInterface
     public interface HitJson {
@@ -44,6 +48,6 @@ public record SuggestShard(
                         ? usual
                         : schema.rules().analyzers().requireAnalyzer(analyzer, SluiceException::illegalArgument),
                 text,
-                Meter.forTexts(pulse));
+                AnalysisMeter.forTexts(checkCancelled));
     }
 }

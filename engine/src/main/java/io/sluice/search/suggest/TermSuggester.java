@@ -13,7 +13,7 @@ import org.apache.lucene.index.Term;
 record TermSuggester(Speller speller) implements Suggester {
     @Override
     public List<Suggestion> suggest(Basics basics, SuggestShard shard) throws IOException {
-        shard.pulse().accept(speller.workingBytes(basics.shardSize()));
+        shard.checkCancelled().accept(speller.workingBytes(basics.shardSize()));
         List<Suggestion> found = new ArrayList<>();
         for (AnalyzedWord word : shard.words(basics.text(), basics.field(), basics.analyzer())) {
             List<Proposal> options = Arrays.stream(
@@ -22,7 +22,7 @@ record TermSuggester(Speller speller) implements Suggester {
                     .toList();
             found.add(new Suggestion(
                     word.text(), word.start(), word.end() - word.start(), Double.NEGATIVE_INFINITY, options));
-            shard.pulse().accept(found.getLast().memoryBytes());
+            shard.checkCancelled().accept(found.getLast().memoryBytes());
         }
         return found;
     }

@@ -69,14 +69,14 @@ public final class TermVectors implements Suggester {
     }
 
     private Map<String, List<JsonNode>> tokensByTerm(MappedField field, SuggestShard shard) {
-        shard.pulse().accept(0);
+        shard.checkCancelled().accept(0);
         ObjectNode request = Json.object().put("field", field.name());
         SourcePaths.valuesAndNulls(document, shard.schema().sourcePaths(field))
                 .filter(value -> field.indexedText(value) != null)
                 .flatMap(value -> Stream.ofNullable(value.isNull() ? field.indexedText(value) : value.asText()))
                 .forEach(request.putArray("text")::add);
         if (analyzers.has(field.name())) request.set("analyzer", analyzers.get(field.name()));
-        return AnalyzeRequest.reportingTo(shard.pulse(), shard.schema(), request)
+        return AnalyzeRequest.reportingTo(shard.checkCancelled(), shard.schema(), request)
                 .path("tokens")
                 .valueStream()
                 .collect(Collectors.groupingBy(

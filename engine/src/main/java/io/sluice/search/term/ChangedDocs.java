@@ -60,10 +60,10 @@ final class ChangedDocs {
      */
     synchronized long mark(PostingList docs, long after, long most, long[] bits) {
         if (written - after > Math.min(ring.length, most)) return -1;
-        int[] places = Desk.ofThisThread().places;
+        int[] places = PostingsBuffer.ofThisThread().places;
         for (long next = after; next < written; ) {
             int from = (int) (next % ring.length);
-            int count = (int) Math.min(Math.min(Desk.SIZE, ring.length - from), written - next);
+            int count = (int) Math.min(Math.min(PostingsBuffer.SIZE, ring.length - from), written - next);
             docs.find(ring, from, count, places);
             for (int i = 0; i < count; i++) {
                 if (places[i] >= 0) bits[places[i] >>> 6] |= 1L << places[i];

@@ -38,7 +38,7 @@ public final class Grades {
         this.grades = new byte[FixedBitSet.bits2words(docs.size()) * Long.SIZE];
         List<long[]> tree = treeOf(floors);
         IntsRefBuilder some = new IntsRefBuilder();
-        long[] codes = new long[Math.min(Desk.SIZE, docs.size())];
+        long[] codes = new long[Math.min(PostingsBuffer.SIZE, docs.size())];
         for (int first = 0; first < docs.size(); first += codes.length) {
             some.clear();
             docs.list(first, Math.min(docs.size(), first + codes.length), some);
@@ -64,8 +64,8 @@ public final class Grades {
 
     /** All take each step down the tree together, so that none waits for its last. */
     private void grade(PackedNumbers column, List<long[]> tree, long[] codes, int count, int first) {
-        long[] values = Desk.ofThisThread().norms;
-        int[] below = Desk.ofThisThread().places;
+        long[] values = PostingsBuffer.ofThisThread().norms;
+        int[] below = PostingsBuffer.ofThisThread().places;
         for (int i = 0; i < count; i++) values[i] = column.docValue(codes[i]);
         Arrays.fill(below, 0, count, 0);
         for (long[] level : tree) PostingLanes.descend(level, values, count, below);

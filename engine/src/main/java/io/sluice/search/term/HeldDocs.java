@@ -76,11 +76,11 @@ public final class HeldDocs {
     /** Keeps the ascending documents that have the term, or those that lack it, and returns how many they are. */
     public int sift(int[] docs, int size, boolean wanted) {
         if (list == null) return siftByBits(bits.getBits(), docs, size, wanted);
-        int[] places = Desk.ofThisThread().places;
+        int[] places = PostingsBuffer.ofThisThread().places;
         int flip = wanted ? 1 : 0;
         int kept = 0;
-        for (int from = 0; from < size; from += Desk.SIZE) {
-            int count = Math.min(Desk.SIZE, size - from);
+        for (int from = 0; from < size; from += PostingsBuffer.SIZE) {
+            int count = Math.min(PostingsBuffer.SIZE, size - from);
             list.findAscending(docs, from, count, places);
             for (int i = 0; i < count; i++) {
                 docs[kept] = docs[from + i];

@@ -83,12 +83,12 @@ public final class HeldImpacts {
 
     /** Scores some ascending documents, and gives {@code absent} to those that lack the term. */
     public void score(BulkSimScorer scoring, int[] wanted, int size, float[] scores, float absent) {
-        Desk desk = Desk.ofThisThread();
-        int[] places = desk.places;
-        int[] owners = desk.owners;
+        PostingsBuffer postingsBuffer = PostingsBuffer.ofThisThread();
+        int[] places = postingsBuffer.places;
+        int[] owners = postingsBuffer.owners;
         Arrays.fill(scores, 0, size, absent);
-        for (int from = 0; from < size; from += Desk.SIZE) {
-            int asked = Math.min(Desk.SIZE, size - from);
+        for (int from = 0; from < size; from += PostingsBuffer.SIZE) {
+            int asked = Math.min(PostingsBuffer.SIZE, size - from);
             find(wanted, from, asked, places);
             int count = 0;
             for (int i = 0; i < asked; i++) {
@@ -97,9 +97,9 @@ public final class HeldImpacts {
                 owners[count] = from + i;
                 count += ~place >>> 31;
             }
-            unpack(places, count, desk.freqs, desk.norms);
-            scoring.score(count, desk.freqs, desk.norms, desk.freqs);
-            for (int i = 0; i < count; i++) scores[owners[i]] = desk.freqs[i];
+            unpack(places, count, postingsBuffer.freqs, postingsBuffer.norms);
+            scoring.score(count, postingsBuffer.freqs, postingsBuffer.norms, postingsBuffer.freqs);
+            for (int i = 0; i < count; i++) scores[owners[i]] = postingsBuffer.freqs[i];
         }
     }
 
@@ -126,8 +126,8 @@ public final class HeldImpacts {
         }
     }
 
-    /** Makes a bit for each place in so many words of them, which is clear if its score is below the bar. */
-    public void markReaching(ImpactBar bar, int firstWord, int words, long[] marks) {
-        PostingLanes.markReaching(impacts, firstWord, words, bar.highestNorms, ImpactBar.LAST_FREQ, marks);
+    /** Makes a bit for each place in so many words of them, which is clear if its score is below the minimum competitive score. */
+    public void markReaching(MinCompetitiveImpact bar, int firstWord, int words, long[] marks) {
+        PostingLanes.markReaching(impacts, firstWord, words, bar.highestNorms, MinCompetitiveImpact.LAST_FREQ, marks);
     }
 }

@@ -20,7 +20,7 @@ public final class PostingNotes {
 
     /** @param touched says where it may be out of date, or is null if it never is */
     private record Note(
-            Object question, Object answers, @Nullable Touched touched, long bytes) {}
+            Object question, Object answers, @Nullable ChangedPostings touched, long bytes) {}
 
     private final PostingList docs;
     private final long ownBytes;
@@ -30,7 +30,7 @@ public final class PostingNotes {
     private final int[] asked = new int[2 * SLOTS];
 
     private final AtomicReferenceArray<@Nullable Note> notes = new AtomicReferenceArray<>(SLOTS);
-    private volatile @Nullable Touched touched;
+    private volatile @Nullable ChangedPostings touched;
 
     /** @param listBytes zero if the list is counted elsewhere */
     PostingNotes(PostingList docs, long listBytes) {
@@ -43,8 +43,8 @@ public final class PostingNotes {
     }
 
     /** What a search at this position must check itself. If null, it can use only the notes that no change affects. */
-    public @Nullable Touched touchedAt(Position position) {
-        Touched known = touched;
+    public @Nullable ChangedPostings touchedAt(Position position) {
+        ChangedPostings known = touched;
         if (known == null) return null;
         boolean covers = known.covers(position);
         if (!known.isWornOut()) return covers ? known : null;
@@ -52,7 +52,7 @@ public final class PostingNotes {
         return null;
     }
 
-    private synchronized void forget(Touched worn) {
+    private synchronized void forget(ChangedPostings worn) {
         if (worn.equals(touched)) touched = null;
         for (int slot = 0; slot < SLOTS; slot++) {
             Note note = notes.get(slot);
@@ -62,9 +62,9 @@ public final class PostingNotes {
 
     /** The same, but it begins to follow changes if it does not yet. */
     @Nullable
-    Touched follow(Position position, ChangedDocs changes) {
+    ChangedPostings follow(Position position, ChangedDocs changes) {
         synchronized (this) {
-            if (touched == null) touched = Touched.from(position, docs, changes);
+            if (touched == null) touched = ChangedPostings.from(position, docs, changes);
         }
         return touchedAt(position);
     }
@@ -85,7 +85,7 @@ public final class PostingNotes {
     }
 
     /** Null unless they are noted, and hold for all that the caller's {@link #touchedAt} leaves. */
-    public @Nullable Object answers(int slot, Object question, @Nullable Touched known) {
+    public @Nullable Object answers(int slot, Object question, @Nullable ChangedPostings known) {
         Note note = notes.get(slot);
         return note != null && (note.touched == null || note.touched.equals(known)) && note.question.equals(question)
                 ? note.answers
@@ -104,7 +104,8 @@ public final class PostingNotes {
     }
 
     /** Tell the term afterwards, with {@link ShardTerm#onNoted}. */
-    public synchronized void keep(int slot, Object question, Object answers, @Nullable Touched known, long bytes) {
+    public synchronized void keep(
+            int slot, Object question, Object answers, @Nullable ChangedPostings known, long bytes) {
         notes.set(slot, new Note(question, answers, known, bytes));
         long all = 0;
         for (int i = 0; i < SLOTS; i++) {

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one segment's dictionary says of a term, and its postings once they are held. Threads that race to fill in a field write the same value. */
 final class SegmentTerm {
-    final Seat seat;
+    final SegmentSlot segmentSlot;
     final @Nullable TermState state;
     final int docFreq;
     final long totalTermFreq;
@@ -26,8 +26,8 @@ final class SegmentTerm {
     private volatile long heldBytes;
     private boolean reading;
 
-    SegmentTerm(Seat seat, @Nullable TermState state, int docFreq, long totalTermFreq) {
-        this.seat = seat;
+    SegmentTerm(SegmentSlot segmentSlot, @Nullable TermState state, int docFreq, long totalTermFreq) {
+        this.segmentSlot = segmentSlot;
         this.state = state;
         this.docFreq = docFreq;
         this.totalTermFreq = totalTermFreq;

@@ -15,24 +15,24 @@ final class ShardFields {
     final @Nullable Vocabularies vocabularies;
     final List<LeafReaderContext> segments;
     final IndexReader.CacheKey[] keys;
-    final Seat[] seats;
+    final SegmentSlot[] segmentSlots;
 
     /** The place of the largest segment. */
     final int largest;
 
     private volatile ShardField[] fields = {};
 
-    ShardFields(IndexReader shard, @Nullable Vocabularies vocabularies, @Nullable Seating seating) {
+    ShardFields(IndexReader shard, @Nullable Vocabularies vocabularies, @Nullable SegmentSlots slots) {
         this.vocabularies = vocabularies;
         this.shard = shard;
         this.segments = shard.leaves();
         this.keys = new IndexReader.CacheKey[segments.size()];
-        this.seats = new Seat[keys.length];
+        this.segmentSlots = new SegmentSlot[keys.length];
         int best = 0;
         for (LeafReaderContext segment : segments) {
             LiveSegment view = LiveSegment.of(segment.reader());
             keys[segment.ord] = view.coreKey().getKey();
-            seats[segment.ord] = seating == null ? new Seat(segment.ord) : seating.of(view);
+            segmentSlots[segment.ord] = slots == null ? new SegmentSlot(segment.ord) : slots.of(view);
             if (segment.reader().maxDoc() > segments.get(best).reader().maxDoc()) best = segment.ord;
         }
         this.largest = best;

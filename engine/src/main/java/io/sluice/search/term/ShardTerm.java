@@ -38,25 +38,25 @@ public final class ShardTerm {
     private final Term term;
     private final ShardField field;
     /** As the segments were written, which holds at every checkpoint. */
-    private final Places written;
+    private final TermLocations written;
     /** As this checkpoint has it, by each segment's place in it. Null unless it may be a boolean's. */
     private final @Nullable SegmentTerm @Nullable [] current;
 
-    private final Seat[] seats;
+    private final SegmentSlot[] segmentSlots;
     private final long hash;
 
-    private final @Nullable KeptTerms kept;
-    private final KeptTerms.@Nullable Entry entry;
+    private final @Nullable TermCache kept;
+    private final TermCache.@Nullable Entry entry;
 
-    ShardTerm(Glossary.Headword word, ShardField field, @Nullable KeptTerms kept) {
+    ShardTerm(IndexTermStates.Headword word, ShardField field, @Nullable TermCache kept) {
         this.term = word.term();
         this.field = field;
         this.written = word.places();
         this.current = word.neverAmended() ? null : field.placesOfBoolean(term.bytes());
-        this.seats = field.all.seats;
+        this.segmentSlots = field.all.segmentSlots;
         this.hash = word.hash();
         this.kept = kept;
-        this.entry = written instanceof KeptTerms.Entry own ? own : null;
+        this.entry = written instanceof TermCache.Entry own ? own : null;
     }
 
     public Term term() {
@@ -73,13 +73,13 @@ public final class ShardTerm {
     }
 
     private SegmentTerm in(LeafReaderContext segment) throws IOException {
-        SegmentTerm known = current != null ? current[segment.ord] : written.at(seats[segment.ord]);
+        SegmentTerm known = current != null ? current[segment.ord] : written.at(segmentSlots[segment.ord]);
         return known != null ? known : lookUp(segment);
     }
 
     private SegmentTerm lookUp(LeafReaderContext segment) throws IOException {
         boolean amended = isAmended(segment);
-        SegmentTerm known = amended ? null : written.at(seats[segment.ord]);
+        SegmentTerm known = amended ? null : written.at(segmentSlots[segment.ord]);
         if (known == null) {
             known = segment.reader().maxDoc() <= MAX_DOCS_OF_A_SMALL_SEGMENT ? findInSmall(segment) : find(segment);
             if (!amended) written.note(known);
@@ -92,7 +92,7 @@ public final class ShardTerm {
     private SegmentTerm findInSmall(LeafReaderContext segment) throws IOException {
         Vocabularies.Slot slot = field.vocabulary(segment);
         Vocabulary vocabulary = slot == null ? null : slot.held;
-        if (vocabulary != null) return vocabulary.mayHave(hash) ? find(segment) : seats[segment.ord].absent;
+        if (vocabulary != null) return vocabulary.mayHave(hash) ? find(segment) : segmentSlots[segment.ord].absent;
         SegmentTerm known = find(segment);
         if (slot != null && known.docFreq == 0) slot.after(TERMS_A_LOOK_UP, segment.reader());
         return known;
@@ -100,10 +100,11 @@ public final class ShardTerm {
 
     private SegmentTerm find(LeafReaderContext segment) throws IOException {
         TermsEnum dictionary = field.borrow(segment);
-        Seat seat = seats[segment.ord];
-        SegmentTerm known = seat.absent;
+        SegmentSlot segmentSlot = segmentSlots[segment.ord];
+        SegmentTerm known = segmentSlot.absent;
         if (dictionary.seekExact(term.bytes())) {
-            known = new SegmentTerm(seat, dictionary.termState(), dictionary.docFreq(), dictionary.totalTermFreq());
+            known = new SegmentTerm(
+                    segmentSlot, dictionary.termState(), dictionary.docFreq(), dictionary.totalTermFreq());
             if (dictionary instanceof TermBits own) known.hold(HeldDocs.of(own.bits()), 0);
         }
         field.giveBack(segment, dictionary);
@@ -112,9 +113,9 @@ public final class ShardTerm {
 
     /** Spares it looking in the others. */
     void isOnlyIn(BitSet segments) {
-        for (int i = segments.nextClearBit(0); i < seats.length; i = segments.nextClearBit(i + 1)) {
-            if (current != null) current[i] = seats[i].absent;
-            else if (written.at(seats[i]) == null) written.note(seats[i].absent);
+        for (int i = segments.nextClearBit(0); i < segmentSlots.length; i = segments.nextClearBit(i + 1)) {
+            if (current != null) current[i] = segmentSlots[i].absent;
+            else if (written.at(segmentSlots[i]) == null) written.note(segmentSlots[i].absent);
         }
     }
 
@@ -200,7 +201,7 @@ public final class ShardTerm {
 
     private void hold(LeafReaderContext segment, SegmentTerm here, boolean withImpacts) throws IOException {
         if (entry != null && kept != null)
-            new Holding(term, here, entry, withImpacts ? kept.norms : null)
+            new PostingsLoader(term, here, entry, withImpacts ? kept.norms : null)
                     .begin(segment.reader(), flags -> postings(segment, flags));
     }
 
@@ -254,7 +255,7 @@ public final class ShardTerm {
     }
 
     /** As {@link PostingNotes#touchedAt}, before a note is made that a change can outdate. */
-    public @Nullable Touched followChanges(LeafReaderContext segment, PostingNotes notes) {
+    public @Nullable ChangedPostings followChanges(LeafReaderContext segment, PostingNotes notes) {
         LiveSegment view = LiveSegment.of(segment.reader());
         ChangedDocs changes = kept == null ? null : kept.changes.of(view);
         return changes == null ? null : notes.follow(view.position(), changes);

@@ -1,6 +1,6 @@
 package io.sluice.search.term;
 
-import io.sluice.capacity.Builders;
+import io.sluice.capacity.CacheBuilders;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
@@ -99,7 +99,7 @@ final class Vocabularies {
                 reading.set(false);
             };
             if (own.size() + other.size() <= MOST_TERMS_READ_AT_ONCE) subtraction.run();
-            else Builders.SHARED.execute(subtraction);
+            else CacheBuilders.SHARED.execute(subtraction);
             return own;
         }
 

@@ -33,7 +33,7 @@ final class Vocabulary {
     private final byte[] text;
     /** Of each term in order, and then the end of the last. */
     private final int[] starts;
-    /** Each term's {@link Spelling#outline}. */
+    /** Each term's {@link FuzzyWord#outline}. */
     private final int[] outlines;
     /** A Bloom filter of words and codes alike, in which a term has three bits of one word. */
     private final long[] filter;
@@ -70,7 +70,7 @@ final class Vocabulary {
         void add(BytesRef term) {
             starts.append(text.length());
             text.append(term);
-            outlines.append(Spelling.outline(term));
+            outlines.append(FuzzyWord.outline(term));
         }
 
         Vocabulary build(long[] filter) {
@@ -135,7 +135,7 @@ final class Vocabulary {
     }
 
     /** Tells of each term that is near enough to the word. The bytes are not to be changed, and last. */
-    void findNeighbours(Spelling word, ObjIntConsumer<BytesRef> termAndEdits) {
+    void findNeighbours(FuzzyWord word, ObjIntConsumer<BytesRef> termAndEdits) {
         int end = firstPast(word.prefix, 0);
         for (int i = firstPast(word.prefix, -1); i < end; i++) {
             if (!word.mayBeNear(outlines[i])) continue;

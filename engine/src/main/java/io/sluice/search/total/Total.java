@@ -8,8 +8,8 @@ import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.match.Scan;
-import io.sluice.search.term.Lexicon;
-import io.sluice.search.total.KeptTotals.Tally;
+import io.sluice.search.term.ShardTermStates;
+import io.sluice.search.total.TotalCache.Tally;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -31,26 +31,26 @@ public final class Total {
     private static final int LIMIT_PER_SPARE = 4;
 
     private final Condition condition;
-    private final Lexicon lexicon;
+    private final ShardTermStates termStates;
     private final List<LeafReaderContext> segments;
-    private final Runnable pulse;
+    private final Runnable checkCancelled;
     private final MatchBatch batch = new MatchBatch();
 
-    private Total(Condition condition, Conditions shard, Runnable pulse) {
+    private Total(Condition condition, Conditions shard, Runnable checkCancelled) {
         this.condition = condition;
-        this.lexicon = shard.lexicon();
+        this.termStates = shard.termStates();
         this.segments = shard.searcher().getLeafContexts();
-        this.pulse = pulse;
+        this.checkCancelled = checkCancelled;
     }
 
     /** The number of matches, if that is at most the limit, or else some number above the limit that is no more than theirs. */
-    public static long of(Condition condition, Conditions shard, long limit, KeptTotals kept, Runnable pulse)
+    public static long of(Condition condition, Conditions shard, long limit, TotalCache kept, Runnable checkCancelled)
             throws IOException {
-        Total total = new Total(condition, shard, pulse);
+        Total total = new Total(condition, shard, checkCancelled);
         boolean large = limit >= Thresholds.size(LEAST_LIMIT, 0)
                 && shard.searcher().getIndexReader().maxDoc() >= Thresholds.size(LEAST_SHARD_DOCS, 1);
-        Signature signature = large ? Signature.of(total.lexicon.identity(), condition) : null;
-        return signature == null ? total.afresh(limit) : total.with(kept, signature, limit);
+        ConditionKey conditionKey = large ? ConditionKey.of(total.termStates.identity(), condition) : null;
+        return conditionKey == null ? total.afresh(limit) : total.with(kept, conditionKey, limit);
     }
 
     private long afresh(long limit) throws IOException {
@@ -60,11 +60,11 @@ public final class Total {
     }
 
     private long scan(LeafReaderContext segment, long limit) throws IOException {
-        return new Scan(condition, segment, 0, segment.reader().maxDoc(), pulse).count(limit, batch);
+        return new Scan(condition, segment, 0, segment.reader().maxDoc(), checkCancelled).count(limit, batch);
     }
 
-    private long with(KeptTotals kept, Signature signature, long limit) throws IOException {
-        Map<CacheKey, Tally> earlier = kept.tallies.getIfPresent(signature);
+    private long with(TotalCache kept, ConditionKey conditionKey, long limit) throws IOException {
+        Map<CacheKey, Tally> earlier = kept.tallies.getIfPresent(conditionKey);
         long least = earlier == null ? 0 : leastNow(earlier, !isFixed(condition));
         if (least > limit) return least;
         Map<CacheKey, Tally> tallies = new HashMap<>();
@@ -73,11 +73,11 @@ public final class Total {
         for (int i = 0; i < segments.size() && count <= goal; i++) {
             LeafReaderContext segment = segments.get(i);
             long here = scan(segment, goal - count);
-            Tally tally = kept.tally(here, lexicon.keyOf(segment), positionOf(segment));
-            if (tally != null) tallies.put(lexicon.keyOf(segment), tally);
+            Tally tally = kept.tally(here, termStates.keyOf(segment), positionOf(segment));
+            if (tally != null) tallies.put(termStates.keyOf(segment), tally);
             count += here;
         }
-        if (count > limit) kept.tallies.put(signature, tallies);
+        if (count > limit) kept.tallies.put(conditionKey, tallies);
         return count;
     }
 
@@ -85,12 +85,12 @@ public final class Total {
     private long leastNow(Map<CacheKey, Tally> earlier, boolean amendable) {
         long least = 0;
         for (LeafReaderContext segment : segments) {
-            Tally tally = earlier.get(lexicon.keyOf(segment));
+            Tally tally = earlier.get(termStates.keyOf(segment));
             if (tally == null) continue;
             Position now = positionOf(segment);
             if (tally.mark().isAfter(Mark.of(now))) continue;
             long changed = (long) now.deletedCount() - tally.mark().deleted();
-            if (amendable) changed += tally.odometer().atLeast(now.amendments()) - tally.reading();
+            if (amendable) changed += tally.amendmentCounter().atLeast(now.amendments()) - tally.reading();
             least += Math.max(0, tally.count() - changed);
         }
         return least;
@@ -109,7 +109,7 @@ public final class Total {
             case Condition.All all ->
                 all.required().stream().allMatch(Total::isFixed)
                         && all.excluded().stream().allMatch(Total::isFixed);
-            default -> Signature.isPhrase(condition);
+            default -> ConditionKey.isPhrase(condition);
         };
     }
 }

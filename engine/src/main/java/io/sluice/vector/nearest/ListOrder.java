@@ -15,7 +15,7 @@ final class ListOrder {
     private static final int MOST_IN_EXACT_ORDER = 128;
 
     private final SignLists lists;
-    private final ListSifter sifter;
+    private final SignFilter sifter;
 
     /** Not a number for those that have been measured or left out. */
     private final float[] estimates;
@@ -23,7 +23,7 @@ final class ListOrder {
     private final LongHeap measured = new LongHeap(LEAST_MEASURED);
     private int taken;
 
-    ListOrder(SignLists lists, ListSifter sifter) throws IOException {
+    ListOrder(SignLists lists, SignFilter sifter) throws IOException {
         this.lists = lists;
         this.sifter = sifter;
         this.estimates = sifter.gapsToCentroids(lists);
@@ -53,12 +53,12 @@ final class ListOrder {
         for (int list = SignScanner.nextWithin(estimates, 0, end, bar);
                 list < end;
                 list = SignScanner.nextWithin(estimates, list + 1, end, bar)) {
-            nearest.insertWithOverflow(~ListSifter.keyOf(estimates[list], list));
+            nearest.insertWithOverflow(~SignFilter.keyOf(estimates[list], list));
             if (nearest.size() == lacking) bar = estimates[(int) ~nearest.top()];
         }
         for (int i = 1; i <= nearest.size(); i++) {
             int list = (int) ~nearest.get(i);
-            measured.push(ListSifter.keyOf(taken < MOST_IN_EXACT_ORDER ? gapTo(list) : estimates[list], list));
+            measured.push(SignFilter.keyOf(taken < MOST_IN_EXACT_ORDER ? gapTo(list) : estimates[list], list));
             estimates[list] = Float.NaN;
         }
     }

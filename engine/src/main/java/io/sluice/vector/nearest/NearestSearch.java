@@ -39,11 +39,11 @@ public record NearestSearch(Space space, float[] query, int k, float farthest, f
      */
     public List<NearDoc> among(List<Eligible> segments, LongConsumer work) throws IOException {
         Geometry geometry = new Geometry(query.length, space.similarity());
-        work.accept((long) BYTES_FOR_A_CANDIDATE * k + ListSifter.heapBytes(geometry.width()));
+        work.accept((long) BYTES_FOR_A_CANDIDATE * k + SignFilter.heapBytes(geometry.width()));
         float[] point = geometry.pointOf(query);
-        Refinery refinery = new Refinery(this, geometry, point);
-        ListSifter sifter =
-                new ListSifter(geometry, point, refinery, DEVIATIONS + (float) Math.log(effort), () -> work.accept(0));
+        VectorRescorer rescorer = new VectorRescorer(this, geometry, point);
+        SignFilter sifter =
+                new SignFilter(geometry, point, rescorer, DEVIATIONS + (float) Math.log(effort), () -> work.accept(0));
         List<SegmentProbe> probes = new ArrayList<>();
         for (Eligible segment : segments) {
             if (space.survivesRotation()) probes.add(new SegmentProbe(segment, sifter));
@@ -58,8 +58,8 @@ public record NearestSearch(Space space, float[] query, int k, float farthest, f
             float promising = 0;
             for (SegmentProbe probe : probes) promising = Math.max(promising, probe.deepenTo(depth));
             probes.removeIf(SegmentProbe::isDone);
-            wanted = patience * (refinery.hasEnough() ? refinery.depthOf(SHARE_MET) : promising);
+            wanted = patience * (rescorer.hasEnough() ? rescorer.depthOf(SHARE_MET) : promising);
         }
-        return refinery.finish();
+        return rescorer.finish();
     }
 }

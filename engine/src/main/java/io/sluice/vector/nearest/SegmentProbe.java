@@ -29,7 +29,7 @@ final class SegmentProbe {
     private static final double SHARE_OF_THE_WAY = 0.25;
 
     private final Eligible segment;
-    private final ListSifter sifter;
+    private final SignFilter sifter;
     private final SignLists lists;
     private final double usualListCost;
     private final double costOfADepth;
@@ -44,7 +44,7 @@ final class SegmentProbe {
 
     private float promising;
 
-    SegmentProbe(Eligible segment, ListSifter sifter) throws IOException {
+    SegmentProbe(Eligible segment, SignFilter sifter) throws IOException {
         this.segment = segment;
         this.sifter = sifter;
         this.lists = segment.vectors().lists();
@@ -103,7 +103,7 @@ final class SegmentProbe {
         // A list counts in full if that share of its members is eligible.
         float fullShare = Math.min(0.25f, segment.share() / 2);
         float depth = (float) ((progress + SHARE_OF_THE_WAY * (spent - progress)) / costOfADepth);
-        ListSifter.Sifted sifted = sifter.sift(segment, lists, depth, fullShare);
+        SignFilter.Sifted sifted = sifter.sift(segment, lists, depth, fullShare);
         spent += cost;
         progress += cost * Math.min(1, sifted.eligibleShare() / fullShare);
         if (sifted.promising()) promising = (float) (progress / costOfADepth);

@@ -63,7 +63,7 @@ final class AnalysisTimeTest {
             return Json.toBytes(Json.object().put("t", text(size)));
         }
 
-        ParsedDocument parse(Meter meter, int size) {
+        ParsedDocument parse(AnalysisMeter meter, int size) {
             Schema schema = schema();
             return meter.run(() -> DocumentParser.parse(schema, "1", source(size)));
         }
@@ -85,7 +85,7 @@ final class AnalysisTimeTest {
     @ParameterizedTest
     @EnumSource
     void whatWasAcknowledgedIsReplayedOnAnyMachine(Slow slow) {
-        Meter meter = Meter.forAcceptedDocument(new Meter.Shared(0), _ -> {});
+        AnalysisMeter meter = AnalysisMeter.forAcceptedDocument(new AnalysisMeter.Shared(0), _ -> {});
         assertThat(ticking(new AtomicLong(), Duration.ofHours(1), () -> slow.parse(meter, 1)))
                 .isInstanceOf(ParsedDocument.Fields.class);
     }
@@ -139,8 +139,8 @@ final class AnalysisTimeTest {
         assertThat(forNewDocument(1_000_000).trusts("_".repeat(50_000))).isFalse();
     }
 
-    private static Meter forNewDocument(long trustedCharacters) {
-        return Meter.forNewDocument(new Meter.Shared(trustedCharacters), _ -> {});
+    private static AnalysisMeter forNewDocument(long trustedCharacters) {
+        return AnalysisMeter.forNewDocument(new AnalysisMeter.Shared(trustedCharacters), _ -> {});
     }
 
     private static long looksToParse(Slow slow, int size) {

@@ -15,8 +15,8 @@ import io.sluice.query.StoppableSearcher;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.Conditions;
-import io.sluice.search.term.KeptTerms;
-import io.sluice.search.term.Lexicon;
+import io.sluice.search.term.ShardTermStates;
+import io.sluice.search.term.TermCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ import org.junit.jupiter.api.Test;
 /** Random queries must find the very documents and scores that Lucene's own collectors do, ties included. */
 class BestHitsTest {
     private static final int ROUNDS = 1_500;
-    private static final KeptTerms TERMS = new KeptTerms(new MemoryLedger(128 << 20));
+    private static final TermCache TERMS = new TermCache(new MemoryLedger(128 << 20));
     private static final SegmentColumns COLUMNS = new SegmentColumns(new MemoryLedger(4 << 20), _ -> {});
     private static DirectoryReader reader;
     private static IndexSearcher searcher;
@@ -90,7 +90,7 @@ class BestHitsTest {
 
     @Test
     void wordsScoreAsInLucene() throws IOException {
-        KeptFinalists kept = new KeptFinalists(new MemoryLedger(340 << 20));
+        TopHitsCache kept = new TopHitsCache(new MemoryLedger(340 << 20));
         int taken = 0;
         for (int round = 0; round < ROUNDS; round++) taken += check(searcher, words(2), kept) ? 1 : 0;
         assertThat(taken).isGreaterThan(ROUNDS / 2);
@@ -99,7 +99,7 @@ class BestHitsTest {
     /** The new documents move every statistic, some steps by far more than a real shard's ever do. */
     @Test
     void keptFinalistsFollowShiftingScoresInEitherDirection() throws IOException {
-        KeptFinalists kept = new KeptFinalists(new MemoryLedger(6L << 30));
+        TopHitsCache kept = new TopHitsCache(new MemoryLedger(6L << 30));
         List<Query> queries = Stream.generate(() -> words(2)).limit(60).toList();
         List<DirectoryReader> views = new ArrayList<>();
         var config = new IndexWriterConfig(new WhitespaceAnalyzer()).setMergeScheduler(new SerialMergeScheduler());
@@ -128,7 +128,7 @@ class BestHitsTest {
     /** More documents make every word rarer, which lifts a boosted common word most. */
     @Test
     void aDocumentThatWasFarBehindCanOvertakeTheFinalists() throws IOException {
-        KeptFinalists kept = new KeptFinalists(new MemoryLedger(340 << 20));
+        TopHitsCache kept = new TopHitsCache(new MemoryLedger(340 << 20));
         Query words = new BooleanQuery.Builder()
                 .add(new TermQuery(new Term("word", "rare")), Occur.SHOULD)
                 .add(new BoostQuery(new TermQuery(new Term("word", "common")), 3), Occur.SHOULD)
@@ -142,7 +142,7 @@ class BestHitsTest {
                     writer.addDocument(List.of(new StringField("word", word, Field.Store.NO)));
                 }
                 try (DirectoryReader view = DirectoryReader.open(writer)) {
-                    List<Shard> shard = shard(new IndexSearcher(view), List.of(), List.of());
+                    List<CompetingShard> shard = shard(new IndexSearcher(view), List.of(), List.of());
                     winners.add(BestScores.find(words, shard, 1, kept, () -> {})[0].doc);
                 }
             }
@@ -151,7 +151,7 @@ class BestHitsTest {
     }
 
     /** Returns whether the query was one for it. */
-    private static boolean check(IndexSearcher searcher, Query words, KeptFinalists kept) throws IOException {
+    private static boolean check(IndexSearcher searcher, Query words, TopHitsCache kept) throws IOException {
         List<Query> filters = some(Draws::filter);
         List<Query> exclusions = RANDOM.nextInt(5) == 0 ? List.of(filter()) : List.of();
         int wanted = pick(1, 10, 10, 150);
@@ -167,7 +167,7 @@ class BestHitsTest {
 
     @Test
     void contendersHoldThePageOfASort() throws IOException {
-        KeptWalks walks = new KeptWalks(new MemoryLedger(16L << 30));
+        SortWalkCache walks = new SortWalkCache(new MemoryLedger(16L << 30));
         int taken = 0;
         for (int round = 0; round < ROUNDS; round++) {
             Sort sort = RANDOM.nextBoolean() ? new Sort(sortField()) : new Sort(sortField(), sortField());
@@ -226,14 +226,14 @@ class BestHitsTest {
         assertThat(taken).isGreaterThan(ROUNDS / 20);
     }
 
-    private static List<Shard> shard(IndexSearcher searcher, List<Query> filters, List<Query> exclusions)
+    private static List<CompetingShard> shard(IndexSearcher searcher, List<Query> filters, List<Query> exclusions)
             throws IOException {
-        Lexicon lexicon = TERMS.glossary("index").lexicon(searcher.getIndexReader(), 0);
-        Sieve sieve = Sieve.of(
-                new Conditions(new StoppableSearcher(searcher.getIndexReader(), _ -> {}), lexicon, COLUMNS),
+        ShardTermStates termStates = TERMS.indexTerms("index").termStates(searcher.getIndexReader(), 0);
+        RandomAccessFilter accessFilter = RandomAccessFilter.of(
+                new Conditions(new StoppableSearcher(searcher.getIndexReader(), _ -> {}), termStates, COLUMNS),
                 filters,
                 exclusions);
-        return List.of(new Shard(searcher, lexicon, 0, sieve));
+        return List.of(new CompetingShard(searcher, termStates, 0, accessFilter));
     }
 
     private static Query whole(Query scored, List<Query> filters, List<Query> exclusions) {

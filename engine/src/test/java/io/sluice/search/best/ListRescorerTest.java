@@ -12,7 +12,7 @@ import io.sluice.query.StoppableSearcher;
 import io.sluice.search.RigShard;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.match.Conditions;
-import io.sluice.search.term.Lexicon;
+import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -35,7 +35,7 @@ class ListRescorerTest {
             try (ShardView view = shard.acquire()) {
                 var conditions = new Conditions(
                         new StoppableSearcher(view.reader(), _ -> {}),
-                        new Lexicon(view.reader()),
+                        new ShardTermStates(view.reader()),
                         new SegmentColumns(new MemoryLedger(1 << 30), _ -> {}).withoutNumbers());
                 ListScorer scorer = ListScorer.of(query, conditions);
                 ListScorer.Cursor cursor = scorer.open(view.reader().leaves().getFirst());

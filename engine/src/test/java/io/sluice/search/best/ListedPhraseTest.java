@@ -6,7 +6,7 @@ import io.sluice.memory.MemoryLedger;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.match.Conditions;
-import io.sluice.search.term.Lexicon;
+import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -49,7 +49,7 @@ class ListedPhraseTest {
             try (DirectoryReader shard = DirectoryReader.open(writer)) {
                 var searcher = new StoppableSearcher(shard, _ -> {});
                 var conditions = new Conditions(
-                        searcher, new Lexicon(shard), new SegmentColumns(new MemoryLedger(1 << 30), _ -> {}));
+                        searcher, new ShardTermStates(shard), new SegmentColumns(new MemoryLedger(1 << 30), _ -> {}));
                 for (int i = 0; i < 100; i++) {
                     Query phrase = phrase();
                     ListScorer scorer = ListScorer.of(phrase, conditions);

@@ -6,7 +6,7 @@ import io.sluice.memory.MemoryLedger;
 import io.sluice.query.StoppableSearcher;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
-import io.sluice.search.term.Lexicon;
+import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.document.Field;
@@ -31,7 +31,7 @@ class ConditionsTest {
             try (DirectoryReader shard = DirectoryReader.open(writer)) {
                 Conditions conditions = new Conditions(
                         new StoppableSearcher(shard, _ -> {}),
-                        new Lexicon(shard),
+                        new ShardTermStates(shard),
                         new SegmentColumns(new MemoryLedger(1 << 30), _ -> {}));
                 Condition phrase = conditions.of(new PhraseQuery.Builder()
                         .add(new Term("title", "oak"), first)

@@ -65,8 +65,9 @@ public final class FullLoadCommand implements Callable<Integer> {
     private ObjectNode run(Nodes nodes, ExecutorService threads)
             throws IOException, InterruptedException, ExecutionException {
         nodes.createIndex(INDEX, shards, replicas);
-        Feed.Tally tally = new Feed.Tally();
-        List<Feed> feeds = Feed.dealt(clients, items, nodes, INDEX, new Marketplace(seed, items, shards), tally);
+        BulkFeed.Tally tally = new BulkFeed.Tally();
+        List<BulkFeed> feeds =
+                BulkFeed.dealt(clients, items, nodes, INDEX, new Marketplace(seed, items, shards), tally);
         Duration cpuBefore = nodes.cpuTime();
         long startNanos = System.nanoTime();
         List<Callable<Boolean>> laps = feeds.stream()
@@ -88,7 +89,7 @@ public final class FullLoadCommand implements Callable<Integer> {
         report.put("cpu_micros_each", nodes.cpuTime().minus(cpuBefore).toNanos() / 1_000 / items);
         report.put("segments", stats(nodes).at("/segments/count").asInt());
         addUploads(nodes, report);
-        Feed.verifyAll(feeds, 0, threads);
+        BulkFeed.verifyAll(feeds, 0, threads);
         return report.put("seed", seed);
     }
 

@@ -7,8 +7,8 @@ import io.sluice.client.Client;
 import io.sluice.client.Endpoint;
 import io.sluice.client.Reply;
 import io.sluice.client.Request;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.LocalCluster;
-import io.sluice.launch.Member;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.URI;
@@ -32,7 +32,7 @@ final class Nodes {
         this.client = new Client(vertx, endpoints, new Access(null, null));
     }
 
-    private static Endpoint endpoint(Member member) {
+    private static Endpoint endpoint(ClusterProcess member) {
         return new Endpoint(URI.create(member.url()));
     }
 
@@ -42,7 +42,7 @@ final class Nodes {
         return client.sendOnce(any, Request.of(method, path, body)).await();
     }
 
-    Reply callOn(Member member, String method, String path, String body) {
+    Reply callOn(ClusterProcess member, String method, String path, String body) {
         return client.sendOnce(endpoint(member), Request.of(method, path, body)).await();
     }
 
@@ -79,7 +79,7 @@ final class Nodes {
     }
 
     /** The sum of a metric's series on one node. */
-    double metric(Member node, String name) throws IOException {
+    double metric(ClusterProcess node, String name) throws IOException {
         Reply reply = callOn(node, "GET", "/_metrics", "");
         if (!reply.ok()) throw new IOException(node.name() + " gives no metrics: " + reply.summary());
         return new String(reply.body(), StandardCharsets.UTF_8)

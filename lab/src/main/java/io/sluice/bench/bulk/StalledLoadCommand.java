@@ -5,8 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.bench.traffic.Marketplace;
 import io.sluice.http.Vertxes;
 import io.sluice.json.Json;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.LocalCluster;
-import io.sluice.launch.Member;
 import io.sluice.write.Routing;
 import io.vertx.core.Vertx;
 import java.io.IOException;
@@ -77,8 +77,9 @@ public final class StalledLoadCommand implements Callable<Integer> {
     private ObjectNode run(Nodes nodes, ExecutorService threads)
             throws IOException, InterruptedException, ExecutionException {
         nodes.createIndex(INDEX, shards, 1);
-        Feed.Tally tally = new Feed.Tally();
-        List<Feed> feeds = Feed.dealt(clients, items, nodes, INDEX, new Marketplace(seed, items, shards), tally);
+        BulkFeed.Tally tally = new BulkFeed.Tally();
+        List<BulkFeed> feeds =
+                BulkFeed.dealt(clients, items, nodes, INDEX, new Marketplace(seed, items, shards), tally);
         List<Future<Boolean>> running = feeds.stream()
                 .map(feed -> threads.submit(() -> keepWriting(feed)))
                 .toList();
@@ -94,7 +95,7 @@ public final class StalledLoadCommand implements Callable<Integer> {
             nodes.store("PUT", "/_admin/faults", "{}");
         }
         for (Future<Boolean> feed : running) feed.get();
-        Feed.verifyAll(feeds, shards, threads);
+        BulkFeed.verifyAll(feeds, shards, threads);
         requireAllRunning(nodes);
         return Json.object()
                 .put("seed", seed)
@@ -121,7 +122,7 @@ public final class StalledLoadCommand implements Callable<Integer> {
                 .orElse(0);
     }
 
-    private boolean keepWriting(Feed feed) throws IOException, InterruptedException {
+    private boolean keepWriting(BulkFeed feed) throws IOException, InterruptedException {
         for (int lap = 1; loading; lap++) feed.writeLap(lap, () -> loading);
         return true;
     }
@@ -132,12 +133,12 @@ public final class StalledLoadCommand implements Callable<Integer> {
         nodes.store("PUT", "/_admin/faults", kind.faults);
         Thread.sleep(stall.dividedBy(2));
         boolean wasFull = false;
-        for (Member node : nodes.cluster.nodes())
+        for (ClusterProcess node : nodes.cluster.nodes())
             wasFull |= nodes.metric(node, LOG_BYTES) >= nodes.metric(node, LIMIT_BYTES);
         Thread.sleep(stall.dividedBy(2));
         requireAllRunning(nodes);
-        Member victim = nodes.cluster.nodes().getFirst();
-        for (Member node : nodes.cluster.nodes()) {
+        ClusterProcess victim = nodes.cluster.nodes().getFirst();
+        for (ClusterProcess node : nodes.cluster.nodes()) {
             if (nodes.metric(node, LOG_BYTES) > nodes.metric(victim, LOG_BYTES)) victim = node;
         }
         ObjectNode round = Json.object()
@@ -162,7 +163,7 @@ public final class StalledLoadCommand implements Callable<Integer> {
         round.put("resume_ms", (System.nanoTime() - killedNanos) / 1_000_000);
 
         nodes.cluster.start(victim.name());
-        nodes.cluster.awaitReady(member -> member.role() == Member.Role.NODE);
+        nodes.cluster.awaitReady(member -> member.role() == ClusterProcess.Role.NODE);
         nodes.awaitGreen();
         return round;
     }
@@ -175,7 +176,7 @@ public final class StalledLoadCommand implements Callable<Integer> {
     }
 
     private static void requireAllRunning(Nodes nodes) throws IOException {
-        for (Member member : nodes.cluster.members()) {
+        for (ClusterProcess member : nodes.cluster.members()) {
             if (member.process().isEmpty()) throw new IOException(member.name() + " has ended:\n" + member.logTail(10));
         }
     }

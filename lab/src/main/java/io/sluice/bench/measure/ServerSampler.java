@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.client.Client;
 import io.sluice.client.Reply;
 import io.sluice.client.Request;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.LocalCluster;
-import io.sluice.launch.Member;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -67,7 +67,7 @@ public final class ServerSampler {
     private void readCpu(Map<String, Long> growth) {
         readProcess("generator", ProcessHandle.current(), growth);
         if (cluster != null) {
-            for (Member member : cluster.members()) {
+            for (ClusterProcess member : cluster.members()) {
                 member.process()
                         .ifPresent(
                                 process -> readProcess(member.role().name().toLowerCase(Locale.ROOT), process, growth));

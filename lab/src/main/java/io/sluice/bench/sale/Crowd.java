@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The shoppers and sellers of a sale day, and what they can see of the cluster. */
 public interface Crowd {
     /** Returns when the time is up, without waiting for answers, so that the next spell follows with no gap. */
-    Spell send(String name, Demand demand, Duration length, @Nullable String troubledNode)
+    SteadyPeriod send(String name, SaleDemand demand, Duration length, @Nullable String troubledNode)
             throws IOException, InterruptedException;
 
     /** Of each shard of the short listings. */

@@ -2,8 +2,8 @@ package io.sluice.bench.sale;
 
 import io.sluice.launch.AllowedCores;
 import io.sluice.launch.ClusterOptions;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.LocalCluster;
-import io.sluice.launch.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,9 +45,9 @@ public final class PinnedCluster implements AutoCloseable {
         this.directory = options.directory.toAbsolutePath().normalize();
         this.processes = new LocalCluster(directory);
         List<Integer> cores = AllowedCores.read();
-        int spare = cores.size() - Math.max(1, cores.size() / (options.rows.contains(Hardship.OVERLOAD) ? 3 : 6));
+        int spare = cores.size() - Math.max(1, cores.size() / (options.rows.contains(Scenario.OVERLOAD) ? 3 : 6));
         this.firstNodes = options.nodes > 0 ? options.nodes : GROUP_SIZE * Math.clamp(spare / GROUP_SIZE, 1, 3);
-        int mostNodes = options.rows.contains(Hardship.SALE) ? 2 * firstNodes - groups() : firstNodes;
+        int mostNodes = options.rows.contains(Scenario.SALE) ? 2 * firstNodes - groups() : firstNodes;
         this.coresPerNode = options.nodeCores > 0 ? options.nodeCores : Math.max(1, spare / mostNodes);
         int own = cores.size() - Math.min(spare, mostNodes * coresPerNode);
         this.nodesCores = cores.size() == 1 ? cores : cores.subList(own, cores.size());
@@ -70,7 +70,8 @@ public final class PinnedCluster implements AutoCloseable {
         arguments.addAll(options.upArguments);
         Runtime.getRuntime().addShutdownHook(killOnExit);
         processes.up(
-                ClusterOptions.parse(arguments), member -> member.role() == Member.Role.NODE ? pin(member) : member);
+                ClusterOptions.parse(arguments),
+                member -> member.role() == ClusterProcess.Role.NODE ? pin(member) : member);
     }
 
     public LocalCluster processes() {
@@ -100,8 +101,8 @@ public final class PinnedCluster implements AutoCloseable {
 
     /** Defines as many more nodes as hold replicas, and starts none of them. */
     public List<String> defineAddedNodes() throws IOException {
-        List<Member> members = new ArrayList<>(processes.members());
-        Member model = processes.nodes().getFirst();
+        List<ClusterProcess> members = new ArrayList<>(processes.members());
+        ClusterProcess model = processes.nodes().getFirst();
         List<String> names = new ArrayList<>();
         for (int index = firstNodes; index < 2 * firstNodes - groups(); index++) {
             String name = "node-" + (index + 1);
@@ -123,7 +124,8 @@ public final class PinnedCluster implements AutoCloseable {
             arguments.addAll(options.addedNodeArguments);
             String url = model.url().replace(":" + model.port(), ":" + port);
             String log = Path.of(model.log()).resolveSibling(name + ".log").toString();
-            members.add(pin(new Member(name, Member.Role.NODE, 0, url, data, log, arguments, model.environment())));
+            members.add(pin(new ClusterProcess(
+                    name, ClusterProcess.Role.NODE, 0, url, data, log, arguments, model.environment())));
             names.add(name);
         }
         processes.define(members);
@@ -149,7 +151,7 @@ public final class PinnedCluster implements AutoCloseable {
     public Map<String, Double> takeUsedCores() {
         long now = System.nanoTime();
         Map<String, Double> used = new TreeMap<>();
-        for (Member node : processes.nodes()) {
+        for (ClusterProcess node : processes.nodes()) {
             node.process().flatMap(process -> process.info().totalCpuDuration()).ifPresent(cpu -> {
                 Duration before = Objects.requireNonNullElse(cpuByPid.put(node.pid(), cpu), Duration.ZERO);
                 used.put(node.name(), (double) cpu.minus(before).toNanos() / (now - sampledNanos));
@@ -190,7 +192,7 @@ public final class PinnedCluster implements AutoCloseable {
     }
 
     /** Bash reads that file before the launcher, which then sizes the JVM for those cores. */
-    private Member pin(Member node) {
+    private ClusterProcess pin(ClusterProcess node) {
         int first = coresByNode.size() * coresPerNode;
         List<Integer> cores = IntStream.range(first, first + coresPerNode)
                 .mapToObj(place -> nodesCores.get(place % nodesCores.size()))
@@ -199,7 +201,7 @@ public final class PinnedCluster implements AutoCloseable {
         Map<String, String> environment = new HashMap<>(node.environment());
         environment.put("BASH_ENV", directory.resolve("pin.sh").toString());
         environment.put("CORES", listOf(cores));
-        return new Member(
+        return new ClusterProcess(
                 node.name(), node.role(), 0, node.url(), node.dataDir(), node.log(), node.arguments(), environment);
     }
 

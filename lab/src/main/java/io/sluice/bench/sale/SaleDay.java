@@ -1,7 +1,7 @@
 package io.sluice.bench.sale;
 
 import io.sluice.bench.measure.Timing;
-import io.sluice.bench.sale.Spell.Reach;
+import io.sluice.bench.sale.SteadyPeriod.Reach;
 import io.sluice.client.Client;
 import io.sluice.client.Request;
 import io.sluice.client.Topology;
@@ -39,7 +39,7 @@ public final class SaleDay {
     private final Client store;
     private final Scorecard card;
     private int runningNodes;
-    private Demand usual;
+    private SaleDemand usual;
 
     public SaleDay(
             SaleOptions options,
@@ -57,7 +57,7 @@ public final class SaleDay {
         this.card = card;
         this.runningNodes = processes.nodes().size() - addedNodes.size();
         double share = options.searchBoxShare;
-        this.usual = new Demand(1 - share, share, options.updates * cluster.groups(), 0, List.of())
+        this.usual = new SaleDemand(1 - share, share, options.updates * cluster.groups(), 0, List.of())
                 .times(20.0 * runningNodes, 1);
     }
 
@@ -66,7 +66,7 @@ public final class SaleDay {
                 "%d nodes in %d groups, each on %d cores%s. Times are p50/p99/p99.9, and the p99 of what entered at healthy nodes"
                         .formatted(runningNodes, cluster.groups(), cluster.coresPerNode(), sharing()));
         warmUp();
-        for (Hardship row : options.rows.stream().sorted().toList()) {
+        for (Scenario row : options.rows.stream().sorted().toList()) {
             switch (row) {
                 case STARVED -> slowNode(row, replicas().getLast(), node -> cluster.starve(node, RIVALS));
                 case STUTTER -> slowNode(row, replicas().getLast(), this::stutter);
@@ -85,17 +85,17 @@ public final class SaleDay {
     private void warmUp() throws IOException, InterruptedException {
         long steps = options.warmUp.dividedBy(STEP);
         for (long step = 0; step < steps; step++) {
-            Spell spell = crowd.send("warm-up", usual, STEP, null);
-            double factor = Math.clamp(BUSY / busy(spell), 0.85, 1.3);
+            SteadyPeriod period = crowd.send("warm-up", usual, STEP, null);
+            double factor = Math.clamp(BUSY / busy(period), 0.85, 1.3);
             if (options.searches > 0) factor = Math.min(1.3, options.searches / usual.searches());
-            else if (step < steps / 2) factor = Math.max(factor, busy(spell) < 0.9 ? 1.25 : 1);
+            else if (step < steps / 2) factor = Math.max(factor, busy(period) < 0.9 ? 1.25 : 1);
             usual = usual.times(factor, 1);
         }
         if (options.searches > 0) usual = usual.times(options.searches / usual.searches(), 1);
     }
 
     /** Waits for the cluster to be whole, corrects the rate, and measures what a row is compared with. */
-    private Spell steady(String name, double share) throws IOException, InterruptedException {
+    private SteadyPeriod steady(String name, double share) throws IOException, InterruptedException {
         Instant limit = Instant.now().plus(RECOVERY_LIMIT);
         while (!isWhole()) {
             if (Instant.now().isAfter(limit))
@@ -113,9 +113,9 @@ public final class SaleDay {
         return crowd.readyNodes().size() == runningNodes && crowd.isGreen();
     }
 
-    private void slowNode(Hardship row, String node, Trouble trouble) throws Exception {
-        Spell before = steady("steady", BUSY);
-        Spell during;
+    private void slowNode(Scenario row, String node, Trouble trouble) throws Exception {
+        SteadyPeriod before = steady("steady", BUSY);
+        SteadyPeriod during;
         try (var _ = trouble.begin(node)) {
             during = crowd.send(row.toString(), usual, options.duration, node);
         }
@@ -160,13 +160,13 @@ public final class SaleDay {
 
     /** What the cluster can carry is the highest step at which it answers 99% of each kind. */
     private void overload() throws IOException, InterruptedException {
-        List<Spell> steps = new ArrayList<>(List.of(steady("steady", BUSY)));
-        Spell carried = steps.getFirst();
+        List<SteadyPeriod> steps = new ArrayList<>(List.of(steady("steady", BUSY)));
+        SteadyPeriod carried = steps.getFirst();
         while (carries(steps.getLast())) {
             carried = steps.getLast();
             steps.add(crowd.send("rising", carried.demand().times(1.2, 1), STEP, null));
         }
-        Spell during = crowd.send("overload", carried.demand().times(3, 1), options.duration, null);
+        SteadyPeriod during = crowd.send("overload", carried.demand().times(3, 1), options.duration, null);
         show("most carried", carried);
         show("overload", during);
         if (!keptUp(steps.getLast()) || !keptUp(during))
@@ -184,25 +184,25 @@ public final class SaleDay {
         }
     }
 
-    private static boolean carries(Spell spell) {
-        return keptUp(spell)
-                && Reach.ROUTED.percentAnswered(spell.results()) >= 99
-                && Reach.SEARCH_BOX.percentAnswered(spell.results()) >= 99;
+    private static boolean carries(SteadyPeriod period) {
+        return keptUp(period)
+                && Reach.ROUTED.percentAnswered(period.results()) >= 99
+                && Reach.SEARCH_BOX.percentAnswered(period.results()) >= 99;
     }
 
-    private static boolean keptUp(Spell spell) {
-        return spell.millis(Timing.GENERATOR_DELAY, 99) < 100;
+    private static boolean keptUp(SteadyPeriod period) {
+        return period.millis(Timing.GENERATOR_DELAY, 99) < 100;
     }
 
     /** The first zone is the largest. Its return is measured until all its nodes are ready, and for one more spell. */
     private void zone() throws Exception {
-        Spell before = steady("steady", 0.55);
+        SteadyPeriod before = steady("steady", 0.55);
         List<String> lost = crowd.readyNodes().stream()
                 .filter(node -> PinnedCluster.zoneOf(node).equals("zone-1"))
                 .toList();
         for (String node : lost) processes.member(node).process().ifPresent(ProcessHandle::destroyForcibly);
-        Spell without = crowd.send("zone lost", before.demand(), options.duration, null);
-        List<Spell> returning = whileStarting("zone returning", lost, before.demand());
+        SteadyPeriod without = crowd.send("zone lost", before.demand(), options.duration, null);
+        List<SteadyPeriod> returning = whileStarting("zone returning", lost, before.demand());
         show("before zone", before);
         show("zone lost", without);
         requireAnswers("zone lost", without, 99.9);
@@ -215,16 +215,16 @@ public final class SaleDay {
         }
     }
 
-    private List<Spell> whileStarting(String name, List<String> nodes, Demand demand) throws Exception {
+    private List<SteadyPeriod> whileStarting(String name, List<String> nodes, SaleDemand demand) throws Exception {
         FutureTask<?> starts = aside(() -> {
             for (String node : nodes) processes.launch(node);
             return true;
         });
-        List<Spell> spells = new ArrayList<>();
+        List<SteadyPeriod> periods = new ArrayList<>();
         Instant limit = Instant.now().plus(RECOVERY_LIMIT);
         for (boolean last = false; !last; ) {
             last = crowd.readyNodes().containsAll(nodes) || Instant.now().isAfter(limit);
-            spells.add(crowd.send(name, demand, options.duration, null));
+            periods.add(crowd.send(name, demand, options.duration, null));
         }
         starts.get();
         card.atLeast(
@@ -235,7 +235,7 @@ public final class SaleDay {
                         .mapToDouble(_ -> 1)
                         .sum(),
                 nodes.size());
-        return spells;
+        return periods;
     }
 
     /** Costly searches fill 85% of one group's replicas, beside a tenth of the usual searches. */
@@ -251,14 +251,14 @@ public final class SaleDay {
                         copies.get(shard).primaries().equals(copies.getFirst().primaries()))
                 .boxed()
                 .toList();
-        Demand hot = usual.times(0.1, 1).aiming(usual.searchBox(), shards);
+        SaleDemand hot = usual.times(0.1, 1).aiming(usual.searchBox(), shards);
         for (int step = 0; step < 6; step++) {
-            Spell spell = crowd.send("heating", hot, Duration.ofSeconds(2), null);
-            double busy = cluster.busyShare(copies.getFirst().replicas(), spell.usedCores());
+            SteadyPeriod period = crowd.send("heating", hot, Duration.ofSeconds(2), null);
+            double busy = cluster.busyShare(copies.getFirst().replicas(), period.usedCores());
             hot = hot.aiming(hot.aimed() * Math.min(2, 0.85 / busy), shards);
         }
-        Spell first = crowd.send("hot at first", hot, options.hotFor, null);
-        Spell then = crowd.send("hot-group", hot, options.duration, null);
+        SteadyPeriod first = crowd.send("hot at first", hot, options.hotFor, null);
+        SteadyPeriod then = crowd.send("hot-group", hot, options.duration, null);
         show("hot at first", first);
         show("hot-group", then);
         DoubleSummaryStatistics used =
@@ -269,16 +269,17 @@ public final class SaleDay {
 
     /** The day's usual searches fill 30% of the replicas, so three times as many would fill 90% if no node came. */
     private void sale() throws Exception {
-        Spell before = steady("steady", 0.3);
+        SteadyPeriod before = steady("steady", 0.3);
         runningNodes += addedNodes.size();
-        List<Spell> spells = whileStarting("sale", addedNodes, before.demand().times(3, 10));
+        List<SteadyPeriod> periods =
+                whileStarting("sale", addedNodes, before.demand().times(3, 10));
         card.note("The sale adds " + addedNodes.size() + " nodes" + sharing());
         show("before sale", before);
-        for (int i = 0; i < spells.size(); i++) {
+        for (int i = 0; i < periods.size(); i++) {
             String name = "sale " + (i + 1);
-            show(name, spells.get(i));
-            card.atMost(name, "freshness p99, ms", spells.get(i).millis(Timing.FRESHNESS, 99), 3_000);
-            card.atMost(name, "store requests a second", spells.get(i).storeRequestsPerSecond(), cluster.storeCap());
+            show(name, periods.get(i));
+            card.atMost(name, "freshness p99, ms", periods.get(i).millis(Timing.FRESHNESS, 99), 3_000);
+            card.atMost(name, "store requests a second", periods.get(i).storeRequestsPerSecond(), cluster.storeCap());
         }
     }
 
@@ -286,22 +287,22 @@ public final class SaleDay {
         return cluster.sharesCores(runningNodes) ? " (NODES SHARE CORES)" : "";
     }
 
-    private void requireAnswers(String row, Spell spell, double percent) {
+    private void requireAnswers(String row, SteadyPeriod period, double percent) {
         for (Reach reach : Reach.values())
-            card.atLeast(row, reach.label + " answered, %", reach.percentAnswered(spell.results()), percent);
+            card.atLeast(row, reach.label + " answered, %", reach.percentAnswered(period.results()), percent);
     }
 
-    private void show(String name, Spell spell) {
-        card.figures(name, spell, busy(spell));
+    private void show(String name, SteadyPeriod period) {
+        card.figures(name, period, busy(period));
     }
 
-    private static double p99(Spell spell, Reach reach) {
-        return spell.millis(reach.timing, 99);
+    private static double p99(SteadyPeriod period, Reach reach) {
+        return period.millis(reach.timing, 99);
     }
 
-    private double busy(Spell spell) {
+    private double busy(SteadyPeriod period) {
         return cluster.busyShare(
-                replicas().stream().filter(spell.usedCores()::containsKey).toList(), spell.usedCores());
+                replicas().stream().filter(period.usedCores()::containsKey).toList(), period.usedCores());
     }
 
     private List<String> replicas() {

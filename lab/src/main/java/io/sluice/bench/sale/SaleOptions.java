@@ -17,7 +17,7 @@ public final class SaleOptions {
     Path directory = Path.of("");
 
     @Option(names = "--rows", split = ",", paramLabel = "ROW", description = "Any of ${COMPLETION-CANDIDATES}.")
-    Set<Hardship> rows = EnumSet.allOf(Hardship.class);
+    Set<Scenario> rows = EnumSet.allOf(Scenario.class);
 
     @Option(names = "--port", description = "The first of the cluster's ports.")
     int port = 9200;

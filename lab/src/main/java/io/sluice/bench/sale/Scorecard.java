@@ -2,7 +2,7 @@ package io.sluice.bench.sale;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.bench.measure.Timing;
-import io.sluice.bench.sale.Spell.Reach;
+import io.sluice.bench.sale.SteadyPeriod.Reach;
 import io.sluice.json.Json;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,28 +19,31 @@ public final class Scorecard {
         json.withArray("notes").add(text);
     }
 
-    void figures(String name, Spell spell, double busyShare) {
+    void figures(String name, SteadyPeriod period, double busyShare) {
         ObjectNode row = json.withObjectProperty("spells").putObject(name);
         StringBuilder line = new StringBuilder(format(
                 "%-15s %5.0f/s %3.0f%% busy",
-                name, keep(row, "searches", spell.demand().searches()), keep(row, "busy_percent", 100 * busyShare)));
+                name, keep(row, "searches", period.demand().searches()), keep(row, "busy_percent", 100 * busyShare)));
         for (Reach reach : Reach.values()) {
             ObjectNode own = row.putObject(reach.label);
             line.append(format(
                     " | %s %.0f/%.0f/%.0f ms (elsewhere %.0f) %.2f%%",
                     reach.label,
-                    keep(own, "p50", spell.millis(reach.timing, 50)),
-                    keep(own, "p99", spell.millis(reach.timing, 99)),
-                    keep(own, "p99.9", spell.millis(reach.timing, 99.9)),
-                    keep(own, "p99_elsewhere", Spell.millis(spell.elsewhere().join(), reach.timing, 99)),
-                    keep(own, "answered_percent", reach.percentAnswered(spell.results()))));
+                    keep(own, "p50", period.millis(reach.timing, 50)),
+                    keep(own, "p99", period.millis(reach.timing, 99)),
+                    keep(own, "p99.9", period.millis(reach.timing, 99.9)),
+                    keep(
+                            own,
+                            "p99_elsewhere",
+                            SteadyPeriod.millis(period.elsewhere().join(), reach.timing, 99)),
+                    keep(own, "answered_percent", reach.percentAnswered(period.results()))));
         }
         System.out.println(line.append(format(
                 " | p99 of ack %.0f, freshness %.0f, generator %.0f",
-                keep(row, "ack_p99", spell.millis(Timing.ACK, 99)),
-                keep(row, "freshness_p99", spell.millis(Timing.FRESHNESS, 99)),
-                keep(row, "generator_delay_p99", spell.millis(Timing.GENERATOR_DELAY, 99)))));
-        spell.results().errorExamples().forEach(row.putArray("errors")::add);
+                keep(row, "ack_p99", period.millis(Timing.ACK, 99)),
+                keep(row, "freshness_p99", period.millis(Timing.FRESHNESS, 99)),
+                keep(row, "generator_delay_p99", period.millis(Timing.GENERATOR_DELAY, 99)))));
+        period.results().errorExamples().forEach(row.putArray("errors")::add);
     }
 
     void atMost(String row, String what, double result, double limit) {

@@ -32,14 +32,14 @@ public final class AnswerCheck {
     }
 
     /** Returns whether the search has one right answer, with which this one was compared. */
-    public boolean check(Search search, Answer answer) throws WrongAnswer {
-        Answer.Hits hits = answer.hits();
+    public boolean check(Search search, CheckedAnswer answer) throws WrongAnswer {
+        CheckedAnswer.Hits hits = answer.hits();
         WrongAnswer.expectEqual(
                 "the number of hits",
                 (int) Math.min(Search.PAGE_SIZE, hits.total().value()),
                 hits.hits().size());
         List<Listing> page = new ArrayList<>();
-        for (Answer.Hit hit : hits.hits()) {
+        for (CheckedAnswer.Hit hit : hits.hits()) {
             Listing listing = writtenVersion(hit);
             if (!search.matches(listing))
                 throw new WrongAnswer("item " + hit.id() + " does not match: " + hit.source());
@@ -55,9 +55,9 @@ public final class AnswerCheck {
         return expected.isPresent() || checkLookup(search, page);
     }
 
-    private Listing writtenVersion(Answer.Hit hit) throws WrongAnswer {
+    private Listing writtenVersion(CheckedAnswer.Hit hit) throws WrongAnswer {
         int item = itemOf(hit);
-        Answer.Source source = hit.source();
+        CheckedAnswer.Source source = hit.source();
         boolean written = wasWritten(new Write(item, source.edition()), Write.Kind.WHOLE)
                 && (source.priceRevision() == source.edition()
                         || wasWritten(new Write(item, source.priceRevision()), Write.Kind.PRICE))
@@ -65,14 +65,14 @@ public final class AnswerCheck {
                         || wasWritten(new Write(item, source.stockRevision()), Write.Kind.STOCK));
         if (!written) throw new WrongAnswer("item " + item + " shows a version that was never written: " + source);
         Listing listing = market.listing(item, source.edition(), source.priceRevision(), source.stockRevision());
-        Answer.Source expected = sourceOf(listing);
+        CheckedAnswer.Source expected = sourceOf(listing);
         if (!expected.equals(source))
             throw new WrongAnswer("item " + item + " should be " + expected + ", was " + source);
         return listing;
     }
 
-    static Answer.Source sourceOf(Listing listing) {
-        return new Answer.Source(
+    static CheckedAnswer.Source sourceOf(Listing listing) {
+        return new CheckedAnswer.Source(
                 Marketplace.sellerKey(listing.seller()),
                 listing.titleText(),
                 listing.brandName(),
@@ -85,7 +85,7 @@ public final class AnswerCheck {
                 0);
     }
 
-    private int itemOf(Answer.Hit hit) throws WrongAnswer {
+    private int itemOf(CheckedAnswer.Hit hit) throws WrongAnswer {
         try {
             return Objects.checkIndex(Integer.parseInt(hit.id()), market.itemLimit());
         } catch (NumberFormatException | IndexOutOfBoundsException e) {
@@ -99,10 +99,10 @@ public final class AnswerCheck {
         return !market.isQuiet(market.sellerOf(write.item())) && mayHaveBeenWritten.test(write);
     }
 
-    private static void checkOrder(Search.Order order, List<Answer.Hit> hits) throws WrongAnswer {
+    private static void checkOrder(Search.Order order, List<CheckedAnswer.Hit> hits) throws WrongAnswer {
         for (int i = 1; i < hits.size(); i++) {
-            Answer.Hit before = hits.get(i - 1);
-            Answer.Hit after = hits.get(i);
+            CheckedAnswer.Hit before = hits.get(i - 1);
+            CheckedAnswer.Hit after = hits.get(i);
             boolean ordered = switch (order) {
                 case RELEVANCE -> before.score() >= after.score();
                 case CHEAPEST_FIRST -> before.source().price() <= after.source().price();
@@ -119,11 +119,11 @@ public final class AnswerCheck {
     }
 
     /** Scores depend on the rest of the shard, which changes, so the order of relevance has no model. */
-    private static void checkExactly(Search search, Answer answer, List<Listing> page, List<Listing> matches)
+    private static void checkExactly(Search search, CheckedAnswer answer, List<Listing> page, List<Listing> matches)
             throws WrongAnswer {
         WrongAnswer.expectEqual(
                 "the total",
-                new Answer.Total(matches.size(), "eq"),
+                new CheckedAnswer.Total(matches.size(), "eq"),
                 answer.hits().total());
         if (search.order() != Search.Order.RELEVANCE) {
             List<Double> rising = matches.stream().map(Listing::price).sorted().toList();

@@ -117,9 +117,9 @@ public final class Audit {
         try {
             for (int from = 0; from < written.size(); from += IDS_PER_SEARCH) {
                 List<Integer> items = written.subList(from, Math.min(written.size(), from + IDS_PER_SEARCH));
-                Map<String, Answer.Source> shown = fetch(shard, node, items);
+                Map<String, CheckedAnswer.Source> shown = fetch(shard, node, items);
                 for (int item : items) {
-                    Answer.Source source = shown.get(Integer.toString(item));
+                    CheckedAnswer.Source source = shown.get(Integer.toString(item));
                     if (source != null) expected.merge(Marketplace.isSecondHand(item), 1L, Long::sum);
                     try {
                         ledger.check(item, source);
@@ -144,23 +144,23 @@ public final class Audit {
         }
     }
 
-    private Map<String, Answer.Source> fetch(int shard, String node, List<Integer> items)
+    private Map<String, CheckedAnswer.Source> fetch(int shard, String node, List<Integer> items)
             throws IOException, WrongAnswer {
         String ids = items.stream().map(item -> "\"" + item + "\"").collect(Collectors.joining(","));
         String body = "{\"size\":" + items.size() + ",\"_source\":[\"edition\",\"price_rev\",\"stock_rev\"],"
                 + "\"query\":{\"ids\":{\"values\":[" + ids + "]}}}";
-        Map<String, Answer.Source> shown = new HashMap<>();
-        for (Answer.Hit hit : search(shard, node, body).hits().hits()) {
+        Map<String, CheckedAnswer.Source> shown = new HashMap<>();
+        for (CheckedAnswer.Hit hit : search(shard, node, body).hits().hits()) {
             if (shown.put(hit.id(), hit.source()) != null) throw new WrongAnswer("it has item " + hit.id() + " twice");
         }
         return shown;
     }
 
-    private Answer search(int shard, String node, String body) throws IOException {
+    private CheckedAnswer search(int shard, String node, String body) throws IOException {
         for (int attempt = 1; ; attempt++) {
             Reply reply = client.send(topology.endpointOf(node), topology.searchOf(shard, node, body))
                     .await();
-            if (reply.status() != 429 || attempt == ATTEMPTS_WHEN_BUSY) return Answer.complete(reply);
+            if (reply.status() != 429 || attempt == ATTEMPTS_WHEN_BUSY) return CheckedAnswer.complete(reply);
             LockSupport.parkNanos(PAUSE_WHEN_BUSY.toNanos());
         }
     }

@@ -15,10 +15,10 @@ final class FacetCheck {
     private FacetCheck() {}
 
     /** What holds of any one state of the catalog: the facets count the same listings as each other and the hits. */
-    static void checkSanity(Search search, Answer answer, List<Listing> page) throws WrongAnswer {
+    static void checkSanity(Search search, CheckedAnswer answer, List<Listing> page) throws WrongAnswer {
         JsonNode stats = facet(answer, "price_stats");
         long count = stats.path("count").asLong(-1);
-        Answer.Total total = answer.hits().total();
+        CheckedAnswer.Total total = answer.hits().total();
         if (total.exact() ? count != total.value() : count < total.value()) {
             throw new WrongAnswer("the facets count " + count + " listings, and the total is " + total);
         }
@@ -41,7 +41,7 @@ final class FacetCheck {
         }
     }
 
-    static void checkExactly(Search search, Answer answer, List<Listing> matches) throws WrongAnswer {
+    static void checkExactly(Search search, CheckedAnswer answer, List<Listing> matches) throws WrongAnswer {
         checkTerms(answer, "brands", matches.stream().map(Listing::brandName).filter(Objects::nonNull));
         if (search.tagged())
             checkTerms(
@@ -69,7 +69,7 @@ final class FacetCheck {
                         .toList());
     }
 
-    private static void checkTerms(Answer answer, String name, Stream<String> values) throws WrongAnswer {
+    private static void checkTerms(CheckedAnswer answer, String name, Stream<String> values) throws WrongAnswer {
         List<Map.Entry<String, Long>> expected =
                 values.collect(Collectors.groupingBy(value -> value, Collectors.counting())).entrySet().stream()
                         .sorted(Map.Entry.<String, Long>comparingByValue()
@@ -86,7 +86,7 @@ final class FacetCheck {
         WrongAnswer.expectEqual(name, expected, actual);
     }
 
-    private static JsonNode facet(Answer answer, String name) throws WrongAnswer {
+    private static JsonNode facet(CheckedAnswer answer, String name) throws WrongAnswer {
         JsonNode all = answer.aggregations();
         if (all == null || !all.has(name)) throw new WrongAnswer("the facet " + name + " is missing");
         return all.get(name);

@@ -59,7 +59,7 @@ public final class Ledger {
     }
 
     /** @param shown what a copy has for a written item; null if it does not have it */
-    synchronized void check(int item, Answer.@Nullable Source shown) throws WrongAnswer {
+    synchronized void check(int item, CheckedAnswer.@Nullable Source shown) throws WrongAnswer {
         History history = Objects.requireNonNull(items.get(item));
         if (shown == null) {
             boolean deleted = Stream.concat(

@@ -9,7 +9,7 @@ import io.sluice.check.load.Http;
 import io.sluice.check.load.LargeReads;
 import io.sluice.check.load.Load;
 import io.sluice.json.Json;
-import io.sluice.launch.Member.Role;
+import io.sluice.launch.ClusterProcess.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.sluice.check.fault;
 
 import io.sluice.check.history.Event;
 import io.sluice.check.history.HistoryFile;
-import io.sluice.launch.Member;
+import io.sluice.launch.ClusterProcess;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,8 +35,8 @@ public final class Faults implements AutoCloseable {
     public Faults(Rig rig, List<FaultKind> kinds, long seed, Consumer<String> progress) throws IOException {
         this.rig = rig;
         this.progress = progress;
-        for (Member member : rig.cluster.members()) {
-            if (member.role() != Member.Role.STORE) Disks.keepAsOld(rig.disk(member.name()));
+        for (ClusterProcess member : rig.cluster.members()) {
+            if (member.role() != ClusterProcess.Role.STORE) Disks.keepAsOld(rig.disk(member.name()));
         }
         SplittableRandom random = new SplittableRandom(seed);
         List<FaultKind> deck = new ArrayList<>(kinds);
@@ -76,7 +76,7 @@ public final class Faults implements AutoCloseable {
     private void inject(FaultKind kind, SplittableRandom random) throws IOException, InterruptedException {
         long start = HistoryFile.now();
         String detail = kind.runsAlone()
-                ? new Ordeal(rig, random, over).inject(kind)
+                ? new IsolatedFault(rig, random, over).inject(kind)
                 : new Fault(rig, random, over).inject(kind);
         if (detail.isEmpty()) return;
         long end = HistoryFile.now();

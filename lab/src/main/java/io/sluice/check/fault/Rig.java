@@ -4,9 +4,9 @@ import io.sluice.check.history.Event;
 import io.sluice.check.history.HistoryFile;
 import io.sluice.check.load.Http;
 import io.sluice.launch.ClusterOptions;
+import io.sluice.launch.ClusterProcess;
+import io.sluice.launch.ClusterProcess.Role;
 import io.sluice.launch.LocalCluster;
-import io.sluice.launch.Member;
-import io.sluice.launch.Member.Role;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ public final class Rig implements Closeable {
     final HistoryFile history;
     private final Path directory;
     private final Path journal;
-    private final List<Member> services = new ArrayList<>();
+    private final List<ClusterProcess> services = new ArrayList<>();
     private final List<String> storeRules = new ArrayList<>();
     private final Set<String> claimed = new HashSet<>();
     private final Thread killOnExit = new Thread(this::killAll);
@@ -69,7 +69,7 @@ public final class Rig implements Closeable {
         Runtime.getRuntime().addShutdownHook(killOnExit);
         if (faults.contains(FaultKind.FULL_DISK)) smallDisk = new SmallDisk(directory.resolve("small-disk"));
         cluster.up(ClusterOptions.parse(all), member -> {
-            Member wired = wire(member, faults.contains(FaultKind.CLOCK_JUMP));
+            ClusterProcess wired = wire(member, faults.contains(FaultKind.CLOCK_JUMP));
             return smallDisk != null && member.name().equals("node-" + nodes) ? smallDisk.host(wired) : wired;
         });
         follower = new JournalFollower(
@@ -108,7 +108,7 @@ public final class Rig implements Closeable {
 
     /** Records each process that has ended by itself, and starts it again. */
     public synchronized void reviveCrashed() throws IOException, InterruptedException {
-        for (Member member : cluster.members()) {
+        for (ClusterProcess member : cluster.members()) {
             if (claimed.contains(member.name()) || member.process().isPresent()) continue;
             history.add(new Event.Crash(HistoryFile.now(), member.name(), member.logTail(5)));
             launch(List.of(member.name()));
@@ -146,7 +146,7 @@ public final class Rig implements Closeable {
     }
 
     List<String> names(Role role) {
-        return cluster.members(role).stream().map(Member::name).toList();
+        return cluster.members(role).stream().map(ClusterProcess::name).toList();
     }
 
     /** A node, for questions that are not worth a long wait. */
@@ -189,13 +189,13 @@ public final class Rig implements Closeable {
     }
 
     /** The store comes first, so each node can be given its own way to it. */
-    private Member wire(Member member, boolean settableClocks) {
+    private ClusterProcess wire(ClusterProcess member, boolean settableClocks) {
         if (member.role() != Role.NODE) {
             services.add(member);
             return member;
         }
         List<String> arguments = new ArrayList<>(member.arguments());
-        for (Member service : services) {
+        for (ClusterProcess service : services) {
             String address = service.url().split("//", -1)[1];
             String proxy = network.proxy(service.name(), service.port(), member.name());
             arguments.replaceAll(argument -> argument.replaceAll(address + "\\b", proxy));
@@ -205,7 +205,7 @@ public final class Rig implements Closeable {
         Map<String, String> environment = new HashMap<>(member.environment());
         if (settableClocks && NODES_WITH_SETTABLE_CLOCKS.contains(member.name()))
             environment.putAll(clocks.environment(member.name()));
-        return new Member(
+        return new ClusterProcess(
                 member.name(), member.role(), 0, member.url(), member.dataDir(), member.log(), arguments, environment);
     }
 }

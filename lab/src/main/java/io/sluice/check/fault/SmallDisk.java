@@ -1,6 +1,6 @@
 package io.sluice.check.fault;
 
-import io.sluice.launch.Member;
+import io.sluice.launch.ClusterProcess;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,13 +44,13 @@ final class SmallDisk implements Closeable {
     }
 
     /** The same node, with its data on this disk. */
-    Member host(Member node) {
+    ClusterProcess host(ClusterProcess node) {
         String dataDir = dataDirectory(node.name()).toString();
         List<String> arguments = new ArrayList<>(node.arguments());
         Collections.replaceAll(arguments, node.dataDir(), dataDir);
         Map<String, String> environment = new HashMap<>(node.environment());
         environment.putAll(environment());
-        return new Member(node.name(), node.role(), 0, node.url(), dataDir, node.log(), arguments, environment);
+        return new ClusterProcess(node.name(), node.role(), 0, node.url(), dataDir, node.log(), arguments, environment);
     }
 
     /** A path that the node sees, as this process can reach it. */

@@ -1,6 +1,6 @@
 package io.sluice.check.fault;
 
-import io.sluice.launch.Member;
+import io.sluice.launch.ClusterProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,13 +18,13 @@ final class SocketOwners {
     private SocketOwners() {}
 
     /** The name of the member that has a socket on this local port, or nothing if it has gone. */
-    static String find(List<Member> members, int port) {
+    static String find(List<ClusterProcess> members, int port) {
         Set<String> sockets = Stream.of("tcp", "tcp6")
                 .flatMap(table -> sockets(Path.of("/proc/net", table), port).stream())
                 .collect(Collectors.toSet());
         return members.stream()
                 .filter(member -> holdsAny(member.pid(), sockets))
-                .map(Member::name)
+                .map(ClusterProcess::name)
                 .findFirst()
                 .orElse("");
     }

@@ -1,8 +1,8 @@
 package io.sluice.check.fault;
 
 import io.sluice.check.load.Http;
+import io.sluice.launch.ClusterProcess;
 import io.sluice.launch.LocalCluster;
-import io.sluice.launch.Member;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -31,7 +31,7 @@ final class Twins {
     }
 
     /** Waits a while for it to be ready, which other faults may prevent. Says what it did. */
-    String start(Member node) throws IOException, InterruptedException {
+    String start(ClusterProcess node) throws IOException, InterruptedException {
         String label = node.name() + "-twin-" + started.incrementAndGet();
         Path home = directory.resolve("data").resolve(label);
         String dataDir = home.resolve("disk").toString();
@@ -48,7 +48,7 @@ final class Twins {
         String log = Path.of(node.log()).resolveSibling(label + ".log").toString();
 
         LocalCluster twin = new LocalCluster(home);
-        twin.define(List.of(new Member(
+        twin.define(List.of(new ClusterProcess(
                 node.name(), node.role(), 0, "http://127.0.0.1:" + port, dataDir, log, arguments, environment)));
         running.put(node.name(), twin);
         Http http = new Http(label, twin.launch(node.name()).url(), Duration.ofSeconds(1));

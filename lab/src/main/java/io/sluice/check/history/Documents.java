@@ -3,7 +3,7 @@ package io.sluice.check.history;
 import java.util.Base64;
 import java.util.SplittableRandom;
 
-/** The parts of a {@link Listing} that give it bulk and weight. */
+/** The parts of a {@link CheckListing} that give it bulk and weight. */
 public final class Documents {
     private static final String LARGE = "large-";
     private static final int LARGE_PAD_BYTES = 150_000;

@@ -27,11 +27,11 @@ public sealed interface Event {
      * @param stamp of the last write
      * @param base stamp of the last write that was not an update
      * @param priced stamp of the last write that set the prices
-     * @param intact whether the source is the {@link Listing} of these stamps
+     * @param intact whether the source is the {@link CheckListing} of these stamps
      */
     record Doc(String id, Revision revision, String stamp, String base, String priced, boolean intact) {
         public static Doc of(String id, Revision revision, JsonNode source) {
-            Listing listing = new Listing(
+            CheckListing listing = new CheckListing(
                     id,
                     "" + source.path("stamp").asLong(),
                     "" + source.path("base").asLong(),
@@ -39,8 +39,8 @@ public sealed interface Event {
             return new Doc(id, revision, listing.stamp(), listing.base(), listing.priced(), listing.isIn(source));
         }
 
-        public Listing listing() {
-            return new Listing(id, stamp, base, priced);
+        public CheckListing listing() {
+            return new CheckListing(id, stamp, base, priced);
         }
     }
 
@@ -113,7 +113,7 @@ public sealed interface Event {
     /** A shopper's search and its answer, from the checkpoints with those sequence numbers. */
     record Selection(
             Call call,
-            Question question,
+            CheckQuery question,
             Map<String, Long> maxSeqNos,
             long total,
             boolean totalIsLowerBound,
@@ -125,7 +125,7 @@ public sealed interface Event {
      * A page by relevance, and every match by relevance, from the same checkpoints. The writes alone do not give scores,
      * since deleted documents count in them. A row's key is its score's bits.
      */
-    record Ranking(Call call, Question question, List<Row> page, List<Row> all) implements Event {
+    record Ranking(Call call, CheckQuery question, List<Row> page, List<Row> all) implements Event {
         public static final int PAGE = 5;
     }
 

@@ -10,7 +10,7 @@ import java.util.Set;
  * Healthy replicas stay within 3 s. A copy is healthy in a stretch that began with a green cluster, if its shard's head
  * listed it then and since, no fault touches its node or its way to the store, and the machine has a processor for it.
  */
-record HealthyCopyJudge(Bucket bucket, List<Overload> overloads, Verdict verdict, Limits limits) {
+record HealthyCopyJudge(BucketReplay bucket, List<Overload> overloads, Verdict verdict, Limits limits) {
     private static final long LONGEST_LAG = 3 * Limits.SECOND;
 
     /** It began with a green cluster, and has no fault but on those nodes. */

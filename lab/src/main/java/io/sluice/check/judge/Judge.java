@@ -31,7 +31,7 @@ public final class Judge {
     private final Limits limits;
     private final Verdict verdict = new Verdict();
     private final FailureJudge failures = new FailureJudge(verdict);
-    private final Map<String, Ledger> ledgers = new TreeMap<>();
+    private final Map<String, WriteSequence> ledgers = new TreeMap<>();
     private final Map<String, List<Doc>> contents = new HashMap<>();
 
     private Judge(List<Event> events, Limits limits) {
@@ -66,7 +66,7 @@ public final class Judge {
             verdict.count(
                     write.revision() != null
                             ? "writes_acknowledged"
-                            : Ledger.isInDoubt(write) ? "writes_in_doubt" : "writes_refused");
+                            : WriteSequence.isInDoubt(write) ? "writes_in_doubt" : "writes_refused");
         }
         for (Get get : all(Get.class)) {
             Doc doc = get.doc();
@@ -75,7 +75,7 @@ public final class Judge {
         Set<String> learned = new HashSet<>();
         for (Search search : answered) {
             for (View view : search.views()) {
-                Ledger ledger = ledger(view.shard());
+                WriteSequence ledger = ledger(view.shard());
                 ledger.known.add(search.call().end(), view.maxSeqNo(), search);
                 if (learned.add(view.contents())) hits(view).forEach(doc -> ledger.saw(doc, search.call()));
                 hits(view).forEach(doc -> ledger.stoodAt(doc, view.maxSeqNo()));
@@ -83,11 +83,11 @@ public final class Judge {
         }
         for (Get get : all(Get.class)) {
             Doc doc = get.doc();
-            Ledger ledger = ledger(get.shard());
+            WriteSequence ledger = ledger(get.shard());
             if (doc != null)
                 ledger.stoodAt(doc, ledger.known.before(get.call().start()).value());
         }
-        ledgers.values().forEach(Ledger::finish);
+        ledgers.values().forEach(WriteSequence::finish);
     }
 
     private void judgeClients(List<Search> answered) {
@@ -168,7 +168,7 @@ public final class Judge {
     private void judgeStore(List<Search> answered) {
         // Without the store's part, its rules stay unjudged.
         if (all(Event.Stored.class).isEmpty()) return;
-        Bucket bucket = bucket();
+        BucketReplay bucket = bucket();
         StoreJudge judge = new StoreJudge(bucket, all(Event.Pause.class), namesakes(), verdict, limits);
         for (Write write : all(Write.class)) {
             Revision revision = write.revision();
@@ -227,16 +227,16 @@ public final class Judge {
         return new Namesakes(all(Event.Replaced.class));
     }
 
-    private Bucket bucket() {
-        return new Bucket(all(Event.Stored.class), all(Event.Manifest.class), verdict, limits);
+    private BucketReplay bucket() {
+        return new BucketReplay(all(Event.Stored.class), all(Event.Manifest.class), verdict, limits);
     }
 
     private WriteJudge writeJudge(String shard) {
         return new WriteJudge(ledger(shard), verdict, limits);
     }
 
-    private Ledger ledger(String shard) {
-        return ledgers.computeIfAbsent(shard, _ -> new Ledger(verdict, limits));
+    private WriteSequence ledger(String shard) {
+        return ledgers.computeIfAbsent(shard, _ -> new WriteSequence(verdict, limits));
     }
 
     private List<Doc> hits(View view) {

@@ -9,7 +9,7 @@ import io.sluice.check.history.Event.Revision;
 import io.sluice.check.history.Event.Search;
 import io.sluice.check.history.Event.View;
 import io.sluice.check.history.Event.Write;
-import io.sluice.check.judge.Ledger.Applied;
+import io.sluice.check.judge.WriteSequence.Applied;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +22,7 @@ final class SearchJudge {
 
     private record State(String shard, long maxSeqNo, boolean large) {}
 
-    private final Function<String, Ledger> ledgers;
+    private final Function<String, WriteSequence> ledgers;
     private final Function<View, List<Doc>> hits;
     private final Namesakes namesakes;
     private final Verdict verdict;
@@ -32,7 +32,7 @@ final class SearchJudge {
     private final Map<State, View> firstViews = new HashMap<>();
 
     SearchJudge(
-            Function<String, Ledger> ledgers,
+            Function<String, WriteSequence> ledgers,
             Function<View, List<Doc>> hits,
             Namesakes namesakes,
             Verdict verdict,
@@ -122,7 +122,7 @@ final class SearchJudge {
             verdict.check(Rule.EXACT_STATE, first.contents().equals(view.contents()), search, "differs from", first);
             return;
         }
-        Ledger ledger = ledgers.apply(view.shard());
+        WriteSequence ledger = ledgers.apply(view.shard());
         List<Object> wrong = new ArrayList<>();
         Map<String, Doc> found = new HashMap<>();
         for (Doc doc : hits.apply(view)) {

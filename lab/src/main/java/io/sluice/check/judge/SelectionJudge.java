@@ -1,10 +1,10 @@
 package io.sluice.check.judge;
 
+import io.sluice.check.history.CheckListing;
+import io.sluice.check.history.CheckQuery;
 import io.sluice.check.history.Event.Ranking;
 import io.sluice.check.history.Event.Row;
 import io.sluice.check.history.Event.Selection;
-import io.sluice.check.history.Listing;
-import io.sluice.check.history.Question;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,20 +15,20 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Works out each shopper's answer from the writes, and compares. {@link WriteJudge} must have been over the ledgers. */
-record SelectionJudge(Function<String, Ledger> ledgers, Verdict verdict) {
+record SelectionJudge(Function<String, WriteSequence> ledgers, Verdict verdict) {
     private static final int ROUNDING_ULPS = 2;
 
     void judge(Selection selection) {
-        Question question = selection.question();
-        Map<String, Listing> matches = new HashMap<>();
+        CheckQuery question = selection.question();
+        Map<String, CheckListing> matches = new HashMap<>();
         for (var part : selection.maxSeqNos().entrySet()) {
-            List<Listing> listings = ledgers.apply(part.getKey())
+            List<CheckListing> listings = ledgers.apply(part.getKey())
                     .listingsAt(part.getValue(), selection.call().end());
             if (listings == null) {
                 verdict.count("selections_of_unknown_states");
                 return;
             }
-            for (Listing listing : listings) {
+            for (CheckListing listing : listings) {
                 if (question.filter().matches(listing, question.pivot())) matches.put(listing.stamp(), listing);
             }
         }
@@ -63,11 +63,11 @@ record SelectionJudge(Function<String, Ledger> ledgers, Verdict verdict) {
     }
 
     /** Ties may come in any order. */
-    private void judgeOrder(Selection selection, Map<String, Listing> matches) {
-        Question question = selection.question();
-        Question.Page page = question.page();
-        Function<Listing, Object> group = listing -> page.collapsed() ? listing.colour() : listing.stamp();
-        Comparator<Listing> order = Comparator.comparingLong(question.order()::key);
+    private void judgeOrder(Selection selection, Map<String, CheckListing> matches) {
+        CheckQuery question = selection.question();
+        CheckQuery.Page page = question.page();
+        Function<CheckListing, Object> group = listing -> page.collapsed() ? listing.colour() : listing.stamp();
+        Comparator<CheckListing> order = Comparator.comparingLong(question.order()::key);
         Set<Object> shown = new HashSet<>();
         List<Long> keys = matches.values().stream()
                 .sorted(question.descending() ? order.reversed() : order)
@@ -80,7 +80,7 @@ record SelectionJudge(Function<String, Ledger> ledgers, Verdict verdict) {
         List<Row> rows = selection.rows();
         boolean right = rows.stream().map(Row::key).toList().equals(keys)
                 && rows.stream().allMatch(row -> {
-                    Listing listing = matches.get(row.stamp());
+                    CheckListing listing = matches.get(row.stamp());
                     return listing != null
                             && question.order().key(listing) == row.key()
                             && onPage.add(group.apply(listing));

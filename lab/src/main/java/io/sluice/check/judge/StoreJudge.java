@@ -14,11 +14,11 @@ import io.sluice.check.judge.Timeline.Published;
 import java.util.List;
 
 /** Holds what clients were told against what the store had at the time. */
-record StoreJudge(Bucket bucket, List<Pause> pauses, Namesakes namesakes, Verdict verdict, Limits limits) {
+record StoreJudge(BucketReplay bucket, List<Pause> pauses, Namesakes namesakes, Verdict verdict, Limits limits) {
     /** The refresh interval and 10 s, on a clock that may run 1% slow. */
     private static final long LONGEST_UNPUBLISHED = (Limits.SECOND + Limits.STALENESS) * 101 / 100;
 
-    void judge(Write write, Revision revision, Ledger ledger) {
+    void judge(Write write, Revision revision, WriteSequence ledger) {
         Call call = write.call();
         Timeline timeline = bucket.timeline(write.change().shard());
         long durableAt = Math.min(timeline.loggedAt(revision), timeline.publishedAt(revision.seqNo()));

@@ -1,5 +1,6 @@
 package io.sluice.check.judge;
 
+import io.sluice.check.history.CheckListing;
 import io.sluice.check.history.Event.Action;
 import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.Change;
@@ -7,8 +8,7 @@ import io.sluice.check.history.Event.Doc;
 import io.sluice.check.history.Event.Get;
 import io.sluice.check.history.Event.Revision;
 import io.sluice.check.history.Event.Write;
-import io.sluice.check.history.Listing;
-import io.sluice.check.judge.Ledger.Applied;
+import io.sluice.check.judge.WriteSequence.Applied;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** P1 as clients see it: one shard's writes, refusals and gets fit one order, that of the sequence numbers. */
-record WriteJudge(Ledger ledger, Verdict verdict, Limits limits) {
+record WriteJudge(WriteSequence ledger, Verdict verdict, Limits limits) {
     void judgeWrites() {
         ledger.ids().forEach(this::judgeHistory);
         judgeBulks();
@@ -71,7 +71,7 @@ record WriteJudge(Ledger ledger, Verdict verdict, Limits limits) {
 
     private void judgeHistory(String id) {
         Applied previous = null;
-        Listing before = null;
+        CheckListing before = null;
         for (Applied applied : ledger.historyOf(id).values()) {
             Write write = applied.write();
             Highwater.Mark earlier = ledger.known.before(write.call().start());
@@ -81,10 +81,10 @@ record WriteJudge(Ledger ledger, Verdict verdict, Limits limits) {
             boolean patches =
                     write.change().action() == Action.UPDATE || write.change().action() == Action.UPSERT;
             String stamp = write.change().stamp();
-            Listing expected = !patches || (sure && !exists(previous))
-                    ? Listing.of(id, stamp)
+            CheckListing expected = !patches || (sure && !exists(previous))
+                    ? CheckListing.of(id, stamp)
                     : sure && before != null ? before.updatedBy(stamp) : null;
-            Set<Listing> seen = ledger.listingsSeen(write);
+            Set<CheckListing> seen = ledger.listingsSeen(write);
             boolean rightSource = seen.size() <= 1 && (expected == null || seen.isEmpty() || seen.contains(expected));
             if (sure || !rightSource)
                 verdict.check(

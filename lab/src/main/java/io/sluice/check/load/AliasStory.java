@@ -18,15 +18,15 @@ import java.util.random.RandomGenerator;
 final class AliasStory {
     private static final int READERS = 2;
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
     private final String alias;
     private volatile boolean reading = true;
 
-    AliasStory(Errands errands, RandomGenerator random) {
-        this.errands = errands;
+    AliasStory(StoryContext context, RandomGenerator random) {
+        this.context = context;
         this.random = random;
-        alias = errands.name("alias");
+        alias = context.name("alias");
     }
 
     void run() {
@@ -38,7 +38,7 @@ final class AliasStory {
                     readers.execute(this::search);
                     readers.execute(this::get);
                 }
-                for (int generation = 1; generation == 1 || !errands.ending(); generation++) replace(generation);
+                for (int generation = 1; generation == 1 || !context.ending(); generation++) replace(generation);
             } finally {
                 reading = false;
             }
@@ -55,29 +55,29 @@ final class AliasStory {
                 inOneStep
                         ? "{'remove_index': {'index': '%s'}},".formatted(old)
                         : "{'remove': {'index': '%s', 'alias': '%s'}},".formatted(old, alias));
-        if (errands.delete(old)) writeDespite(Event.Ban.DELETED_INDEX, errands.anyNode(), old);
-        Errands.pause(random.nextInt(5000));
+        if (context.delete(old)) writeDespite(Event.Ban.DELETED_INDEX, context.anyNode(), old);
+        StoryContext.pause(random.nextInt(5000));
     }
 
     private void block(String index) {
-        Http node = errands.unreadyOrAnyNode();
-        Answer answer = Errands.send(node, "PUT", "/" + index + "/_settings?timeout=5s", "{'blocks.write': true}");
-        if (answer.ok()) writeDespite(Event.Ban.WRITE_BLOCK, answer.acknowledged() ? errands.anyNode() : node, index);
+        Http node = context.unreadyOrAnyNode();
+        Answer answer = StoryContext.send(node, "PUT", "/" + index + "/_settings?timeout=5s", "{'blocks.write': true}");
+        if (answer.ok()) writeDespite(Event.Ban.WRITE_BLOCK, answer.acknowledged() ? context.anyNode() : node, index);
     }
 
     private void writeDespite(Event.Ban ban, Http node, String index) {
-        for (Call call : errands.bulk(node, index, Map.of("late", "{}"), false).values())
-            errands.history.add(new Event.Forbidden(call, ban, index));
+        for (Call call : context.bulk(node, index, Map.of("late", "{}"), false).values())
+            context.history.add(new Event.Forbidden(call, ban, index));
     }
 
     private void build(int generation) {
-        errands.create(
+        context.create(
                 index(generation),
                 "'settings': {'number_of_shards': 2}, 'mappings': {'properties': {'generation': {'type': 'long'}}}");
         Map<String, String> sources = new TreeMap<>();
         for (int id = 0; id < AliasRead.DOCUMENTS; id++) sources.put("" + id, "{'generation': " + generation + "}");
-        errands.insist(
-                node -> errands.bulk(node, index(generation), sources, true).values().stream()
+        context.insist(
+                node -> context.bulk(node, index(generation), sources, true).values().stream()
                         .max(Comparator.comparing(call -> call.status() / 100 != 2))
                         .map(worst -> new Answer(worst, Json.object()))
                         .orElseThrow(),
@@ -87,10 +87,10 @@ final class AliasStory {
     private void swap(int generation, String removal) {
         String body = "{'actions': [%s {'add': {'index': '%s', 'alias': '%s'}}]}"
                 .formatted(removal, index(generation), alias);
-        errands.insist(
+        context.insist(
                 node -> {
-                    Answer answer = Errands.send(node, "POST", "/_aliases?timeout=5s", body);
-                    errands.history.add(new Step(answer.call(), alias, generation, answer.acknowledged()));
+                    Answer answer = StoryContext.send(node, "POST", "/_aliases?timeout=5s", body);
+                    context.history.add(new Step(answer.call(), alias, generation, answer.acknowledged()));
                     // An earlier try may have left nothing to remove.
                     return answer.call().status() == 404
                             ? node.get("/" + index(generation) + "/_alias/" + alias)
@@ -101,27 +101,27 @@ final class AliasStory {
 
     private void search() {
         while (reading) {
-            Answer answer = Errands.send(
-                    errands.anyNode(),
+            Answer answer = StoryContext.send(
+                    context.anyNode(),
                     "POST",
                     "/" + alias + "/_search",
                     "{'size': 100, 'docvalue_fields': ['generation']}");
             Map<Integer, Integer> documents = new TreeMap<>();
             for (JsonNode hit : answer.body().at("/hits/hits"))
                 documents.merge(hit.at("/fields/generation/0").asInt(-1), 1, Integer::sum);
-            errands.history.add(new AliasRead(answer.call(), alias, AliasRead.DOCUMENTS, documents));
-            Errands.pause(150);
+            context.history.add(new AliasRead(answer.call(), alias, AliasRead.DOCUMENTS, documents));
+            StoryContext.pause(150);
         }
     }
 
     /** A get takes a log interval, so with so short a pause one is nearly always on its way when an index is removed. */
     private void get() {
         while (reading) {
-            Answer answer = errands.anyNode().get("/" + alias + "/_doc/0");
+            Answer answer = context.anyNode().get("/" + alias + "/_doc/0");
             Map<Integer, Integer> documents =
                     answer.ok() ? Map.of(answer.body().at("/_source/generation").asInt(-1), 1) : Map.of();
-            errands.history.add(new AliasRead(answer.call(), alias, 1, documents));
-            Errands.pause(answer.ok() ? 10 : 150);
+            context.history.add(new AliasRead(answer.call(), alias, 1, documents));
+            StoryContext.pause(answer.ok() ? 10 : 150);
         }
     }
 

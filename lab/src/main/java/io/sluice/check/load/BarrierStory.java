@@ -27,23 +27,23 @@ final class BarrierStory {
                     "/_aliases",
                     "{'actions': [{'remove': {'index': '@', 'alias': '@-in'}}, {'add': {'index': '#', 'alias': '@-in'}}]}"));
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
     private final String heir;
     private volatile boolean writing;
 
-    BarrierStory(Errands errands, RandomGenerator random) {
-        this.errands = errands;
+    BarrierStory(StoryContext context, RandomGenerator random) {
+        this.context = context;
         this.random = random;
-        heir = errands.name("heir");
+        heir = context.name("heir");
     }
 
     void run() {
-        errands.create(heir, "'settings': {}");
-        while (!errands.ending()) {
-            String index = errands.name("barred");
-            errands.create(index, "'settings': {'number_of_shards': 2}");
-            String uuid = errands.insist("GET", "/" + index + "/_settings", "")
+        context.create(heir, "'settings': {}");
+        while (!context.ending()) {
+            String index = context.name("barred");
+            context.create(index, "'settings': {'number_of_shards': 2}");
+            String uuid = context.insist("GET", "/" + index + "/_settings", "")
                     .body()
                     .requiredAt("/" + index + "/settings/index/uuid")
                     .asText();
@@ -52,43 +52,43 @@ final class BarrierStory {
                 for (int i = 0; i < WRITERS; i++) clients.execute(() -> write(index));
                 if (random.nextBoolean()) clients.execute(() -> purge(index));
                 try {
-                    Errands.pause(random.nextInt(500, 3000));
+                    StoryContext.pause(random.nextInt(500, 3000));
                     bar(index, uuid);
                     // A node that has missed the change gets time to show it.
-                    Errands.pause(1000);
+                    StoryContext.pause(1000);
                 } finally {
                     writing = false;
                 }
             }
-            errands.delete(index);
+            context.delete(index);
         }
     }
 
     private void bar(String index, String uuid) {
         Change change = Traffic.any(CHANGES, random);
-        Answer answer = Errands.send(
-                errands.unreadyOrAnyNode(),
+        Answer answer = StoryContext.send(
+                context.unreadyOrAnyNode(),
                 change.method(),
                 change.path().replace("@", index) + "?timeout=5s",
                 change.body().replace("@", index).replace("#", heir));
-        if (answer.acknowledged()) errands.history.add(new Event.Barrier(answer.call(), change.path(), uuid));
+        if (answer.acknowledged()) context.history.add(new Event.Barrier(answer.call(), change.path(), uuid));
     }
 
     private void write(String index) {
         while (writing) {
-            errands.bulk(errands.anyNode(), index, BULK, false);
-            Errands.pause(100);
+            context.bulk(context.anyNode(), index, BULK, false);
+            StoryContext.pause(100);
         }
     }
 
     private void purge(String index) {
         while (writing) {
-            Errands.send(
-                    errands.anyNode(),
+            StoryContext.send(
+                    context.anyNode(),
                     "POST",
                     "/" + index + "-in/_delete_by_query?conflicts=proceed",
                     "{'query': {'match_all': {}}}");
-            Errands.pause(300);
+            StoryContext.pause(300);
         }
     }
 }

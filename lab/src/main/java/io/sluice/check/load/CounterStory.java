@@ -28,34 +28,34 @@ final class CounterStory {
 
     private record Item(String id, boolean hasOffer, List<Call> sales) {}
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
     private final String index;
     private final List<Item> items = new ArrayList<>();
 
-    CounterStory(Errands errands, RandomGenerator random) {
-        this.errands = errands;
+    CounterStory(StoryContext context, RandomGenerator random) {
+        this.context = context;
         this.random = random;
-        index = errands.name("counters");
+        index = context.name("counters");
     }
 
     void run() {
-        errands.create(index, """
+        context.create(index, """
                 'settings': {'number_of_shards': 2},
                 'mappings': {'properties': {'stock': {'type': 'long'},
                   'offers': {'type': 'nested', 'properties': {'stock': {'type': 'long'}}}}}
                 """);
-        errands.insist(
+        context.insist(
                 "PUT",
                 "/_scripts/" + index,
                 "{'script': {'lang': 'painless', 'source': 'ctx._source.stock = ctx._source.stock - params.n; "
                         + LOWER_OFFER + "'}}");
-        while (!errands.ending()) {
-            String id = errands.name("item");
+        while (!context.ending()) {
+            String id = context.name("item");
             boolean hasOffer = items.size() % 2 == 0;
             String source = hasOffer ? "{'stock': 0, 'offers': [{'stock': 0}]}" : "{'stock': 0}";
-            errands.insist(
-                    node -> Errands.send(node, "PUT", "/" + index + "/_create/" + id, source),
+            context.insist(
+                    node -> StoryContext.send(node, "PUT", "/" + index + "/_create/" + id, source),
                     answer -> answer.ok() || answer.call().status() == 409);
             List<CompletableFuture<List<Call>>> buyers = new ArrayList<>();
             for (int buyer = 0; buyer < BUYERS; buyer++) {
@@ -71,7 +71,7 @@ final class CounterStory {
             // An earlier one has been through more failovers.
             read(Traffic.any(items, random));
         }
-        errands.insist("POST", "/" + index + "/_refresh", "");
+        context.insist("POST", "/" + index + "/_refresh", "");
         items.stream()
                 .filter(Item::hasOffer)
                 .gather(Gatherers.windowFixed(ITEMS_PER_SEARCH))
@@ -97,8 +97,8 @@ final class CounterStory {
 
     /** A refused connection sent nothing, and would waste the sale. */
     private Answer sendOnce(String path, String body) {
-        return errands.insist(
-                node -> Errands.send(node, "POST", "/" + index + "/" + path, body),
+        return context.insist(
+                node -> StoryContext.send(node, "POST", "/" + index + "/" + path, body),
                 answer -> answer.call().status() != Event.NOT_SENT);
     }
 
@@ -113,7 +113,7 @@ final class CounterStory {
     /** A sort shows the offers' doc values, where a get shows the source. An item that is not found is at version 0. */
     private void searchOffers(List<Item> wanted) {
         String ids = wanted.stream().map(item -> "'" + item.id() + "'").collect(Collectors.joining(","));
-        Answer answer = errands.insist("POST", "/" + index + "/_search", """
+        Answer answer = context.insist("POST", "/" + index + "/_search", """
                 {'size': %d, 'version': true, 'query': {'ids': {'values': [%s]}},
                  'sort': {'offers.stock': {'nested': {'path': 'offers'}}}}
                 """.formatted(wanted.size(), ids));
@@ -124,12 +124,12 @@ final class CounterStory {
     }
 
     private void read(Item item) {
-        Answer answer = errands.insist("GET", "/" + index + "/_doc/" + item.id(), "");
+        Answer answer = context.insist("GET", "/" + index + "/_doc/" + item.id(), "");
         note(item, answer.call(), answer.body(), "/_source/stock");
     }
 
     private void note(Item item, Call call, JsonNode document, String stockPointer) {
-        errands.history.add(new Event.Counter(
+        context.history.add(new Event.Counter(
                 call,
                 item.id(),
                 item.sales(),

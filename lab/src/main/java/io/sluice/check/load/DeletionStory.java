@@ -15,22 +15,22 @@ final class DeletionStory {
     private static final int DELETES_PER_BULK = 80;
     private static final int REVIVALS_PER_BULK = 10;
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
     private final String index;
     private final List<String> deleted = new ArrayList<>();
 
-    DeletionStory(Errands errands, RandomGenerator random) {
-        this.errands = errands;
+    DeletionStory(StoryContext context, RandomGenerator random) {
+        this.context = context;
         this.random = random;
-        index = errands.name("deletes");
+        index = context.name("deletes");
     }
 
     void run() {
-        errands.create(index, "'settings': {'gc_deletes': '1h'}");
+        context.create(index, "'settings': {'gc_deletes': '1h'}");
         Instant anHour = Instant.now().plus(Duration.ofMinutes(55));
-        while (!errands.ending() && Instant.now().isBefore(anHour)) {
-            List<String> ids = Stream.generate(() -> errands.name("doc"))
+        while (!context.ending() && Instant.now().isBefore(anHour)) {
+            List<String> ids = Stream.generate(() -> context.name("doc"))
                     .limit(DELETES_PER_BULK)
                     .toList();
             Answer answer = bulk(ids, "{'delete': {'_id': '%s', 'version': 9, 'version_type': 'external'}}\n");
@@ -38,7 +38,7 @@ final class DeletionStory {
                 if (answer.item(i).has("result")) deleted.add(ids.get(i));
             }
             if (!deleted.isEmpty()) revive();
-            Errands.pause(500);
+            StoryContext.pause(500);
         }
     }
 
@@ -48,11 +48,11 @@ final class DeletionStory {
                 .toList();
         Answer answer = bulk(ids, "{'index': {'_id': '%s', 'version': 5, 'version_type': 'external'}}\n{}\n");
         for (int i = 0; i < ids.size(); i++)
-            errands.history.add(new Event.Forbidden(answer.callOfItem(i), Event.Ban.NEWER_DELETE, ids.get(i)));
+            context.history.add(new Event.Forbidden(answer.callOfItem(i), Event.Ban.NEWER_DELETE, ids.get(i)));
     }
 
     private Answer bulk(List<String> ids, String lines) {
         String body = ids.stream().map(lines::formatted).collect(Collectors.joining());
-        return Errands.send(errands.anyNode(), "POST", "/" + index + "/_bulk", body);
+        return StoryContext.send(context.anyNode(), "POST", "/" + index + "/_bulk", body);
     }
 }

@@ -24,27 +24,27 @@ public final class Flood {
     /** Half as much again as a node's heap. */
     private static final long MOST_BYTES = 1_200_000_000;
 
-    private final Errands errands;
+    private final StoryContext context;
     private final String index;
     private final AtomicLong acknowledgedBytes = new AtomicLong();
     private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
     private volatile boolean flowing = true;
 
     public Flood(HistoryFile history, List<Http> nodes) {
-        errands = new Errands(UUID.randomUUID().toString().substring(0, 8), history, nodes);
-        index = errands.name("flood");
+        context = new StoryContext(UUID.randomUUID().toString().substring(0, 8), history, nodes);
+        index = context.name("flood");
     }
 
     /** Creates the index, and returns the node of its primary, or nothing if it has none in time. */
     public Optional<String> open() {
-        errands.end(Instant.now().plusSeconds(20));
+        context.end(Instant.now().plusSeconds(20));
         try {
-            errands.create(index, "'settings': {'refresh_interval': -1}, 'mappings': {'dynamic': false}");
-            Answer copies = errands.insist(
+            context.create(index, "'settings': {'refresh_interval': -1}, 'mappings': {'dynamic': false}");
+            Answer copies = context.insist(
                     node -> node.get("/_cat/shards/" + index + "?format=json&s=prirep"),
                     answer -> answer.body().at("/0/state").asText().equals("STARTED"));
             return Optional.of(copies.body().at("/0/node").asText());
-        } catch (Errands.Stuck _) {
+        } catch (StoryContext.Stuck _) {
             return Optional.empty();
         }
     }
@@ -61,17 +61,17 @@ public final class Flood {
     /** Waits for the index to take a write, reads all its ids and deletes it. Returns what happened. */
     public String audit() {
         long start = HistoryFile.now();
-        errands.end(Instant.now().plus(Load.RECOVERY_LIMIT));
+        context.end(Instant.now().plus(Load.RECOVERY_LIMIT));
         try {
-            errands.insist("PUT", "/" + index + "-in/_doc/probe?require_alias=true", "{}");
+            context.insist("PUT", "/" + index + "-in/_doc/probe?require_alias=true", "{}");
             long resumedMillis = (HistoryFile.now() - start) / 1000;
             clients.close();
-            errands.insist(node -> errands.readAll(node, index, "{'match_all': {}}"), Answer::ok);
-            errands.delete(index);
+            context.insist(node -> context.readAll(node, index, "{'match_all': {}}"), Answer::ok);
+            context.delete(index);
             return "%d MB acknowledged, and writes resumed in %d ms. "
                     .formatted(acknowledgedBytes.get() >> 20, resumedMillis);
-        } catch (Errands.Stuck e) {
-            errands.history.add(new Event.Audit(start, HistoryFile.now(), "after a flood: " + e.getMessage()));
+        } catch (StoryContext.Stuck e) {
+            context.history.add(new Event.Audit(start, HistoryFile.now(), "after a flood: " + e.getMessage()));
             return "no recovery. ";
         }
     }
@@ -83,11 +83,11 @@ public final class Flood {
             for (int i = 0; i < DOCUMENTS_PER_BULK; i++) {
                 if (!compressible) ThreadLocalRandom.current().nextBytes(bytes);
                 sources.put(
-                        errands.name("doc"), "{'pad': '" + Base64.getEncoder().encodeToString(bytes) + "'}");
+                        context.name("doc"), "{'pad': '" + Base64.getEncoder().encodeToString(bytes) + "'}");
             }
-            if (errands.insert(errands.anyNode(), index, sources))
+            if (context.insert(context.anyNode(), index, sources))
                 acknowledgedBytes.addAndGet((long) DOCUMENT_BYTES * DOCUMENTS_PER_BULK);
-            else Errands.pause(500);
+            else StoryContext.pause(500);
         }
     }
 }

@@ -31,33 +31,33 @@ final class GivingUpStory {
     /** More than a socket holds, so that the kernel cannot date it. */
     private static final String PADDING = " ".repeat(200_000);
 
-    private final Errands errands;
+    private final StoryContext context;
     private final String index;
 
-    GivingUpStory(Errands errands) {
-        this.errands = errands;
-        index = errands.name("given-up");
+    GivingUpStory(StoryContext context) {
+        this.context = context;
+        index = context.name("given-up");
     }
 
     void run(SplittableRandom random) {
-        errands.create(index, "'settings': {'number_of_shards': 2}");
-        Errands.overlap(ROUNDS_PER_INDEX, MILLIS_BETWEEN_ROUNDS, errands::ending, random, own -> {
+        context.create(index, "'settings': {'number_of_shards': 2}");
+        StoryContext.overlap(ROUNDS_PER_INDEX, MILLIS_BETWEEN_ROUNDS, context::ending, random, own -> {
             switch (own.nextInt(8)) {
                 case 0 -> giveUpBulk(own);
                 case 1 -> giveUpRemovalOfAlias();
                 default -> giveUpDeletion(own);
             }
         });
-        errands.insist(node -> errands.readAll(node, index, "{'match_all': {}}"), Answer::ok);
+        context.insist(node -> context.readAll(node, index, "{'match_all': {}}"), Answer::ok);
         readAliases();
-        errands.delete(index);
+        context.delete(index);
     }
 
     private void giveUpDeletion(RandomGenerator random) {
-        Http node = errands.anyNode();
+        Http node = context.anyNode();
         // A deletion is dated as it reaches the node, and a real network may hold it up.
         if (!node.isLocal()) return;
-        String id = errands.name("after-deletion");
+        String id = context.name("after-deletion");
         String deletion = node.spell(
                 "POST /" + index + "/_delete_by_query",
                 random.nextInt(4) == 0 ? List.of("Expect: 100-continue") : List.of(),
@@ -67,8 +67,8 @@ final class GivingUpStory {
     }
 
     private void giveUpBulk(RandomGenerator random) {
-        Http node = errands.anyNode();
-        String id = errands.name("after-bulk");
+        Http node = context.anyNode();
+        String id = context.name("after-bulk");
         String bulk = node.spell("POST /" + index + "/_bulk", List.of(), "{\"delete\": {\"_id\": \"" + id + "\"}}\n");
         giveUp(node, bulk, WRITE_LIFE_MILLIS, id, random);
     }
@@ -80,35 +80,35 @@ final class GivingUpStory {
         try (Socket connection = node.connect()) {
             connection.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
             if (random.nextInt(4) == 0) connection.shutdownOutput();
-            if (!errands.pauseUnlessEnding(harmlessAfterMillis)) return;
-            Call call = errands.bulk(errands.anyNode(), index, Map.of(id, "{}"), true)
+            if (!context.pauseUnlessEnding(harmlessAfterMillis)) return;
+            Call call = context.bulk(context.anyNode(), index, Map.of(id, "{}"), true)
                     .values()
                     .iterator()
                     .next();
-            errands.history.add(new Attempt(call, index, id));
-            errands.pauseUnlessEnding(2 * LATE_MILLIS);
+            context.history.add(new Attempt(call, index, id));
+            context.pauseUnlessEnding(2 * LATE_MILLIS);
         } catch (IOException nodeIsDown) {
             // Nothing was written that could be judged.
         }
     }
 
     private void giveUpRemovalOfAlias() {
-        String alias = errands.name("after-removal");
+        String alias = context.name("after-removal");
         String path = "/" + index + "/_alias/" + alias + "?timeout=5s";
-        if (!errands.anyNode().send("PUT", path, "").ok()) return;
+        if (!context.anyNode().send("PUT", path, "").ok()) return;
         Answer removal =
-                errands.unreadyOrAnyNode().send("DELETE", path + "&master_timeout=" + CHANGE_LIFE_MILLIS + "ms", "");
+                context.unreadyOrAnyNode().send("DELETE", path + "&master_timeout=" + CHANGE_LIFE_MILLIS + "ms", "");
         if (removal.call().status() == Event.NO_ANSWER) return;
-        Errands.pause(CHANGE_LIFE_MILLIS);
-        Answer again = errands.anyNode().send("PUT", path, "");
-        if (again.acknowledged()) errands.history.add(new Attempt(again.call(), aliases(), alias, true));
+        StoryContext.pause(CHANGE_LIFE_MILLIS);
+        Answer again = context.anyNode().send("PUT", path, "");
+        if (again.acknowledged()) context.history.add(new Attempt(again.call(), aliases(), alias, true));
     }
 
     private void readAliases() {
-        Answer answer = errands.insist("GET", aliases(), "");
+        Answer answer = context.insist("GET", aliases(), "");
         Map<String, Integer> names = new TreeMap<>();
         answer.body().path(index).path("aliases").fieldNames().forEachRemaining(name -> names.put(name, 0));
-        errands.history.add(new Reading(answer.call(), aliases(), answer.call().start(), names));
+        context.history.add(new Reading(answer.call(), aliases(), answer.call().start(), names));
     }
 
     private String aliases() {

@@ -5,20 +5,20 @@ import java.util.function.Predicate;
 
 /** Stays with a node that answers and soon leaves one that does not, so that most failovers have changes to replay. */
 final class HastySeller {
-    private final Errands errands;
+    private final StoryContext context;
     private final String index;
     private Http node;
 
-    HastySeller(Errands errands, String index) {
-        this.errands = errands;
+    HastySeller(StoryContext context, String index) {
+        this.context = context;
         this.index = index;
-        node = errands.anyNode();
+        node = context.anyNode();
     }
 
     Answer insist(String method, String path, String body, Predicate<Answer> done) {
-        return errands.insist(
+        return context.insist(
                 other -> {
-                    Answer answer = Errands.send(
+                    Answer answer = StoryContext.send(
                             node.withPatience(OfferShopper.PATIENCE), method, "/" + index + "/" + path, body);
                     if (!done.test(answer)) node = other;
                     return answer;

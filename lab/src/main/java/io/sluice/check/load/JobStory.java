@@ -20,56 +20,56 @@ final class JobStory {
     private static final String INDEX =
             "'settings': {'number_of_shards': %d}, 'mappings': {'properties': {'stock': {'type': 'long'}}}";
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
     private final int size;
 
-    JobStory(Errands errands, RandomGenerator random, int size) {
-        this.errands = errands;
+    JobStory(StoryContext context, RandomGenerator random, int size) {
+        this.context = context;
         this.random = random;
         this.size = size;
     }
 
     void run() {
-        while (!errands.ending()) {
-            String items = errands.name("restocked");
-            String copies = errands.name("copied");
-            errands.create(items, INDEX.formatted(2));
-            errands.create(copies, INDEX.formatted(1));
+        while (!context.ending()) {
+            String items = context.name("restocked");
+            String copies = context.name("copied");
+            context.create(items, INDEX.formatted(2));
+            context.create(copies, INDEX.formatted(1));
             fill(items);
             Answer update = restock(items);
             Answer copy = copy(items, copies);
             follow(update, items, hits -> tally(hits, STOCK));
             follow(copy, copies, hits -> tally(hits, VERSION));
-            errands.delete(items);
-            errands.delete(copies);
+            context.delete(items);
+            context.delete(copies);
         }
     }
 
     /** One job at a time goes through an alias, which a rebuild into another number of shards moves under it. */
     void runAcrossSwitches() {
-        for (int round = random.nextInt(3); !errands.ending(); round++) {
-            String source = errands.name("overtaken");
-            String target = errands.name("overtaken");
+        for (int round = random.nextInt(3); !context.ending(); round++) {
+            String source = context.name("overtaken");
+            String target = context.name("overtaken");
             String alias = source + "-in";
-            errands.create(source, INDEX.formatted(2));
+            context.create(source, INDEX.formatted(2));
             fill(source);
             UnaryOperator<Answer> overtake = job -> {
-                errands.rebuild(source, target, alias, random.nextBoolean() ? 1 : 3, /* hasty= */ true);
+                context.rebuild(source, target, alias, random.nextBoolean() ? 1 : 3, /* hasty= */ true);
                 return job;
             };
             switch (round % 3) {
                 case 0 -> follow(overtake.apply(restock(alias)), target, hits -> tally(hits, STOCK));
                 case 1 -> follow(overtake.apply(deleteAll(alias)), target, hits -> Map.of(1, size - hits.size()));
                 default -> {
-                    String copies = errands.name("copied");
-                    errands.create(copies, INDEX.formatted(1));
+                    String copies = context.name("copied");
+                    context.create(copies, INDEX.formatted(1));
                     follow(overtake.apply(copy(alias, copies)), copies, hits -> tally(hits, VERSION));
-                    errands.delete(copies);
+                    context.delete(copies);
                 }
             }
-            errands.delete(source);
-            errands.delete(target);
+            context.delete(source);
+            context.delete(target);
         }
     }
 
@@ -94,17 +94,17 @@ final class JobStory {
         String lines = IntStream.range(0, size)
                 .mapToObj(id -> "{'create': {'_id': '" + id + "'}}\n{'stock': 0}\n")
                 .collect(Collectors.joining());
-        errands.insist(
-                node -> Errands.send(node, "POST", "/" + index + "-in/_bulk?require_alias=true", lines),
+        context.insist(
+                node -> StoryContext.send(node, "POST", "/" + index + "-in/_bulk?require_alias=true", lines),
                 answer -> IntStream.range(0, size)
                         .map(item -> answer.callOfItem(item).status())
                         .allMatch(status -> status == 201 || status == 409));
-        errands.insist("POST", "/" + index + "/_refresh", "");
+        context.insist("POST", "/" + index + "/_refresh", "");
     }
 
     private Answer start(String path, String body) {
-        return errands.insist(
-                node -> Errands.send(node, "POST", path, body),
+        return context.insist(
+                node -> StoryContext.send(node, "POST", path, body),
                 answer -> !List.of(Event.NOT_SENT, 429, 503)
                         .contains(answer.call().status()));
     }
@@ -124,20 +124,20 @@ final class JobStory {
         int pollsToCancel = random.nextInt(10);
         Answer state = started;
         while (!state.body().path("completed").asBoolean()) {
-            errands.requireTimeLeft(state);
-            if (cancels && pollsToCancel-- <= 0) errands.anyNode().send("POST", "/_tasks/" + task + "/_cancel", "");
-            if (errands.ending())
-                errands.anyNode().send("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", "");
-            Errands.pause(1_000);
-            state = errands.insist("GET", "/_tasks/" + task, "");
+            context.requireTimeLeft(state);
+            if (cancels && pollsToCancel-- <= 0) context.anyNode().send("POST", "/_tasks/" + task + "/_cancel", "");
+            if (context.ending())
+                context.anyNode().send("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", "");
+            StoryContext.pause(1_000);
+            state = context.insist("GET", "/_tasks/" + task, "");
         }
-        errands.insist("POST", "/" + index + "/_refresh", "");
-        Answer all = errands.insist(
+        context.insist("POST", "/" + index + "/_refresh", "");
+        Answer all = context.insist(
                 "POST",
                 "/" + index + "/_search",
                 "{'size': 10000, '_source': false, 'version': true, 'sort': 'stock'}");
         JsonNode response = state.body().path("response");
-        errands.history.add(new Event.EndedJob(
+        context.history.add(new Event.EndedJob(
                 state.call(),
                 task,
                 size,

@@ -27,7 +27,7 @@ public final class LargeReads {
                 clients.execute(() -> {
                     while (Instant.now().isBefore(end)) {
                         statuses.merge(ask(node, client, Duration.between(Instant.now(), end)), 1, Integer::sum);
-                        Errands.pause(1000);
+                        StoryContext.pause(1000);
                     }
                 });
             }

@@ -6,7 +6,7 @@ import io.sluice.check.history.Event;
 import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.Query;
 import io.sluice.check.history.HistoryFile;
-import io.sluice.check.load.Client.Seen;
+import io.sluice.check.load.RecordingClient.Seen;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -36,10 +36,10 @@ public final class Load {
     private final List<Http> nodes;
     private final List<Shard> busy;
     private final List<Shard> idle;
-    private final Client client;
+    private final RecordingClient client;
     private final Searcher searcher;
     private final Traffic traffic;
-    private final Errands errands;
+    private final StoryContext context;
     private final ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private volatile String stuckStory = "";
@@ -51,9 +51,10 @@ public final class Load {
         nodes = cluster.stream().map(node -> node.recordingErrors(history)).toList();
         busy = Shard.create(nodes.getFirst(), BUSY_INDEX, shards);
         idle = Shard.create(nodes.getFirst(), IDLE_INDEX, 1);
-        client = new Client(history, Stream.concat(busy.stream(), idle.stream()).toList());
+        client = new RecordingClient(
+                history, Stream.concat(busy.stream(), idle.stream()).toList());
         searcher = new Searcher(history, client::saw);
-        errands = new Errands(name, history, nodes);
+        context = new StoryContext(name, history, nodes);
         traffic = new Traffic(name, client, searcher, nodes, busy, idle);
         for (Shard shard : busy) fill(shard, id -> Documents.isLarge(id) || id.startsWith(Traffic.LASTING));
         for (Shard shard : idle) fill(shard, id -> !Documents.isLarge(id));
@@ -103,31 +104,31 @@ public final class Load {
 
     private void startStories(long seed) {
         SplittableRandom random = new SplittableRandom(~seed);
-        OfferStory offers = new OfferStory(errands, new SplittableRandom(Long.reverse(seed)));
-        VectorStory vectors = new VectorStory(errands, new SplittableRandom(Long.reverse(~seed)));
+        OfferStory offers = new OfferStory(context, new SplittableRandom(Long.reverse(seed)));
+        VectorStory vectors = new VectorStory(context, new SplittableRandom(Long.reverse(~seed)));
         for (Runnable story : List.of(
-                againAndAgain(random.split(), own -> new RuleStory(errands, own).run()),
-                new AliasStory(errands, random.split())::run,
-                new RefusalStory(errands, random.split())::run,
-                new DeletionStory(errands, random.split())::run,
-                new SnapshotStory(errands, random.split())::run,
-                new BarrierStory(errands, random.split())::run,
-                new PurgeStory(errands, random.split())::run,
-                new CounterStory(errands, random.split())::run,
-                new RewindStory(errands, new SplittableRandom(Long.rotateLeft(seed, 17)))::run,
-                new RebuildStory(errands, new SplittableRandom(Long.reverseBytes(seed)))::run,
+                againAndAgain(random.split(), own -> new RuleStory(context, own).run()),
+                new AliasStory(context, random.split())::run,
+                new RefusalStory(context, random.split())::run,
+                new DeletionStory(context, random.split())::run,
+                new SnapshotStory(context, random.split())::run,
+                new BarrierStory(context, random.split())::run,
+                new PurgeStory(context, random.split())::run,
+                new CounterStory(context, random.split())::run,
+                new RewindStory(context, new SplittableRandom(Long.rotateLeft(seed, 17)))::run,
+                new RebuildStory(context, new SplittableRandom(Long.reverseBytes(seed)))::run,
                 offers::sell,
                 offers::shop,
                 vectors::sell,
                 vectors::shop,
-                new JobStory(errands, random.split(), 3_000)::run,
-                new JobStory(errands, random.split(), 1_600)::runAcrossSwitches,
-                againAndAgain(random.split(), own -> new SwitchStory(errands).run(own)),
-                againAndAgain(random.split(), own -> new GivingUpStory(errands).run(own)))) {
+                new JobStory(context, random.split(), 3_000)::run,
+                new JobStory(context, random.split(), 1_600)::runAcrossSwitches,
+                againAndAgain(random.split(), own -> new SwitchStory(context).run(own)),
+                againAndAgain(random.split(), own -> new GivingUpStory(context).run(own)))) {
             requests.execute(() -> {
                 try {
                     story.run();
-                } catch (Errands.Stuck e) {
+                } catch (StoryContext.Stuck e) {
                     stuckStory = "a change to an index still fails: " + e.getMessage();
                 } catch (RuntimeException e) {
                     failure.compareAndSet(null, e);
@@ -138,7 +139,7 @@ public final class Load {
 
     private Runnable againAndAgain(SplittableRandom random, Consumer<SplittableRandom> story) {
         return () -> {
-            while (!errands.ending()) story.accept(random);
+            while (!context.ending()) story.accept(random);
         };
     }
 
@@ -146,7 +147,7 @@ public final class Load {
     public void audit() throws InterruptedException {
         long start = HistoryFile.now();
         Instant deadline = Instant.now().plus(RECOVERY_LIMIT);
-        errands.end(deadline);
+        context.end(deadline);
         requests.close();
         if (failure.get() != null) throw new IllegalStateException("a request could not be recorded", failure.get());
         String trouble = "";

@@ -12,17 +12,17 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Searches the index of an {@link OfferStory}, and records the answers. Safe for any thread. */
-record OfferShopper(Errands errands, String index) {
+record OfferShopper(StoryContext context, String index) {
     static final Duration PATIENCE = Duration.ofSeconds(2);
 
     /** Gives up soon, so that a stuck node does not keep it from the others. */
     void searchOnce(Wish wish, String preference) {
-        Answer answer = ask(errands.anyNode().withPatience(PATIENCE), wish, preference);
+        Answer answer = ask(context.anyNode().withPatience(PATIENCE), wish, preference);
         if (answer.ok()) note(answer, wish, -1);
     }
 
     void searchAfterRefresh(Wish wish, String preference, long refreshedSeqNo) {
-        note(errands.insist(node -> ask(node, wish, preference), Answer::ok), wish, refreshedSeqNo);
+        note(context.insist(node -> ask(node, wish, preference), Answer::ok), wish, refreshedSeqNo);
     }
 
     private Answer ask(Http node, Wish wish, String preference) {
@@ -35,7 +35,8 @@ record OfferShopper(Errands errands, String index) {
                  'aggs': {'offers': {'nested': {'path': 'offers'}, 'aggs': {'colours': {'terms': {'field': 'offers.colour'},
                    'aggs': {'stock': {'sum': {'field': 'offers.stock'}}, 'listings': {'reverse_nested': {}}}}}}}}
                 """.formatted(wish.othersToo() ? "match_all" : "match_none", wish.colour(), wish.leastStock());
-        return Errands.send(node, "POST", "/" + index + "/_search?checkpoints=true&preference=" + preference, search);
+        return StoryContext.send(
+                node, "POST", "/" + index + "/_search?checkpoints=true&preference=" + preference, search);
     }
 
     private void note(Answer answer, Wish wish, long refreshedSeqNo) {
@@ -49,7 +50,7 @@ record OfferShopper(Errands errands, String index) {
                             bucket.at("/stock/value").asLong(),
                             bucket.at("/listings/doc_count").asLong()));
         }
-        errands.history.add(new OfferSearch(
+        context.history.add(new OfferSearch(
                 answer.call(),
                 index,
                 wish,

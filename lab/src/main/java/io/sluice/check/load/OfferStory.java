@@ -36,7 +36,7 @@ final class OfferStory {
 
     private record Saved(long seqNo, long term, List<Offer> offers) {}
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
     private final RandomGenerator ofShopper;
     private final String index;
@@ -45,39 +45,39 @@ final class OfferStory {
     private final HastySeller seller;
     private long lastSeqNo = -1;
 
-    OfferStory(Errands errands, SplittableRandom random) {
-        this.errands = errands;
+    OfferStory(StoryContext context, SplittableRandom random) {
+        this.context = context;
         this.random = random;
         ofShopper = random.split();
-        index = errands.name("offers");
-        shopper = new OfferShopper(errands, index);
-        seller = new HastySeller(errands, index);
+        index = context.name("offers");
+        shopper = new OfferShopper(context, index);
+        seller = new HastySeller(context, index);
     }
 
     void sell() {
         // With an order, a merge moves each listing's offers past those of others.
-        errands.create(index, """
+        context.create(index, """
                 'settings': {'number_of_shards': 1, 'number_of_replicas': 1, 'index.sort.field': 'shelf'},
                 'mappings': {'properties': {'shelf': {'type': 'keyword'}, 'offers': {'type': 'nested', 'properties': {
                   'colour': {'type': 'keyword'}, 'price': {'type': 'long'}, 'stock': {'type': 'long'}}}}}
                 """);
         change(LISTINGS);
-        while (!errands.ending()) {
+        while (!context.ending()) {
             change(CHANGES_PER_BULK);
             if (random.nextInt(30) == 0)
                 seller.insist("POST", "_forcemerge?max_num_segments=1&wait_for_completion=false", "", _ -> true);
-            Errands.pause(PAUSE_MILLIS);
+            StoryContext.pause(PAUSE_MILLIS);
         }
-        errands.insist("POST", "/" + index + "/_refresh", "");
+        context.insist("POST", "/" + index + "/_refresh", "");
         for (String copy : COPIES) shopper.searchAfterRefresh(new Wish(COLOURS.getFirst(), 0, true), copy, lastSeqNo);
     }
 
     /** Runs beside {@link #sell}, on another thread. */
     void shop() {
-        while (!errands.ending()) {
+        while (!context.ending()) {
             Wish wish = new Wish(Traffic.any(COLOURS, ofShopper), ofShopper.nextInt(STOCKS), ofShopper.nextBoolean());
             shopper.searchOnce(wish, Traffic.any(COPIES, ofShopper));
-            Errands.pause(PAUSE_MILLIS);
+            StoryContext.pause(PAUSE_MILLIS);
         }
     }
 
@@ -109,7 +109,7 @@ final class OfferStory {
                     edit.id(),
                     new Saved(seqNo, revision.required("_primary_term").asLong(), edit.offers()));
             lastSeqNo = Math.max(lastSeqNo, seqNo);
-            errands.history.add(new OfferChange(call, index, edit.id(), seqNo, edit.offers()));
+            context.history.add(new OfferChange(call, index, edit.id(), seqNo, edit.offers()));
         }
     }
 

@@ -22,21 +22,21 @@ final class PurgeStory {
 
     private static final int MOST_REWRITES = 20;
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
 
-    PurgeStory(Errands errands, RandomGenerator random) {
-        this.errands = errands;
+    PurgeStory(StoryContext context, RandomGenerator random) {
+        this.context = context;
         this.random = random;
     }
 
     void run() {
-        while (!errands.ending()) {
-            String index = errands.name("purged");
-            errands.create(index, "'mappings': {'properties': {'title': {'type': 'text'}}}");
+        while (!context.ending()) {
+            String index = context.name("purged");
+            context.create(index, "'mappings': {'properties': {'title': {'type': 'text'}}}");
             if (fill(index)) purge(index);
-            errands.delete(index);
-            if (!errands.ending()) Errands.pause(random.nextInt(8000));
+            context.delete(index);
+            if (!context.ending()) StoryContext.pause(random.nextInt(8000));
         }
     }
 
@@ -46,7 +46,7 @@ final class PurgeStory {
             Map<String, String> sources = new TreeMap<>();
             for (int i = 0; i < DOCUMENTS_BY_WORD[word]; i++)
                 sources.put(word + "-" + i, "{'title': 'model" + word + "'}");
-            if (!errands.bulk(errands.anyNode(), index, sources, true).values().stream()
+            if (!context.bulk(context.anyNode(), index, sources, true).values().stream()
                     .allMatch(PurgeStory::succeeded)) return false;
         }
         return true;
@@ -56,8 +56,8 @@ final class PurgeStory {
         Set<String> before = ids(index, ALL);
         Set<String> matches = ids(index, QUERY);
         CompletableFuture<Answer> deletion = CompletableFuture.supplyAsync(
-                () -> Errands.send(
-                        errands.anyNode(),
+                () -> StoryContext.send(
+                        context.anyNode(),
                         "POST",
                         "/" + index + "/_delete_by_query?conflicts=proceed",
                         "{'query': " + QUERY + "}"),
@@ -66,20 +66,20 @@ final class PurgeStory {
         while (!deletion.isDone() && rewritten.size() < MOST_REWRITES) {
             String id = "1-" + random.nextInt(DOCUMENTS_BY_WORD[1]);
             // With a refresh, so that the deletion meets newer checkpoints.
-            errands.bulk(errands.anyNode(), index, Map.of(id, "{'title': 'kept'}"), true)
+            context.bulk(context.anyNode(), index, Map.of(id, "{'title': 'kept'}"), true)
                     .forEach((_, call) -> rewritten.merge(id, succeeded(call), Boolean::logicalOr));
         }
         Answer answer = deletion.join();
         long deleted = answer.body().path("deleted").asLong();
-        errands.history.add(
+        context.history.add(
                 new Event.Purge(answer.call(), index, deleted, before, matches, rewritten, ids(index, ALL)));
     }
 
     private Set<String> ids(String index, String query) {
-        return Errands.marks(errands.insist(
+        return StoryContext.marks(context.insist(
                         node -> {
                             Answer refresh = node.send("POST", "/" + index + "/_refresh", "");
-                            return refresh.ok() ? Errands.search(node, index, query) : refresh;
+                            return refresh.ok() ? StoryContext.search(node, index, query) : refresh;
                         },
                         Answer::ok))
                 .keySet();

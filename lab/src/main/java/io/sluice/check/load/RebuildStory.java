@@ -18,7 +18,7 @@ final class RebuildStory {
     private static final int ITEMS = 600;
     private static final int CHANGES_IN_A_BULK = 20;
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
     private final String alias;
 
@@ -27,38 +27,38 @@ final class RebuildStory {
 
     private final Map<Integer, String> sources = new TreeMap<>();
 
-    RebuildStory(Errands errands, RandomGenerator random) {
-        this.errands = errands;
+    RebuildStory(StoryContext context, RandomGenerator random) {
+        this.context = context;
         this.random = random;
-        alias = errands.name("rebuilt") + "-in";
+        alias = context.name("rebuilt") + "-in";
     }
 
     void run() {
         String source = alias.substring(0, alias.lastIndexOf('-'));
-        errands.create(
+        context.create(
                 source,
                 "'settings': {'number_of_shards': 2, 'gc_deletes': '1d'},"
                         + " 'mappings': {'properties': {'price': {'type': 'long'}, 'title': {'type': 'text'}}}");
         write(IntStream.range(0, ITEMS).boxed().toList());
-        for (int generation = 0; !errands.ending(); generation++) {
+        for (int generation = 0; !context.ending(); generation++) {
             String from = source;
-            String target = errands.name("rebuilt");
+            String target = context.name("rebuilt");
             int shards = List.of(3, 1, 2).get(generation % 3);
             var switched = CompletableFuture.runAsync(
-                    () -> errands.rebuild(from, target, alias, shards, /* hasty= */ false), Thread::startVirtualThread);
-            while (!switched.isDone() && !errands.ending()) {
+                    () -> context.rebuild(from, target, alias, shards, /* hasty= */ false), Thread::startVirtualThread);
+            while (!switched.isDone() && !context.ending()) {
                 write(random.ints(CHANGES_IN_A_BULK, 0, ITEMS)
                         .distinct()
                         .boxed()
                         .toList());
-                Errands.pause(50);
+                StoryContext.pause(50);
             }
             Failures.await(switched);
-            errands.delete(source);
+            context.delete(source);
             compare(target);
             source = target;
         }
-        errands.delete(source);
+        context.delete(source);
     }
 
     /** Most change only a price, which is done in place. */
@@ -70,7 +70,7 @@ final class RebuildStory {
             else sources.put(id, "{'title':'edition %d','price':%d}".formatted(version / 8, random.nextInt(1_000)));
             lines.append(lines(id, version, sources.get(id)));
         }
-        errands.insist(
+        context.insist(
                 node -> bulk(node, lines.toString()),
                 answer -> IntStream.range(0, ids.size())
                         .allMatch(item -> answer.ok()
@@ -79,7 +79,7 @@ final class RebuildStory {
     }
 
     private Answer bulk(Http node, String lines) {
-        return Errands.send(node, "POST", "/" + alias + "/_bulk?require_alias=true", lines);
+        return StoryContext.send(node, "POST", "/" + alias + "/_bulk?require_alias=true", lines);
     }
 
     private static String lines(int id, long version, @Nullable String source) {
@@ -95,12 +95,12 @@ final class RebuildStory {
     /** First it sends every id a write that is one version too old, which a document or its delete marker must keep out. */
     private void compare(String target) {
         bulk(
-                errands.anyNode(),
+                context.anyNode(),
                 versions.entrySet().stream()
                         .map(last -> lines(last.getKey(), last.getValue() - 1, "{}"))
                         .collect(Collectors.joining()));
-        errands.insist("POST", "/" + target + "/_refresh", "");
-        Answer all = errands.insist("POST", "/" + target + "/_search", "{'size': 10000, 'version': true}");
+        context.insist("POST", "/" + target + "/_refresh", "");
+        Answer all = context.insist("POST", "/" + target + "/_search", "{'size': 10000, 'version': true}");
         List<String> unexpected = all.body()
                 .at("/hits/hits")
                 .valueStream()
@@ -116,6 +116,6 @@ final class RebuildStory {
             String expected = id + " " + routing(id) + " " + versions.get(id) + " " + source;
             if (!unexpected.remove(expected)) missing.add(expected);
         });
-        errands.history.add(new Event.Rebuilt(all.call(), target, missing, unexpected));
+        context.history.add(new Event.Rebuilt(all.call(), target, missing, unexpected));
     }
 }

@@ -49,39 +49,39 @@ final class RefusalStory {
             new Request("PUT", "/#", "{'mappings': {'properties': {'a': {'type': 'none'}}}}"),
             new Request("PUT", "/#", "{'aliases': {'@': {}}}"));
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
     private final String index;
 
-    RefusalStory(Errands errands, RandomGenerator random) {
-        this.errands = errands;
+    RefusalStory(StoryContext context, RandomGenerator random) {
+        this.context = context;
         this.random = random;
-        index = errands.name("refusals");
+        index = context.name("refusals");
     }
 
     void run() {
-        errands.create(index, """
+        context.create(index, """
                 'settings': {'mapping.total_fields.limit': 10000},
                 'mappings': {'properties': {'number': {'type': 'long'}, 'word': {'type': 'keyword'}}}""");
-        errands.insist("PUT", "/" + index + "-in/_doc/taken?require_alias=true", "{}");
+        context.insist("PUT", "/" + index + "-in/_doc/taken?require_alias=true", "{}");
         try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int sent = 1; sent < MOST_ATTEMPTS && !errands.ending(); sent++) {
+            for (int sent = 1; sent < MOST_ATTEMPTS && !context.ending(); sent++) {
                 Request request = Traffic.any(REQUESTS, random);
                 clients.execute(() -> attempt(request));
-                if (sent % ATTEMPTS_PER_READING == 0) clients.execute(() -> read(errands.anyNode()));
-                Errands.pause(400);
+                if (sent % ATTEMPTS_PER_READING == 0) clients.execute(() -> read(context.anyNode()));
+                StoryContext.pause(400);
             }
         }
-        errands.insist(this::read, Answer::ok);
+        context.insist(this::read, Answer::ok);
     }
 
     private void attempt(Request request) {
-        String mark = errands.name("mark");
+        String mark = context.name("mark");
         UnaryOperator<String> fill = text -> text.replace("@", index).replace("#", mark);
-        Answer answer = Errands.send(
-                errands.anyNode(), request.method(), fill.apply(request.path()), fill.apply(request.body()));
+        Answer answer = StoryContext.send(
+                context.anyNode(), request.method(), fill.apply(request.path()), fill.apply(request.body()));
         Call call = request.path().endsWith("_bulk") ? answer.callOfItem(1) : answer.call();
-        errands.history.add(new Attempt(call, Attempt.CATALOG, mark, answer.acknowledged()));
+        context.history.add(new Attempt(call, Attempt.CATALOG, mark, answer.acknowledged()));
     }
 
     private Answer read(Http node) {
@@ -89,7 +89,7 @@ final class RefusalStory {
         Map<String, Integer> marks = new TreeMap<>();
         MARK.matcher(answer.body().toString()).results().forEach(found -> marks.put(found.group(), 0));
         if (answer.ok())
-            errands.history.add(
+            context.history.add(
                     new Reading(answer.call(), Attempt.CATALOG, answer.call().start() - CATALOG_AGE_MICROS, marks));
         return answer;
     }

@@ -19,53 +19,53 @@ final class RewindStory {
     private static final int REWINDS_PER_INDEX = 4;
     private static final int LISTINGS = 30;
 
-    private final Errands errands;
+    private final StoryContext context;
     private final SplittableRandom random;
     private final String targets;
     private int rewinds;
     private volatile boolean writing;
 
-    RewindStory(Errands errands, SplittableRandom random) {
-        this.errands = errands;
+    RewindStory(StoryContext context, SplittableRandom random) {
+        this.context = context;
         this.random = random;
-        targets = errands.name("rewound") + "-";
+        targets = context.name("rewound") + "-";
     }
 
     void run() {
-        while (!errands.ending()) {
+        while (!context.ending()) {
             long createdAt = HistoryFile.now();
-            String index = errands.name("kept");
-            errands.create(index, "'settings': {'history.retention': '1h'}");
+            String index = context.name("kept");
+            context.create(index, "'settings': {'history.retention': '1h'}");
             // Once it answers, the history has begun.
-            errands.insist("GET", "/" + index + "/_history", "");
+            context.insist("GET", "/" + index + "/_history", "");
             long begunMillis = System.currentTimeMillis() + 1_000;
             SplittableRandom ofWrites = random.split();
             writing = true;
             try (ExecutorService writer = Executors.newVirtualThreadPerTaskExecutor()) {
                 writer.execute(() -> write(index, ofWrites));
                 try {
-                    for (int i = 0; i < REWINDS_PER_INDEX && (i == 0 || !errands.ending()); i++) {
-                        Errands.pause(random.nextInt(2_000, 8_000));
+                    for (int i = 0; i < REWINDS_PER_INDEX && (i == 0 || !context.ending()); i++) {
+                        StoryContext.pause(random.nextInt(2_000, 8_000));
                         if (random.nextInt(3) == 0)
-                            errands.anyNode().send("POST", "/" + index + "/_forcemerge?max_num_segments=1", "");
+                            context.anyNode().send("POST", "/" + index + "/_forcemerge?max_num_segments=1", "");
                         rewind(index, createdAt, random.nextLong(begunMillis, System.currentTimeMillis() - 500));
                     }
                 } finally {
                     writing = false;
                 }
             }
-            errands.delete(index);
+            context.delete(index);
             // A request that got no answer may have made an index.
-            errands.insist("GET", "/" + targets + "*/_settings", "")
+            context.insist("GET", "/" + targets + "*/_settings", "")
                     .body()
                     .fieldNames()
-                    .forEachRemaining(errands::delete);
+                    .forEachRemaining(context::delete);
         }
     }
 
     private void rewind(String index, long createdAt, long instantMillis) {
-        Answer started = errands.insist(
-                node -> Errands.send(
+        Answer started = context.insist(
+                node -> StoryContext.send(
                         node,
                         "POST",
                         "/" + index + "/_rewind/" + targets + ++rewinds,
@@ -74,23 +74,23 @@ final class RewindStory {
         String target = targets + rewinds;
         Answer last = !started.ok()
                 ? started
-                : errands.insist(
+                : context.insist(
                         node -> node.get(
                                 "/_tasks/" + started.body().path("task").asText()),
                         answer -> answer.body().path("completed").asBoolean());
         String refusal = last.body().at("/error/reason").asText();
         Map<String, Long> prices = new TreeMap<>();
         if (refusal.isEmpty()) {
-            last = errands.insist("POST", "/" + target + "/_search?checkpoints=true", "{'size': 10000}");
+            last = context.insist("POST", "/" + target + "/_search?checkpoints=true", "{'size': 10000}");
             last.body()
                     .at("/hits/hits")
                     .forEach(hit -> prices.put(
                             hit.path("_id").asText(), hit.at("/_source/price").asLong()));
-            errands.delete(target);
+            context.delete(target);
         }
         Event.Call whole = new Event.Call(
                 last.call().node(), createdAt, last.call().end(), last.call().status(), "");
-        errands.history.add(new Event.Rewind(
+        context.history.add(new Event.Rewind(
                 whole,
                 index,
                 instantMillis * 1_000,
@@ -102,7 +102,7 @@ final class RewindStory {
     private void write(String index, RandomGenerator draws) {
         List<String> ids = new ArrayList<>();
         Set<String> present = new HashSet<>();
-        for (long next = 1; writing; next++, Errands.pause(30)) {
+        for (long next = 1; writing; next++, StoryContext.pause(30)) {
             String id = ids.size() < LISTINGS ? "item-" + next : ids.remove(draws.nextInt(ids.size()));
             int kind = present.contains(id) ? draws.nextInt(5) : 1;
             long price = kind == 0 ? 0 : next;
@@ -112,9 +112,9 @@ final class RewindStory {
                 default -> "{'update': {'_id': '%s'}}\n{'doc': {'price': %d}}\n".formatted(id, price);
             };
             Answer answer =
-                    Errands.send(errands.anyNode(), "POST", "/" + index + "-in/_bulk?require_alias=true", lines);
+                    StoryContext.send(context.anyNode(), "POST", "/" + index + "-in/_bulk?require_alias=true", lines);
             long seqNo = answer.item(0).path("_seq_no").asLong(-1);
-            errands.history.add(new Event.Pricing(answer.callOfItem(0), index, id, price, seqNo));
+            context.history.add(new Event.Pricing(answer.callOfItem(0), index, id, price, seqNo));
             // One that may still land must be its id's last.
             if (seqNo >= 0) ids.add(id);
             if (price == 0) present.remove(id);

@@ -53,17 +53,17 @@ final class RuleStory {
         }
     }
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
     private final String index;
     private final List<Kind> kinds;
     private final String query;
     private volatile boolean writing = true;
 
-    RuleStory(Errands errands, RandomGenerator random) {
-        this.errands = errands;
+    RuleStory(StoryContext context, RandomGenerator random) {
+        this.context = context;
         this.random = random;
-        index = errands.name("rules");
+        index = context.name("rules");
         kinds = Stream.generate(
                         () -> random.nextInt(3) == 0 ? Kind.NEW_FIELD : Traffic.any(List.of(Kind.values()), random))
                 .limit(STEPS)
@@ -71,7 +71,7 @@ final class RuleStory {
         query =
                 "{'bool': {'filter': {'match_all': {}}, 'should': [{'constant_score': {'filter': {'term': {'n': 1}}, 'boost': %d}}, %s]}}"
                         .formatted(
-                                Errands.UPDATED,
+                                StoryContext.UPDATED,
                                 eachStep(step -> "{'constant_score': {'filter': %s, 'boost': %d}}"
                                         .formatted(kinds.get(step).probe, 1 << step)));
     }
@@ -82,28 +82,28 @@ final class RuleStory {
             for (int i = 0; i < WRITERS; i++) clients.execute(this::write);
             clients.execute(this::update);
             try {
-                for (int step = 0; step < STEPS && (step == 0 || !errands.ending()); step++) {
-                    Errands.pause(random.nextInt(500, 4000));
+                for (int step = 0; step < STEPS && (step == 0 || !context.ending()); step++) {
+                    StoryContext.pause(random.nextInt(500, 4000));
                     take(step);
-                    errands.read(errands.anyNode(), index, query, index, 0);
+                    context.read(context.anyNode(), index, query, index, 0);
                 }
             } finally {
                 writing = false;
             }
         }
-        errands.insist(
+        context.insist(
                 node -> {
-                    Answer answer = errands.readAll(node, index, query);
+                    Answer answer = context.readAll(node, index, query);
                     // A request to close it may have landed late.
                     if (answer.call().error().startsWith("index_closed")) node.send("POST", "/" + index + "/_open", "");
                     return answer;
                 },
                 Answer::ok);
-        errands.delete(index);
+        context.delete(index);
     }
 
     private void create() {
-        errands.create(index, """
+        context.create(index, """
                 'settings': {'number_of_shards': 3, 'refresh_interval': '15s', 'analysis': {'filter': {%s}, 'analyzer': {%s}}},
                 'mappings': {'dynamic': false, 'properties': {'n': {'type': 'long'}, %s}}""".formatted(
                         eachStep(_ -> "'cut#': {'type': 'truncate', 'length': 2}"),
@@ -115,10 +115,10 @@ final class RuleStory {
     private void take(int step) {
         if (kinds.get(step) != Kind.ANALYSIS) {
             String body = "{'properties': {'f#': " + kinds.get(step).after + "}}";
-            errands.insist(node -> change(node, step, "_mapping", body), Answer::ok);
+            context.insist(node -> change(node, step, "_mapping", body), Answer::ok);
             return;
         }
-        errands.insist(
+        context.insist(
                 node -> {
                     node.send("POST", "/" + index + "/_close", "");
                     return change(
@@ -128,32 +128,32 @@ final class RuleStory {
                             "{'analysis': {'filter': {'cut#': {'type': 'truncate', 'length': 6}}}}");
                 },
                 Answer::ok);
-        errands.insist("POST", "/" + index + "/_open?timeout=5s", "");
+        context.insist("POST", "/" + index + "/_open?timeout=5s", "");
     }
 
     private Answer change(Http node, int step, String endpoint, String body) {
-        Answer answer =
-                Errands.send(node, "PUT", "/" + index + "/" + endpoint + "?timeout=5s", body.replace("#", "" + step));
-        errands.history.add(new Step(answer.call(), index, step, answer.acknowledged()));
+        Answer answer = StoryContext.send(
+                node, "PUT", "/" + index + "/" + endpoint + "?timeout=5s", body.replace("#", "" + step));
+        context.history.add(new Step(answer.call(), index, step, answer.acknowledged()));
         return answer;
     }
 
     private void write() {
         while (writing) {
-            errands.insert(errands.anyNode(), index, Map.of(errands.name("doc"), SOURCE));
-            Errands.pause(100);
+            context.insert(context.anyNode(), index, Map.of(context.name("doc"), SOURCE));
+            StoryContext.pause(100);
         }
     }
 
     /** An update of one number must index the whole document by the rules of its own time. */
     private void update() {
         Map<String, String> sources = new TreeMap<>();
-        while (sources.size() < UPDATES) sources.put(errands.name("doc"), SOURCE);
-        errands.bulk(errands.anyNode(), index, sources, true);
+        while (sources.size() < UPDATES) sources.put(context.name("doc"), SOURCE);
+        context.bulk(context.anyNode(), index, sources, true);
         for (String id : sources.keySet()) {
             if (!writing) return;
-            errands.update(index, id);
-            Errands.pause(400);
+            context.update(index, id);
+            StoryContext.pause(400);
         }
     }
 

@@ -3,6 +3,7 @@ package io.sluice.check.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.check.history.CheckQuery;
 import io.sluice.check.history.Event;
 import io.sluice.check.history.Event.Call;
 import io.sluice.check.history.Event.Doc;
@@ -12,9 +13,8 @@ import io.sluice.check.history.Event.Row;
 import io.sluice.check.history.Event.Selection;
 import io.sluice.check.history.Event.View;
 import io.sluice.check.history.HistoryFile;
-import io.sluice.check.history.Question;
-import io.sluice.check.load.Client.Seen;
 import io.sluice.check.load.Http.Answer;
+import io.sluice.check.load.RecordingClient.Seen;
 import io.sluice.id.CheckpointId;
 import io.sluice.json.Json;
 import java.time.Duration;
@@ -67,12 +67,12 @@ final class Searcher {
         return answer.call();
     }
 
-    void select(Http node, List<Shard> asked, Question question) {
+    void select(Http node, List<Shard> asked, CheckQuery question) {
         record(asked, question, node.send("POST", path(asked), question.toBody().toString()));
     }
 
     /** Several questions in one {@code _msearch}. */
-    void selectAll(Http node, List<Shard> all, List<Question> questions) {
+    void selectAll(Http node, List<Shard> all, List<CheckQuery> questions) {
         String lines = questions.stream()
                 .map(question -> "{}\n" + question.toBody() + "\n")
                 .collect(Collectors.joining());
@@ -85,7 +85,7 @@ final class Searcher {
     }
 
     /** Asks for a page, which may skip matches, and for so many hits that none can be skipped. */
-    void rank(Http node, List<Shard> all, Question question) {
+    void rank(Http node, List<Shard> all, CheckQuery question) {
         String lines = "{}\n" + question.toRankingBody(Ranking.PAGE) + "\n{}\n" + question.toRankingBody(WHOLE) + "\n";
         Answer answer = node.send("POST", "/" + all.getFirst().index() + "/_msearch?checkpoints=true", lines);
         JsonNode page = answer.body().at("/responses/0");
@@ -116,7 +116,7 @@ final class Searcher {
      * Opens a point in time on a whole index, and later reads it page by page and asks it a question. It must answer as a
      * search would have at its opening.
      */
-    void searchLater(Supplier<Http> nodes, List<Shard> all, Duration delay, Question question) {
+    void searchLater(Supplier<Http> nodes, List<Shard> all, Duration delay, CheckQuery question) {
         Answer opened =
                 nodes.get().send("POST", "/" + all.getFirst().index() + "/_search/point_in_time?keep_alive=20s", "");
         if (!opened.ok()) {
@@ -245,7 +245,7 @@ final class Searcher {
         return body;
     }
 
-    private void record(List<Shard> asked, Question question, Answer answer) {
+    private void record(List<Shard> asked, CheckQuery question, Answer answer) {
         JsonNode body = answer.body();
         Map<String, Long> maxSeqNos = new TreeMap<>();
         for (JsonNode checkpoint : body.path("checkpoints"))
@@ -294,7 +294,7 @@ final class Searcher {
     private View view(String shard, JsonNode checkpoint, JsonNode hits) {
         List<Doc> docs = hits.valueStream()
                 .filter(hit -> hit.at("/_source/shard").asText().equals(shard))
-                .map(Client::doc)
+                .map(RecordingClient::doc)
                 .sorted(Comparator.comparing(Doc::id))
                 .toList();
         String digest = UUID.nameUUIDFromBytes(Json.toBytes(docs)).toString();

@@ -1,7 +1,7 @@
 package io.sluice.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.check.history.Listing;
+import io.sluice.check.history.CheckListing;
 import io.sluice.check.load.Http.Answer;
 import java.util.List;
 import java.util.SortedMap;
@@ -19,7 +19,7 @@ record Shard(String index, int number, String name, String routing) {
     static List<Shard> create(Http node, String index, int count) {
         Answer created = node.send("PUT", "/" + index, """
             {"settings": {"number_of_shards": %d, "number_of_replicas": 2},
-             "mappings": %s}""".formatted(count, Listing.MAPPING));
+             "mappings": %s}""".formatted(count, CheckListing.MAPPING));
         if (!created.call().error().startsWith("resource_already_exists")) require(created);
         require(node.get("/_cluster/health/" + index + "?wait_for_status=green&timeout=60s"));
         JsonNode settings =

@@ -19,42 +19,42 @@ final class SnapshotStory {
     private static final String TO_UPDATE = "updated-";
     private static final String QUERY =
             "{'bool': {'filter': {'match_all': {}}, 'should': {'constant_score': {'filter': {'term': {'n': 1}}, 'boost': %d}}}}"
-                    .formatted(Errands.UPDATED);
+                    .formatted(StoryContext.UPDATED);
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
     private final String name;
     private int snapshots;
     private int updates;
     private volatile boolean writing;
 
-    SnapshotStory(Errands errands, RandomGenerator random) {
-        this.errands = errands;
+    SnapshotStory(StoryContext context, RandomGenerator random) {
+        this.context = context;
         this.random = random;
-        name = errands.name("saved");
+        name = context.name("saved");
     }
 
     void run() {
-        while (!errands.ending()) {
+        while (!context.ending()) {
             String index = create();
-            for (int generation = 0; generation < GENERATIONS && (generation == 0 || !errands.ending()); generation++)
+            for (int generation = 0; generation < GENERATIONS && (generation == 0 || !context.ending()); generation++)
                 index = replace(index);
-            errands.delete(index);
+            context.delete(index);
         }
         // Requests that a paused node held have landed by then, and may have left snapshots.
-        Errands.pause(3000);
-        for (JsonNode left : errands.insist("GET", "/_snapshot/bucket/" + name + "-*", "")
+        StoryContext.pause(3000);
+        for (JsonNode left : context.insist("GET", "/_snapshot/bucket/" + name + "-*", "")
                 .body()
                 .path("snapshots")) forget(left.path("snapshot").asText());
     }
 
     private String create() {
-        String index = errands.name("saved");
-        errands.create(
+        String index = context.name("saved");
+        context.create(
                 index, "'settings': {'number_of_shards': 2}, 'mappings': {'properties': {'n': {'type': 'long'}}}");
         Map<String, String> sources = new TreeMap<>();
         for (int i = 0; i < UPDATED_DOCUMENTS; i++) sources.put(TO_UPDATE + i, "{'n': 0}");
-        errands.bulk(errands.anyNode(), index, sources, false);
+        context.bulk(context.anyNode(), index, sources, false);
         updates = 0;
         return index;
     }
@@ -65,46 +65,46 @@ final class SnapshotStory {
         try (ExecutorService writer = Executors.newVirtualThreadPerTaskExecutor()) {
             writer.execute(() -> write(index));
             try {
-                Errands.pause(random.nextInt(1000, 6000));
-                taken = errands.insist(node -> take(node, index), Answer::ok);
+                StoryContext.pause(random.nextInt(1000, 6000));
+                taken = context.insist(node -> take(node, index), Answer::ok);
             } finally {
                 writing = false;
             }
         }
         String snapshot = taken.body().at("/snapshot/snapshot").asText();
         boolean deletesFirst = random.nextBoolean();
-        if (deletesFirst) errands.delete(index);
-        else errands.anyNode().send("POST", "/" + index + "/_forcemerge?max_num_segments=1", "");
+        if (deletesFirst) context.delete(index);
+        else context.anyNode().send("POST", "/" + index + "/_forcemerge?max_num_segments=1", "");
         // Cleanup gets time to delete what it must not.
-        if (!errands.ending()) Errands.pause(random.nextInt(12_000));
+        if (!context.ending()) StoryContext.pause(random.nextInt(12_000));
         String restored = restore(snapshot);
         forget(snapshot);
-        if (!deletesFirst) errands.delete(index);
-        Answer read = errands.insist(
-                node -> errands.read(node, restored, QUERY, index, taken.call().start()), Answer::ok);
+        if (!deletesFirst) context.delete(index);
+        Answer read = context.insist(
+                node -> context.read(node, restored, QUERY, index, taken.call().start()), Answer::ok);
         // What the restored index has shown, it must keep.
-        for (String mark : Errands.marks(read).keySet()) {
+        for (String mark : StoryContext.marks(read).keySet()) {
             if (!mark.startsWith(TO_UPDATE) || mark.endsWith("+"))
-                errands.history.add(new Attempt(read.call(), restored, mark));
+                context.history.add(new Attempt(read.call(), restored, mark));
         }
-        errands.insist("PUT", "/" + restored + "/_alias/" + restored + "-in?timeout=5s", "");
+        context.insist("PUT", "/" + restored + "/_alias/" + restored + "-in?timeout=5s", "");
         return restored;
     }
 
     private Answer take(Http node, String index) {
         String snapshot = name + "-" + snapshots++;
         String path = "/_snapshot/bucket/" + snapshot + "?wait_for_completion=true";
-        Answer answer = Errands.send(node, "PUT", path, "{'indices': '" + index + "'}");
+        Answer answer = StoryContext.send(node, "PUT", path, "{'indices': '" + index + "'}");
         if (!answer.ok()) forget(snapshot);
         return answer;
     }
 
     private String restore(String snapshot) {
-        String index = errands.name("saved");
+        String index = context.name("saved");
         String body = "{'rename_pattern': '.+', 'rename_replacement': '" + index + "', 'include_aliases': false}";
-        errands.insist(
+        context.insist(
                 node -> {
-                    Errands.send(node, "POST", "/_snapshot/bucket/" + snapshot + "/_restore", body);
+                    StoryContext.send(node, "POST", "/_snapshot/bucket/" + snapshot + "/_restore", body);
                     // An earlier try may have done it.
                     return node.get("/" + index + "/_settings");
                 },
@@ -113,16 +113,16 @@ final class SnapshotStory {
     }
 
     private void forget(String snapshot) {
-        errands.insist(
+        context.insist(
                 node -> node.send("DELETE", "/_snapshot/bucket/" + snapshot, ""),
                 answer -> answer.ok() || answer.call().status() == 404);
     }
 
     private void write(String index) {
         while (writing) {
-            errands.insert(errands.anyNode(), index, Map.of(errands.name("doc"), "{'n': 0}"));
-            if (updates < UPDATED_DOCUMENTS) errands.update(index, TO_UPDATE + updates++);
-            Errands.pause(50);
+            context.insert(context.anyNode(), index, Map.of(context.name("doc"), "{'n': 0}"));
+            if (updates < UPDATED_DOCUMENTS) context.update(index, TO_UPDATE + updates++);
+            StoryContext.pause(50);
         }
     }
 }

@@ -20,55 +20,55 @@ final class SwitchStory {
 
     private static final long MILLIS_BETWEEN_BULKS = 150;
 
-    private final Errands errands;
+    private final StoryContext context;
     private final String first;
     private final String alias;
 
-    SwitchStory(Errands errands) {
-        this.errands = errands;
-        first = errands.name("switched");
+    SwitchStory(StoryContext context) {
+        this.context = context;
+        first = context.name("switched");
         alias = first + "-in";
     }
 
     void run(SplittableRandom random) {
-        errands.create(first, "'settings': {'number_of_shards': 3}");
+        context.create(first, "'settings': {'number_of_shards': 3}");
         var last = CompletableFuture.supplyAsync(this::switchInTurn, Thread::startVirtualThread);
-        Errands.overlap(MOST_BULKS, MILLIS_BETWEEN_BULKS, last::isDone, random, this::sell);
+        StoryContext.overlap(MOST_BULKS, MILLIS_BETWEEN_BULKS, last::isDone, random, this::sell);
         String index = Failures.await(last);
-        Answer refresh = errands.insist("POST", "/" + index + "/_refresh", "");
-        errands.insist(
-                node -> errands.read(
+        Answer refresh = context.insist("POST", "/" + index + "/_refresh", "");
+        context.insist(
+                node -> context.read(
                         node, index, "{'match_all': {}}", first, refresh.call().start()),
                 Answer::ok);
-        errands.delete(index);
+        context.delete(index);
     }
 
     /** Returns the index that has the alias in the end. */
     private String switchInTurn() {
         String source = first;
         for (int shards : List.of(1, 3, 2, 1)) {
-            if (errands.ending()) break;
-            String target = errands.name("switched");
-            errands.rebuild(source, target, alias, shards, /* hasty= */ true);
-            errands.delete(source);
+            if (context.ending()) break;
+            String target = context.name("switched");
+            context.rebuild(source, target, alias, shards, /* hasty= */ true);
+            context.delete(source);
             source = target;
         }
         return source;
     }
 
     private void sell(RandomGenerator random) {
-        List<String> ids = Stream.generate(() -> errands.name("item"))
+        List<String> ids = Stream.generate(() -> context.name("item"))
                 .limit(ITEMS_IN_A_BULK)
                 .toList();
         StringBuilder lines = new StringBuilder();
         for (String id : ids) lines.append(move(id, random));
         boolean byToken = random.nextInt(3) > 0;
         String path = "/" + alias + "/_bulk?require_alias=true&" + (byToken ? "token=true" : "refresh=wait_for");
-        Answer bulk = Errands.send(errands.anyNode(), "POST", path, lines.toString());
+        Answer bulk = StoryContext.send(context.anyNode(), "POST", path, lines.toString());
         List<String> written = new ArrayList<>();
         for (int i = 0; i < ids.size(); i++) {
             Call call = bulk.callOfItem(2 * i + 1);
-            errands.history.add(new Event.Attempt(call, first, ids.get(i)));
+            context.history.add(new Event.Attempt(call, first, ids.get(i)));
             if (call.status() / 100 == 2) written.add(ids.get(i));
         }
         if (written.isEmpty()) return;
@@ -87,9 +87,9 @@ final class SwitchStory {
 
     private void lookFor(String index, List<String> ids, String token) {
         String body = "{'query': {'ids': {'values': ['" + String.join("', '", ids) + "']}}}";
-        Answer search = Errands.send(errands.anyNode(), "POST", "/" + alias + "/_search" + token, body);
+        Answer search = StoryContext.send(context.anyNode(), "POST", "/" + alias + "/_search" + token, body);
         if (!search.ok()) return;
         List<String> found = search.body().at("/hits/hits").findValuesAsText("_id");
-        errands.history.add(new Event.ReadBack(search.call(), index, !token.isEmpty(), ids, found));
+        context.history.add(new Event.ReadBack(search.call(), index, !token.isEmpty(), ids, found));
     }
 }

@@ -1,12 +1,12 @@
 package io.sluice.check.load;
 
+import io.sluice.check.history.CheckQuery;
 import io.sluice.check.history.Documents;
 import io.sluice.check.history.Event.Action;
 import io.sluice.check.history.Event.Change;
 import io.sluice.check.history.Event.Query;
 import io.sluice.check.history.Event.Revision;
-import io.sluice.check.history.Question;
-import io.sluice.check.load.Client.Seen;
+import io.sluice.check.load.RecordingClient.Seen;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,14 +32,20 @@ final class Traffic {
             .flatMap(n -> Stream.of("internal-" + n, "external-" + n, LASTING + n, Documents.largeId(n)))
             .toList();
 
-    private final Client client;
+    private final RecordingClient client;
     private final Searcher searcher;
     private final List<Http> nodes;
     private final List<Shard> busy;
     private final List<Shard> idle;
     private final AtomicLong stamps;
 
-    Traffic(String recorder, Client client, Searcher searcher, List<Http> nodes, List<Shard> busy, List<Shard> idle) {
+    Traffic(
+            String recorder,
+            RecordingClient client,
+            Searcher searcher,
+            List<Http> nodes,
+            List<Shard> busy,
+            List<Shard> idle) {
         this.stamps = new AtomicLong((recorder.hashCode() & 0xFFFFFFL) * 1_000_000_000);
         this.searcher = searcher;
         this.client = client;
@@ -118,20 +124,20 @@ final class Traffic {
     }
 
     /** Half come from a small set, so that they repeat across checkpoints. */
-    private static Question question(RandomGenerator any) {
+    private static CheckQuery question(RandomGenerator any) {
         RandomGenerator random = any.nextBoolean() ? any : new SplittableRandom(any.nextInt(USUAL_QUESTIONS));
         int facets = any(List.of(0, 1, 1, 3), random);
-        return new Question(
-                any(List.of(Question.Filter.values()), random),
-                random.nextInt(Question.PIVOTS),
-                any(List.of(Question.Order.values()), random),
+        return new CheckQuery(
+                any(List.of(CheckQuery.Filter.values()), random),
+                random.nextInt(CheckQuery.PIVOTS),
+                any(List.of(CheckQuery.Order.values()), random),
                 random.nextBoolean(),
-                new Question.Page(
+                new CheckQuery.Page(
                         any(List.of(0, 0, 0, 2), random),
                         any(facets == 0 ? List.of(3, 10) : List.of(0, 0, 3, 10), random),
                         random.nextInt(8) == 0),
                 random.nextBoolean() ? 10_000 : random.nextInt(1, 200),
-                Stream.generate(() -> any(List.of(Question.Facet.values()), random))
+                Stream.generate(() -> any(List.of(CheckQuery.Facet.values()), random))
                         .limit(facets)
                         .distinct()
                         .toList());

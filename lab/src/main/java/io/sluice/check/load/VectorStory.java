@@ -29,7 +29,7 @@ final class VectorStory {
     private static final long PAUSE_MILLIS = 150;
     private static final List<String> COPIES = List.of("_primary", "_replica");
 
-    private final Errands errands;
+    private final StoryContext context;
     private final RandomGenerator random;
     private final RandomGenerator ofShopper;
     private final String index;
@@ -40,12 +40,12 @@ final class VectorStory {
     /** Where the last changed photo was before. Null until the index is filled. */
     private volatile @Nullable List<Integer> wanted;
 
-    VectorStory(Errands errands, SplittableRandom random) {
-        this.errands = errands;
+    VectorStory(StoryContext context, SplittableRandom random) {
+        this.context = context;
         this.random = random;
         ofShopper = random.split();
-        index = errands.name("vectors");
-        seller = new HastySeller(errands, index);
+        index = context.name("vectors");
+        seller = new HastySeller(context, index);
     }
 
     void sell() {
@@ -53,15 +53,15 @@ final class VectorStory {
         do {
             change();
             if (random.nextInt(50) == 0) merge();
-            Errands.pause(PAUSE_MILLIS);
-        } while (!errands.ending());
-        errands.insist("POST", "/" + index + "/_refresh", "");
+            StoryContext.pause(PAUSE_MILLIS);
+        } while (!context.ending());
+        context.insist("POST", "/" + index + "/_refresh", "");
         var wish = new VectorSearch.Wish(Photo.original(0).vector(), NEIGHBOURS, CHANGING, Photo.PRICES, false);
-        for (String copy : COPIES) note(errands.insist(node -> ask(node, wish, copy), Answer::ok), wish, lastSeqNo);
+        for (String copy : COPIES) note(context.insist(node -> ask(node, wish, copy), Answer::ok), wish, lastSeqNo);
     }
 
     private void fill() {
-        errands.create(index, """
+        context.create(index, """
                 'settings': {'number_of_shards': 1, 'number_of_replicas': 1, 'index.knn': true, 'gc_deletes': '24h'},
                 'mappings': {'properties': {'number': {'type': 'long'}, 'price': {'type': 'long'},
                   'vector': {'type': 'knn_vector', 'dimension': %d}}}
@@ -70,8 +70,8 @@ final class VectorStory {
             String lines = IntStream.range(from, from + PHOTOS_PER_BULK)
                     .mapToObj(number -> lines(number, Photo.original(number), 1))
                     .collect(Collectors.joining());
-            errands.insist(
-                    node -> Errands.send(node, "POST", "/" + index + "/_bulk", lines),
+            context.insist(
+                    node -> StoryContext.send(node, "POST", "/" + index + "/_bulk", lines),
                     bulk -> isApplied(bulk, PHOTOS_PER_BULK));
         }
         for (int number = 0; number < CHANGING; number++) live.put(number, Photo.original(number));
@@ -93,7 +93,7 @@ final class VectorStory {
         Answer answer = seller.insist("POST", "_bulk", lines(number, next, ++lastSeqNo), bulk -> isApplied(bulk, 1));
         // Nobody else writes, so a conflict is with an earlier try, and does not say its sequence number.
         long seqNo = answer.item(0).path("_seq_no").asLong(lastSeqNo);
-        errands.history.add(new VectorChange(answer.callOfItem(0), index, lastSeqNo, seqNo, number, next));
+        context.history.add(new VectorChange(answer.callOfItem(0), index, lastSeqNo, seqNo, number, next));
     }
 
     private static String lines(int number, @Nullable Photo photo, long version) {
@@ -110,7 +110,7 @@ final class VectorStory {
 
     /** Runs beside {@link #sell}, on another thread. */
     void shop() {
-        for (; !errands.ending(); Errands.pause(PAUSE_MILLIS)) {
+        for (; !context.ending(); StoryContext.pause(PAUSE_MILLIS)) {
             List<Integer> vector = wanted;
             if (vector == null) continue;
             var wish = new VectorSearch.Wish(
@@ -120,7 +120,7 @@ final class VectorStory {
                     1 + ofShopper.nextInt(Photo.PRICES),
                     ofShopper.nextInt(3) == 0);
             Answer answer =
-                    ask(errands.anyNode().withPatience(OfferShopper.PATIENCE), wish, Traffic.any(COPIES, ofShopper));
+                    ask(context.anyNode().withPatience(OfferShopper.PATIENCE), wish, Traffic.any(COPIES, ofShopper));
             if (answer.ok()) note(answer, wish, -1);
         }
     }
@@ -133,7 +133,7 @@ final class VectorStory {
         String query = wish.hybrid()
                 ? "{'hybrid': {%s, 'queries': [{'knn': {'vector': {%s}}}, {'match_all': {}}]}}".formatted(filter, near)
                 : "{'knn': {'vector': {%s, %s}}}".formatted(near, filter);
-        return Errands.send(
+        return StoryContext.send(
                 node,
                 "POST",
                 "/" + index + "/_search?checkpoints=true&preference=" + preference,
@@ -142,7 +142,7 @@ final class VectorStory {
 
     private void note(Answer answer, VectorSearch.Wish wish, long refreshedSeqNo) {
         JsonNode body = answer.body();
-        errands.history.add(new VectorSearch(
+        context.history.add(new VectorSearch(
                 answer.call(),
                 index,
                 PHOTOS,

@@ -78,12 +78,16 @@ class AnswerCheckTest {
     @Test
     void aQuietSellerMissesNothing() {
         List<Listing> all = listings(quietSeller);
-        Answer withoutCheapest = answer(all.subList(1, all.size()));
-        Answer.Hits rightTotal = new Answer.Hits(
-                new Answer.Total(all.size(), "eq"), withoutCheapest.hits().hits());
+        CheckedAnswer withoutCheapest = answer(all.subList(1, all.size()));
+        CheckedAnswer.Hits rightTotal = new CheckedAnswer.Hits(
+                new CheckedAnswer.Total(all.size(), "eq"),
+                withoutCheapest.hits().hits());
 
         assertWrong(cheapest(quietSeller), withoutCheapest, "the total");
-        assertWrong(cheapest(quietSeller), new Answer(false, withoutCheapest.shards(), rightTotal, null), "the prices");
+        assertWrong(
+                cheapest(quietSeller),
+                new CheckedAnswer(false, withoutCheapest.shards(), rightTotal, null),
+                "the prices");
     }
 
     @Test
@@ -97,8 +101,8 @@ class AnswerCheckTest {
     @Test
     void facetsMustCountTheSameListings() throws WrongAnswer {
         Search search = new Search(Search.Kind.FACET, List.of(0), List.of(), false, List.of(), Search.Order.RELEVANCE);
-        Answer one = answer(listings(0).subList(0, 1));
-        IntFunction<Answer> withBrandCount = count -> new Answer(
+        CheckedAnswer one = answer(listings(0).subList(0, 1));
+        IntFunction<CheckedAnswer> withBrandCount = count -> new CheckedAnswer(
                 false, one.shards(), one.hits(), Json.parse("""
                 {"price_stats": {"count": 1, "min": 0, "max": 9999}, "prices": {"buckets": [{"doc_count": 1}]},
                  "categories": {"buckets": [{"doc_count": 1}]}, "brands": {"buckets": [{"doc_count": %d}]}}""".formatted(count).getBytes(StandardCharsets.UTF_8)));
@@ -108,7 +112,7 @@ class AnswerCheckTest {
         assertWrong(search, one, "is missing");
     }
 
-    private void assertWrong(Search search, Answer answer, String how) {
+    private void assertWrong(Search search, CheckedAnswer answer, String how) {
         assertThatThrownBy(() -> check.check(search, answer))
                 .isInstanceOf(WrongAnswer.class)
                 .hasMessageContaining(how);
@@ -127,12 +131,15 @@ class AnswerCheckTest {
                 .toList();
     }
 
-    private static Answer answer(List<Listing> matches) {
-        List<Answer.Hit> page = matches.stream()
+    private static CheckedAnswer answer(List<Listing> matches) {
+        List<CheckedAnswer.Hit> page = matches.stream()
                 .limit(Search.PAGE_SIZE)
-                .map(listing -> new Answer.Hit("" + listing.item(), 0, AnswerCheck.sourceOf(listing)))
+                .map(listing -> new CheckedAnswer.Hit("" + listing.item(), 0, AnswerCheck.sourceOf(listing)))
                 .toList();
-        return new Answer(
-                false, new Answer.Shards(1, 1, 0), new Answer.Hits(new Answer.Total(matches.size(), "eq"), page), null);
+        return new CheckedAnswer(
+                false,
+                new CheckedAnswer.Shards(1, 1, 0),
+                new CheckedAnswer.Hits(new CheckedAnswer.Total(matches.size(), "eq"), page),
+                null);
     }
 }

@@ -45,11 +45,11 @@ class LedgerTest {
         assertThatThrownBy(() -> ledger.check(SECOND_HAND, null)).hasMessageContaining("missing");
     }
 
-    private static Answer.Source shown(Write whole) {
+    private static CheckedAnswer.Source shown(Write whole) {
         return shown(whole.revision(), whole.revision(), whole.revision());
     }
 
-    private static Answer.Source shown(long edition, long price, long stock) {
-        return new Answer.Source(null, null, null, null, 0, 0, edition, price, stock, 0);
+    private static CheckedAnswer.Source shown(long edition, long price, long stock) {
+        return new CheckedAnswer.Source(null, null, null, null, 0, 0, edition, price, stock, 0);
     }
 }

@@ -14,6 +14,7 @@ import static io.sluice.check.judge.Story.pack;
 import static io.sluice.check.judge.Story.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.check.history.CheckListing;
 import io.sluice.check.history.Event;
 import io.sluice.check.history.Event.Action;
 import io.sluice.check.history.Event.Call;
@@ -21,7 +22,6 @@ import io.sluice.check.history.Event.Change;
 import io.sluice.check.history.Event.Doc;
 import io.sluice.check.history.Event.Query;
 import io.sluice.check.history.Event.Revision;
-import io.sluice.check.history.Listing;
 import io.sluice.id.CheckpointId;
 import java.time.Duration;
 import java.util.List;
@@ -131,16 +131,16 @@ final class JudgeTest {
     @Test
     void anUpdateOfAnOldSource() {
         Revision third = new Revision(2, 1, 3);
-        Function<Listing, Set<Rule>> on = seen -> withSecond()
+        Function<CheckListing, Set<Rule>> on = seen -> withSecond()
                 .acknowledge(7, change(seen.stamp(), Action.UPDATE), "updated", third)
                 .get(9, new Doc("a", third, seen.stamp(), seen.base(), seen.priced(), true))
                 .broken();
         for (int stamp = 0; stamp < 10; stamp++) {
-            Listing right = Listing.of("a", "second").updatedBy("" + stamp);
+            CheckListing right = CheckListing.of("a", "second").updatedBy("" + stamp);
             assertThat(on.apply(right)).isEmpty();
-            assertThat(on.apply(new Listing("a", right.stamp(), "first", right.priced())))
+            assertThat(on.apply(new CheckListing("a", right.stamp(), "first", right.priced())))
                     .containsExactly(Rule.FOLLOWS_PREDECESSOR);
-            assertThat(on.apply(new Listing("a", right.stamp(), "second", "first")))
+            assertThat(on.apply(new CheckListing("a", right.stamp(), "second", "first")))
                     .containsExactly(Rule.FOLLOWS_PREDECESSOR);
         }
     }

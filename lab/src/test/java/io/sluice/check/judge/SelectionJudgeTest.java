@@ -5,16 +5,16 @@ import static io.sluice.check.judge.Story.call;
 import static io.sluice.check.judge.Story.change;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.check.history.CheckListing;
+import io.sluice.check.history.CheckQuery;
+import io.sluice.check.history.CheckQuery.Facet;
+import io.sluice.check.history.CheckQuery.Filter;
+import io.sluice.check.history.CheckQuery.Order;
 import io.sluice.check.history.Event;
 import io.sluice.check.history.Event.Action;
 import io.sluice.check.history.Event.Revision;
 import io.sluice.check.history.Event.Row;
 import io.sluice.check.history.Event.Selection;
-import io.sluice.check.history.Listing;
-import io.sluice.check.history.Question;
-import io.sluice.check.history.Question.Facet;
-import io.sluice.check.history.Question.Filter;
-import io.sluice.check.history.Question.Order;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,13 +24,13 @@ import org.junit.jupiter.api.Test;
 
 /** Answers to a shopper after an update has changed a listing's prices. */
 final class SelectionJudgeTest {
-    private static final Listing OLD = Listing.of("a", "first");
-    private static final Listing NEW = IntStream.range(0, 100)
+    private static final CheckListing OLD = CheckListing.of("a", "first");
+    private static final CheckListing NEW = IntStream.range(0, 100)
             .mapToObj(stamp -> OLD.updatedBy("" + stamp))
             .filter(listing -> listing.cents() != OLD.cents() && listing.stock() != OLD.stock())
             .findFirst()
             .orElseThrow();
-    private static final Question QUESTION = question(10_000);
+    private static final CheckQuery QUESTION = question(10_000);
 
     @Test
     void eachCheckpointHasItsOwnValues() {
@@ -45,7 +45,7 @@ final class SelectionJudgeTest {
     @Test
     void aTotalAnOrderOrAFacetThatLagsAlone() {
         assertThat(updated().add(answer(1, 2, NEW, NEW)).broken()).containsExactly(Rule.EXACT_MATCHES);
-        Listing oldPrice = new Listing("a", NEW.stamp(), "first", "first");
+        CheckListing oldPrice = new CheckListing("a", NEW.stamp(), "first", "first");
         assertThat(updated().add(answer(1, 1, oldPrice, NEW)).broken()).containsExactly(Rule.EXACT_ORDER);
         assertThat(updated().add(answer(1, 1, NEW, OLD)).broken()).containsExactly(Rule.EXACT_FACETS);
     }
@@ -82,9 +82,9 @@ final class SelectionJudgeTest {
                 .allSatisfy(places -> assertThat(brokenBy.apply(places)).containsExactly(Rule.EXACT_RANKING));
     }
 
-    private static Question question(int countLimit) {
-        return new Question(
-                Filter.ALL, 0, Order.PRICE, false, new Question.Page(0, 3, false), countLimit, List.of(Facet.STOCKS));
+    private static CheckQuery question(int countLimit) {
+        return new CheckQuery(
+                Filter.ALL, 0, Order.PRICE, false, new CheckQuery.Page(0, 3, false), countLimit, List.of(Facet.STOCKS));
     }
 
     private static Selection counted(int limit, long total, boolean lowerBound) {
@@ -97,7 +97,7 @@ final class SelectionJudgeTest {
         return new Story().acknowledge(5, change(NEW.stamp(), Action.UPDATE), "updated", new Revision(1, 1, 2));
     }
 
-    private static Selection answer(long maxSeqNo, long total, Listing sorted, Listing counted) {
+    private static Selection answer(long maxSeqNo, long total, CheckListing sorted, CheckListing counted) {
         return new Selection(
                 call(8, 200, ""),
                 QUESTION,

@@ -61,14 +61,14 @@ record KeptCheckpoint(Manifest manifest, Path folder) {
 
     void cloneInto(Path copy) throws IOException {
         Files.createDirectories(copy);
-        for (IndexFile file : manifest.snapshot().files()) {
+        for (IndexFile file : manifest.commitPoint().files()) {
             if (file.length() < NEVER_CHANGED_BYTES) Files.copy(folder.resolve(file.name()), copy.resolve(file.name()));
             else Files.createLink(copy.resolve(file.name()), folder.resolve(file.name()));
         }
     }
 
     void check(LuceneStorage clone) throws IOException {
-        for (IndexFile file : manifest.snapshot().files()) {
+        for (IndexFile file : manifest.commitPoint().files()) {
             if (!clone.has(file)) throw new IOException(file + " is not whole in " + folder);
         }
     }
@@ -78,7 +78,7 @@ record KeptCheckpoint(Manifest manifest, Path folder) {
         check(rig.storage);
         Field published = ShardRig.class.getDeclaredField("published");
         published.setAccessible(true);
-        published.set(rig, new Primary.Capture(manifest.snapshot(), () -> {}));
+        published.set(rig, new Primary.Capture(manifest.commitPoint(), () -> {}));
         while (rig.catalog.index().mappingVersion() < manifest.mappingVersion())
             rig.catalog.replaceMappings(rig.catalog.index().mappings().toString());
         rig.term = manifest.id().term();

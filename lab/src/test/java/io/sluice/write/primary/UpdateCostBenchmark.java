@@ -11,9 +11,9 @@ import io.sluice.id.CheckpointId;
 import io.sluice.index.IndexResources;
 import io.sluice.index.LuceneStorage;
 import io.sluice.index.ShardView;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
 import io.sluice.write.Operation;
 import io.sluice.write.WriteCondition;
 import java.io.IOException;
@@ -187,19 +187,19 @@ public final class UpdateCostBenchmark {
 
     private void refresh() throws IOException {
         rig.pass(1_000);
-        Snapshot snapshot = rig.publish();
-        Set<String> names = snapshot.files().stream().map(IndexFile::name).collect(Collectors.toSet());
+        CommitPoint commitPoint = rig.publish();
+        Set<String> names = commitPoint.files().stream().map(IndexFile::name).collect(Collectors.toSet());
         rig.storage.keepOnly(names);
         CheckpointId id = new CheckpointId(1, ++checkpoint);
         uploads.onLogged(rig.link.records);
         rig.link.records.clear();
-        uploads.onPublished(id, snapshot);
+        uploads.onPublished(id, commitPoint);
         long start = threadNanos();
-        for (IndexFile file : snapshot.files()) {
+        for (IndexFile file : commitPoint.files()) {
             if (file.name().endsWith(".cfs")) segments++;
             if (!replica.has(file)) copy(file);
         }
-        replica.serve(id, snapshot);
+        replica.serve(id, commitPoint);
         replica.keepOnly(names);
         replicaNanos += threadNanos() - start;
     }

@@ -5,8 +5,8 @@ import io.sluice.format.LogSlot;
 import io.sluice.format.Manifest;
 import io.sluice.format.StoredFile;
 import io.sluice.id.CheckpointId;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
-import io.sluice.shard.Snapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,12 +47,12 @@ final class Uploads {
         }
     }
 
-    void onPublished(CheckpointId id, Snapshot snapshot) {
+    void onPublished(CheckpointId id, CommitPoint commitPoint) {
         long now = id.number();
         boolean moving = places.values().stream().anyMatch(place -> isInPackFor(place, secondsInPacks, now));
         Map<IndexFile, Place> next = new HashMap<>();
         List<StoredFile> files = new ArrayList<>();
-        for (IndexFile file : snapshot.files()) {
+        for (IndexFile file : commitPoint.files()) {
             Place place = places.get(file);
             if (place == null) {
                 add(kindOf(file), file.length());
@@ -66,7 +66,13 @@ final class Uploads {
         }
         places = next;
         Manifest manifest = new Manifest(
-                base.shard(), id, files, snapshot.readerState(), snapshot.writerState(), snapshot.maxSeqNo(), 1);
+                base.shard(),
+                id,
+                files,
+                commitPoint.readerState(),
+                commitPoint.writerState(),
+                commitPoint.maxSeqNo(),
+                1);
         add("manifests", manifest.encode().length);
     }
 

@@ -2,7 +2,7 @@ package io.sluice.script.compile;
 
 import io.sluice.script.library.Library;
 import io.sluice.script.library.Member;
-import io.sluice.script.runtime.Access;
+import io.sluice.script.runtime.ElementAccess;
 import io.sluice.script.runtime.Run;
 import io.sluice.script.runtime.Texts;
 import java.lang.classfile.CodeBuilder;
@@ -59,7 +59,7 @@ final class Calls {
                     body.mark(at),
                     body.unit,
                     value -> Code.call(
-                                    Access.class,
+                                    ElementAccess.class,
                                     "unknown",
                                     RuntimeException.class,
                                     List.of(Types.DEF, String.class),

@@ -8,7 +8,7 @@ import io.sluice.script.grammar.PainlessParser.FilledArrayContext;
 import io.sluice.script.grammar.PainlessParser.NewArrayContext;
 import io.sluice.script.library.Lists;
 import io.sluice.script.library.Maps;
-import io.sluice.script.runtime.Access;
+import io.sluice.script.runtime.ElementAccess;
 import io.sluice.script.runtime.Run;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
@@ -147,7 +147,7 @@ final class Literals {
         }
         Code primitive = Code.literal(Types.of(literal.TYPE().getSymbol(), 0).isPrimitive());
         parts.add(Code.call(
-                Access.class,
+                ElementAccess.class,
                 "allocateArray",
                 void.class,
                 List.of(int[].class, boolean.class, Run.class),

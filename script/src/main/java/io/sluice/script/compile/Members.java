@@ -3,8 +3,8 @@ package io.sluice.script.compile;
 import io.sluice.script.grammar.PainlessParser.IndexExpressionContext;
 import io.sluice.script.library.Library;
 import io.sluice.script.library.Member;
-import io.sluice.script.runtime.Access;
 import io.sluice.script.runtime.Doc;
+import io.sluice.script.runtime.ElementAccess;
 import io.sluice.script.runtime.FieldValues;
 import io.sluice.script.runtime.Run;
 import java.lang.classfile.CodeBuilder;
@@ -59,10 +59,11 @@ final class Members {
                         List.of(),
                         mark,
                         body.unit,
-                        value -> Code.call(Access.class, "field", Types.DEF, GET_FIELD, value, key));
+                        value -> Code.call(ElementAccess.class, "field", Types.DEF, GET_FIELD, value, key));
         return new Variable(
                 load,
-                value -> Code.call(Access.class, "setField", void.class, SET_FIELD, owner, key, value, mark, Code.RUN));
+                value -> Code.call(
+                        ElementAccess.class, "setField", void.class, SET_FIELD, owner, key, value, mark, Code.RUN));
     }
 
     static Token bracket(IndexExpressionContext index) {
@@ -76,7 +77,7 @@ final class Members {
             Class<?> element = type.componentType();
             Code length = Code.of(owner, body.convert(key, int.class, at), mark)
                     .then(int.class, out -> out.swap().dup_x1().arraylength());
-            Code place = Code.call(Access.class, "index", int.class, List.of(int.class, int.class), length);
+            Code place = Code.call(ElementAccess.class, "index", int.class, List.of(int.class, int.class), length);
             return new Variable(
                     place.then(element, out -> out.arrayLoad(Types.kind(element))),
                     value -> Code.of(place, value).then(void.class, out -> out.arrayStore(Types.kind(element))));
@@ -87,11 +88,19 @@ final class Members {
         Code boxed = body.box(key, at);
         Code load = type == Doc.class || (isMap && key.constant() != null)
                 ? lookUp(owner, key, boxed, mark, body)
-                : Code.call(Access.class, "element", Types.DEF, GET_ELEMENT, owner, boxed, mark, Code.RUN);
+                : Code.call(ElementAccess.class, "element", Types.DEF, GET_ELEMENT, owner, boxed, mark, Code.RUN);
         return new Variable(
                 load,
                 value -> Code.call(
-                        Access.class, "setElement", void.class, SET_ELEMENT, owner, boxed, value, mark, Code.RUN));
+                        ElementAccess.class,
+                        "setElement",
+                        void.class,
+                        SET_ELEMENT,
+                        owner,
+                        boxed,
+                        value,
+                        mark,
+                        Code.RUN));
     }
 
     /** A call in the script's own code, where the JIT compiler sees only one kind of map. */

@@ -2,8 +2,8 @@ package io.sluice.script.compile;
 
 import io.sluice.script.runtime.Arithmetic;
 import io.sluice.script.runtime.Run;
+import io.sluice.script.runtime.ScriptValues;
 import io.sluice.script.runtime.Texts;
-import io.sluice.script.runtime.Values;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.OperatorInstruction;
 import java.util.List;
@@ -114,7 +114,7 @@ final class Operators {
         if (identical || left.type() == Types.NULL || right.type() == Types.NULL) return both.jumps(Opcode.IF_ACMPEQ);
         // As in Painless, an Integer never equals a Long if both types are declared.
         if (isDeclaredClass(left.type()) && isDeclaredClass(right.type()))
-            return Code.call(Values.class, "same", boolean.class, TWO_AND_RUN, both, body.mark(at), Code.RUN);
+            return Code.call(ScriptValues.class, "same", boolean.class, TWO_AND_RUN, both, body.mark(at), Code.RUN);
         return Code.call(Arithmetic.class, "equal", boolean.class, TWO_AND_RUN, both, body.mark(at), Code.RUN);
     }
 

@@ -20,7 +20,7 @@ import io.sluice.script.grammar.PainlessParser.StatementContext;
 import io.sluice.script.grammar.PainlessParser.ThrowStatementContext;
 import io.sluice.script.grammar.PainlessParser.TryStatementContext;
 import io.sluice.script.grammar.PainlessParser.WhileStatementContext;
-import io.sluice.script.runtime.Access;
+import io.sluice.script.runtime.ElementAccess;
 import io.sluice.script.runtime.Run;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
@@ -195,8 +195,8 @@ final class Statements {
         Variable element = body.temporary(loop.type() == null ? Types.DEF : Types.of(loop.type()));
         body.declare(loop.ID().getSymbol(), element);
         Code mark = body.mark(loop.start);
-        Code start =
-                iterator.store(Code.call(Access.class, "iterator", Iterator.class, List.of(Types.DEF), source, mark));
+        Code start = iterator.store(
+                Code.call(ElementAccess.class, "iterator", Iterator.class, List.of(Types.DEF), source, mark));
         Code next = element.store(body.cast(onIterator(iterator, mark, "next", Types.DEF), element.type(), loop.start));
         Checked rounds = loop(
                 onIterator(iterator, mark, "hasNext", boolean.class),

@@ -4,8 +4,8 @@ import io.sluice.script.runtime.Casts;
 import io.sluice.script.runtime.FieldValues;
 import io.sluice.script.runtime.Location;
 import io.sluice.script.runtime.Run;
+import io.sluice.script.runtime.ScriptValues;
 import io.sluice.script.runtime.Texts;
-import io.sluice.script.runtime.Values;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
@@ -23,11 +23,11 @@ public final class Basics {
     }
 
     public static boolean equals(Object value, @Nullable Object other, Run run) {
-        return Values.same(value, other, run);
+        return ScriptValues.same(value, other, run);
     }
 
     public static int hashCode(Object value, Run run) {
-        return Values.hash(value, run);
+        return ScriptValues.hash(value, run);
     }
 
     public static int compareTo(Comparable<?> value, @Nullable Object other, Run run) {
@@ -38,12 +38,12 @@ public final class Basics {
             case Double _ -> Casts.asDouble(other);
             default -> other;
         };
-        return Values.compare(value, widened, run);
+        return ScriptValues.compare(value, widened, run);
     }
 
     @Static(value = Objects.class, name = "equals")
     public static boolean areEqual(@Nullable Object a, @Nullable Object b, Run run) {
-        return Values.same(a, b, run);
+        return ScriptValues.same(a, b, run);
     }
 
     @Static(Objects.class)

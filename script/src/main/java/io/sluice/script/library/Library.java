@@ -167,11 +167,11 @@ public final class Library {
                 LetterCase.class,
                 Lists.class,
                 Maps.class,
-                Orders.class,
+                Comparators.class,
                 Streams.class,
                 Scores.class,
                 Distances.class,
-                Chance.class)) own(own);
+                ClockAndRandom.class)) own(own);
         // A subtype comes before its supertypes, since it has more of them.
         MEMBERS.replaceAll((_, members) -> members.stream()
                 .sorted(Comparator.comparingLong((Member member) -> -members.stream()

@@ -5,7 +5,7 @@ import io.sluice.script.runtime.Collisions;
 import io.sluice.script.runtime.Insertion;
 import io.sluice.script.runtime.Lambda;
 import io.sluice.script.runtime.Run;
-import io.sluice.script.runtime.Values;
+import io.sluice.script.runtime.ScriptValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -71,7 +71,7 @@ public final class Lists {
     @Static(value = TreeSet.class, name = Member.NEW)
     public static TreeSet<Object> treeSet(Run run) {
         run.allocateElements(2);
-        return new TreeSet<>((a, b) -> Values.compare(a, b, run));
+        return new TreeSet<>((a, b) -> ScriptValues.compare(a, b, run));
     }
 
     @Static(value = TreeSet.class, name = Member.NEW)
@@ -149,7 +149,7 @@ public final class Lists {
     }
 
     public static boolean remove(Set<?> set, @Nullable Object element, Run run) {
-        return set.remove(Values.elementFor(set, element, run));
+        return set.remove(ScriptValues.elementFor(set, element, run));
     }
 
     public static void clear(Collection<?> elements, Run run) {
@@ -159,7 +159,9 @@ public final class Lists {
 
     public static boolean contains(Collection<?> elements, @Nullable Object wanted, Run run) {
         run.step();
-        return elements instanceof Set<?> set ? Values.has(set, wanted, run) : position(elements, wanted, run) >= 0;
+        return elements instanceof Set<?> set
+                ? ScriptValues.has(set, wanted, run)
+                : position(elements, wanted, run) >= 0;
     }
 
     public static int indexOf(List<?> list, @Nullable Object wanted, Run run) {
@@ -175,7 +177,7 @@ public final class Lists {
         int index = 0;
         for (Object element : elements) {
             run.step();
-            if (Values.same(wanted, element, run)) return index;
+            if (ScriptValues.same(wanted, element, run)) return index;
             index++;
         }
         return -1;
@@ -213,7 +215,7 @@ public final class Lists {
 
     public static List<Object> subList(List<Object> list, int from, int to, Run run) {
         run.allocateElements(2);
-        return new Slice(list, from, to, run);
+        return new ListView(list, from, to, run);
     }
 
     public static Object[] toArray(Collection<?> elements, Run run) {

@@ -4,7 +4,7 @@ import io.sluice.script.runtime.Doc;
 import io.sluice.script.runtime.Insertion;
 import io.sluice.script.runtime.Lambda;
 import io.sluice.script.runtime.Run;
-import io.sluice.script.runtime.Values;
+import io.sluice.script.runtime.ScriptValues;
 import java.util.AbstractMap;
 import java.util.Collection;
 import java.util.Collections;
@@ -49,7 +49,7 @@ public final class Maps {
     @Static(value = TreeMap.class, name = Member.NEW)
     public static TreeMap<Object, Object> treeMap(Run run) {
         run.allocateElements(2);
-        return new TreeMap<>((a, b) -> Values.compare(a, b, run));
+        return new TreeMap<>((a, b) -> ScriptValues.compare(a, b, run));
     }
 
     @Static(value = TreeMap.class, name = Member.NEW)
@@ -73,12 +73,12 @@ public final class Maps {
     }
 
     public static @Nullable Object get(Map<?, ?> map, @Nullable Object key, Run run) {
-        return map.get(Values.keyFor(map, key, run));
+        return map.get(ScriptValues.keyFor(map, key, run));
     }
 
     public static @Nullable Object getOrDefault(
             Map<Object, Object> map, @Nullable Object key, @Nullable Object otherwise, Run run) {
-        return map.getOrDefault(Values.keyFor(map, key, run), otherwise);
+        return map.getOrDefault(ScriptValues.keyFor(map, key, run), otherwise);
     }
 
     public static boolean containsKey(Doc doc, @Nullable Object name) {
@@ -86,7 +86,7 @@ public final class Maps {
     }
 
     public static boolean containsKey(Map<?, ?> map, @Nullable Object key, Run run) {
-        return map.containsKey(Values.keyFor(map, key, run));
+        return map.containsKey(ScriptValues.keyFor(map, key, run));
     }
 
     public static boolean containsValue(Map<?, ?> map, @Nullable Object value, Run run) {
@@ -125,7 +125,7 @@ public final class Maps {
 
     public static @Nullable Object replace(
             Map<Object, Object> map, @Nullable Object key, @Nullable Object value, Run run) {
-        return map.replace(Values.keyFor(map, key, run), value);
+        return map.replace(ScriptValues.keyFor(map, key, run), value);
     }
 
     public static @Nullable Object computeIfAbsent(
@@ -151,7 +151,7 @@ public final class Maps {
     }
 
     public static @Nullable Object remove(Map<?, ?> map, @Nullable Object key, Run run) {
-        return map.remove(Values.keyFor(map, key, run));
+        return map.remove(ScriptValues.keyFor(map, key, run));
     }
 
     public static void clear(Map<?, ?> map, Run run) {

@@ -26,6 +26,6 @@ public record Member(Class<?> owner, boolean isStatic, String name, List<Class<?
 
     /** Whether two runs of a script that calls it may differ. */
     public boolean varies() {
-        return target.getDeclaringClass() == Chance.class;
+        return target.getDeclaringClass() == ClockAndRandom.class;
     }
 }

@@ -126,12 +126,12 @@ public final class Streams {
     }
 
     public static Flow sorted(Flow flow, Run run) {
-        return sorted(flow, Orders.naturalOrder(), run);
+        return sorted(flow, Comparators.naturalOrder(), run);
     }
 
     public static Flow sorted(Flow flow, Lambda.OfTwo order, Run run) {
         List<Object> sorted = Lists.arrayList(flow.elements, run);
-        Orders.sort(sorted, order, run);
+        Comparators.sort(sorted, order, run);
         return new Flow(sorted, flow.kind);
     }
 
@@ -193,19 +193,19 @@ public final class Streams {
         // What is not a number sorts last, and yet is also the least of any doubles.
         if (flow.kind == Kind.DOUBLE && Lists.contains(flow.elements, Double.NaN, run))
             return new Maybe(Optional.of(Double.NaN), flow.kind, run);
-        return min(flow, Orders.naturalOrder(), run);
+        return min(flow, Comparators.naturalOrder(), run);
     }
 
     public static Maybe max(Flow flow, Run run) {
-        return max(flow, Orders.naturalOrder(), run);
+        return max(flow, Comparators.naturalOrder(), run);
     }
 
     public static Maybe min(Flow flow, Lambda.OfTwo order, Run run) {
-        return new Maybe(flow.elements.stream().min(Orders.comparator(order, run)), flow.kind, run);
+        return new Maybe(flow.elements.stream().min(Comparators.comparator(order, run)), flow.kind, run);
     }
 
     public static Maybe max(Flow flow, Lambda.OfTwo order, Run run) {
-        return new Maybe(flow.elements.stream().max(Orders.comparator(order, run)), flow.kind, run);
+        return new Maybe(flow.elements.stream().max(Comparators.comparator(order, run)), flow.kind, run);
     }
 
     public static Maybe findFirst(Flow flow, Run run) {

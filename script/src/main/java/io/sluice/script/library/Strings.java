@@ -1,8 +1,8 @@
 package io.sluice.script.library;
 
 import io.sluice.script.runtime.Run;
+import io.sluice.script.runtime.ScriptValues;
 import io.sluice.script.runtime.Texts;
-import io.sluice.script.runtime.Values;
 import java.util.ArrayList;
 import java.util.Formattable;
 import java.util.FormattableFlags;
@@ -34,12 +34,12 @@ public final class Strings {
 
         @Override
         public boolean equals(@Nullable Object other) {
-            return other instanceof Printed that && Values.same(value, that.value, run);
+            return other instanceof Printed that && ScriptValues.same(value, that.value, run);
         }
 
         @Override
         public int hashCode() {
-            return Values.hash(value, run);
+            return ScriptValues.hash(value, run);
         }
     }
 
@@ -151,7 +151,7 @@ public final class Strings {
         long longest = 0;
         for (int i = 0; i < plain.length; i++) {
             String text = Texts.of(arguments[i], run);
-            plain[i] = arguments[i] instanceof CharSequence || Values.isContainer(arguments[i])
+            plain[i] = arguments[i] instanceof CharSequence || ScriptValues.isContainer(arguments[i])
                     ? new Printed(arguments[i], text, run)
                     : arguments[i];
             longest = Math.max(longest, text.length());

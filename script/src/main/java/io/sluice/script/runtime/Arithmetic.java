@@ -184,7 +184,7 @@ public final class Arithmetic {
             case FLOAT -> asFloat(a) == asFloat(b);
             case DOUBLE -> asDouble(a) == asDouble(b);
             case BIG -> asBig(a).compareTo(asBig(b)) == 0;
-            default -> Values.same(a, b, run);
+            default -> ScriptValues.same(a, b, run);
         };
     }
 

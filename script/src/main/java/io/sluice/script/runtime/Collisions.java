@@ -43,7 +43,7 @@ public final class Collisions {
 
     static void compare(Object key, List<Object> others, Run run) {
         for (Object other : others) {
-            var _ = Values.same(key, other, run);
+            var _ = ScriptValues.same(key, other, run);
         }
     }
 }

@@ -25,14 +25,14 @@ public final class Insertion {
     }
 
     public static Insertion into(Map<?, ?> map, @Nullable Object key, Run run) {
-        if (!(key instanceof String) && Values.isContainer(key)) return new Insertion(map.keySet(), key, run);
-        var _ = Values.keyFor(map, key, run);
+        if (!(key instanceof String) && ScriptValues.isContainer(key)) return new Insertion(map.keySet(), key, run);
+        var _ = ScriptValues.keyFor(map, key, run);
         return PLAIN;
     }
 
     public static Insertion into(Set<?> set, @Nullable Object element, Run run) {
-        if (Values.isContainer(element)) return new Insertion(set, element, run);
-        var _ = Values.elementFor(set, element, run);
+        if (ScriptValues.isContainer(element)) return new Insertion(set, element, run);
+        var _ = ScriptValues.elementFor(set, element, run);
         return PLAIN;
     }
 
@@ -53,7 +53,7 @@ public final class Insertion {
         if (run == null || key == null) return;
         // After a lambda some tables go on with the hash that the key had, and others hash it again.
         Collisions.compare(key, rivals, run);
-        Values.rehearse(keys, key, rivals::add, run);
+        ScriptValues.rehearse(keys, key, rivals::add, run);
         sizeBefore = keys.size();
     }
 }

@@ -36,7 +36,7 @@ public final class Texts {
     }
 
     private static void append(StringBuilder out, @Nullable Object value, int depth, Run run) {
-        Values.requireShallow(depth);
+        ScriptValues.requireShallow(depth);
         switch (value) {
             case Collection<?> elements ->
                 appendAll(out.append('['), elements, depth + 1, run).append(']');

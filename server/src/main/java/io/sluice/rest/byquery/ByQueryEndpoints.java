@@ -20,8 +20,8 @@ import io.sluice.rest.byquery.QueryOrder.Verb;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.security.Role;
-import io.sluice.write.route.Age;
-import io.sluice.write.route.Hold;
+import io.sluice.write.route.HoldLimit;
+import io.sluice.write.route.RequestAge;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.List;
@@ -69,7 +69,7 @@ public final class ByQueryEndpoints {
         public boolean needs(byte[] order, byte[] state, String indexUuid) {
             Decoder in = new Decoder(order);
             JobProgress progress = JobProgress.decode(state);
-            var places = new Whereabouts(QueryOrder.readFrom(in), MatchSource.readAll(in), progress.heirs);
+            var places = new MatchIndices(QueryOrder.readFrom(in), MatchSource.readAll(in), progress.heirs);
             Catalog catalog = means.resolver().cached();
             return Stream.concat(places.neededIn(catalog), progress.destinations.neededIn(catalog))
                             .anyMatch(indexUuid::equals)
@@ -93,7 +93,7 @@ public final class ByQueryEndpoints {
                 .params(params)
                 .body()
                 .to(request -> {
-                    Age age = request.arrival().age();
+                    RequestAge age = request.arrival().age();
                     Moment read = Moment.now(Clock.SYSTEM);
                     // After a pause of unknown length it could not tell which documents are newer than it.
                     request.arrival().requireWithin(Duration.ZERO);
@@ -108,11 +108,11 @@ public final class ByQueryEndpoints {
                 });
     }
 
-    private RestResponse answer(Verb verb, RestRequest request, Supplier<Age> age) {
+    private RestResponse answer(Verb verb, RestRequest request, Supplier<RequestAge> age) {
         long startMillis = System.currentTimeMillis();
         double rate = JobTasks.rate(request);
         boolean waits = request.flag("wait_for_completion", true);
-        Hold hold = new Hold(
+        HoldLimit hold = new HoldLimit(
                 request.duration("timeout", WriteRouter.MAX_WAIT),
                 request.arrival().deadline());
         Catalog atArrival = means.resolver().cached();
@@ -166,20 +166,20 @@ public final class ByQueryEndpoints {
         return targets.stream()
                 .flatMap(target -> {
                     SortedSet<String> aliases = new TreeSet<>(
-                            Whereabouts.namedAliasesOf(target.index(), order).toList());
+                            MatchIndices.namedAliasesOf(target.index(), order).toList());
                     return MatchSource.allOf(target, order.routing(), memory)
                             .map(source -> source.knownAs(aliases).reachedIn(noLater.version()));
                 })
                 .toList();
     }
 
-    private Choice bounded(QueryOrder order, List<MatchSource> sources, Age age) {
+    private Choice bounded(QueryOrder order, List<MatchSource> sources, RequestAge age) {
         MatchListing listing = new MatchListing(means, order, sources, age);
         // A reindex copies a match that has changed, too.
         return new Choice(order.copy() == null ? listing.boundedSources() : sources, listing);
     }
 
-    private Choice numbered(QueryOrder order, List<MatchSource> sources, Age age) {
+    private Choice numbered(QueryOrder order, List<MatchSource> sources, RequestAge age) {
         MatchListing listing = new MatchListing(means, order, sources, age);
         // A deleted index lists nothing, which must not pass for all of its matches.
         for (MatchSource source : sources) {
@@ -189,7 +189,7 @@ public final class ByQueryEndpoints {
     }
 
     /** It starts again from the names if an index is deleted meanwhile. */
-    private Choice choose(QueryOrder order, Catalog atArrival, Supplier<Age> age, MemoryClaim memory) {
+    private Choice choose(QueryOrder order, Catalog atArrival, Supplier<RequestAge> age, MemoryClaim memory) {
         while (true) {
             Catalog before = means.resolver().cached();
             List<IndexTarget> targets = JobMeans.await(means.resolver().resolve(order.indices(), Duration.ZERO));
@@ -202,7 +202,7 @@ public final class ByQueryEndpoints {
                         .anyMatch(uuid -> before.rebuildFrom(uuid) != null && catalog.rebuildFrom(uuid) == null))
                     continue;
                 for (IndexTarget target : targets)
-                    Whereabouts.requireWayToTarget(
+                    MatchIndices.requireWayToTarget(
                             target.requireWritableIn(catalog).index(), order, catalog);
             } else {
                 targets.forEach(target -> Rebuild.requireFilled(target.index(), catalog));

@@ -27,12 +27,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads each match as it is by then, and makes a write to another index of it. */
-final class Copying implements Treatment {
+final class Copying implements MatchAction {
     private final JobMeans means;
     private final QueryOrder order;
     private final QueryOrder.Copy copy;
     private final List<MatchSource> sources;
-    private final Whereabouts places;
+    private final MatchIndices places;
 
     private final JobProgress progress;
 
@@ -49,7 +49,7 @@ final class Copying implements Treatment {
         }
     }
 
-    Copying(JobMeans means, Whereabouts places, JobProgress progress) {
+    Copying(JobMeans means, MatchIndices places, JobProgress progress) {
         this.means = means;
         this.order = places.order();
         this.copy = Objects.requireNonNull(order.copy());

@@ -21,7 +21,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Updates or deletes each match on its own primary, if it has not changed since it was chosen. No source travels. */
-record InPlace(JobMeans means, QueryOrder order, Whereabouts places) implements Treatment {
+record InPlace(JobMeans means, QueryOrder order, MatchIndices places) implements MatchAction {
     private static final int BYTES_FOR_A_VIEW = 300;
     private static final int BYTES_FOR_A_SENT_VIEW = 32;
     private static final byte[] NO_CHANGES = "{}".getBytes(StandardCharsets.UTF_8);

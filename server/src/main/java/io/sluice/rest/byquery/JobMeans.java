@@ -10,13 +10,13 @@ import io.sluice.job.JobRun;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.DeletedIndexRetry;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
-import io.sluice.rest.Survivors;
 import io.sluice.runtime.Deadline;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.ShardReply;
-import io.sluice.write.route.Hold;
+import io.sluice.write.route.HoldLimit;
 import io.sluice.write.route.WriteRouter;
 import java.util.List;
 import java.util.Objects;
@@ -62,7 +62,7 @@ public record JobMeans(
         // A router sends one request's batches for a shard in turn, and each waits for the log.
         List<CompletableFuture<WriteRouter.Results>> sent = gets.stream()
                 .gather(Gatherers.windowFixed(GETS_PER_REQUEST))
-                .map(some -> router.execute(some, WriteRouter.Refresh.NO, Hold.FOR_READS, claim))
+                .map(some -> router.execute(some, WriteRouter.Refresh.NO, HoldLimit.FOR_READS, claim))
                 .toList();
         List<Outcome> found = sent.stream()
                 .flatMap(results -> await(results).outcomes().stream())
@@ -100,7 +100,7 @@ public record JobMeans(
                 if (order.refresh()) await(router.refresh(indices));
                 return indices;
             } catch (SluiceException e) {
-                if (!Survivors.lostAnIndex(e)) throw e;
+                if (!DeletedIndexRetry.lostAnIndex(e)) throw e;
             }
         }
     }

@@ -50,11 +50,11 @@ final class JobProgress {
 
     final RunnerLosses losses = new RunnerLosses();
 
-    /** As {@link Whereabouts} has them. */
+    /** As {@link MatchIndices} has them. */
     final SortedMap<String, String> heirs = new TreeMap<>();
 
     /** Those that it has begun to go over to. */
-    final SortedMap<String, String> newHeirs = new TreeMap<>();
+    final SortedMap<String, String> newSuccessors = new TreeMap<>();
 
     /**
      * A match that one runner copied may be gone when the next comes to it, and would then count as a no-op too. So no-ops are at most
@@ -114,7 +114,7 @@ final class JobProgress {
         for (int left = in.count(); left > 0; left--) progress.destinations.uuids.put(in.string(), in.string());
         progress.placements.readFrom(in);
         if (in.remaining() > 0) progress.losses.readFrom(in);
-        for (var uuids : List.of(progress.heirs, progress.newHeirs)) {
+        for (var uuids : List.of(progress.heirs, progress.newSuccessors)) {
             for (int left = in.remaining() > 0 ? in.count() : 0; left > 0; left--) uuids.put(in.string(), in.string());
         }
         if (in.remaining() > 0) progress.destinations.outdated.addAll(in.strings());
@@ -136,7 +136,7 @@ final class JobProgress {
         placements.writeTo(out);
         if (!hasRoomForLosses()) return out.toBytes();
         losses.writeTo(out);
-        for (var uuids : List.of(heirs, newHeirs))
+        for (var uuids : List.of(heirs, newSuccessors))
             out.list(uuids.entrySet(), (heir, _) -> out.string(heir.getKey()).string(heir.getValue()));
         return out.strings(List.copyOf(destinations.outdated)).toBytes();
     }

@@ -10,7 +10,7 @@ import io.sluice.write.Document;
 import io.sluice.write.MatchPage;
 import io.sluice.write.PublishedMatches;
 import io.sluice.write.message.ShardReply;
-import io.sluice.write.route.Age;
+import io.sluice.write.route.RequestAge;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -58,7 +58,7 @@ final class MatchListing {
     private final long total;
 
     /** Has every shard choose before anything is written, so that a query that one refuses changes nothing. */
-    MatchListing(JobMeans means, QueryOrder order, List<MatchSource> sources, Age age) {
+    MatchListing(JobMeans means, QueryOrder order, List<MatchSource> sources, RequestAge age) {
         this.means = means;
         this.sources = sources;
         // The first page is short, since the request waits for it.
@@ -174,7 +174,7 @@ final class MatchListing {
             PublishedMatches question = shard.question(Math.ceilDiv(PART_MATCHES, shards.size()));
             if (question != null) questions.put(source, question);
         });
-        SortedMap<Integer, CompletableFuture<ShardReply>> replies = ask(questions, Age.NONE);
+        SortedMap<Integer, CompletableFuture<ShardReply>> replies = ask(questions, RequestAge.NONE);
         shards.keySet().removeIf(source -> questions.containsKey(source) && !replies.containsKey(source));
         replies.forEach((source, pending) -> awaitPage(Objects.requireNonNull(shards.get(source)), pending, patience));
         if (shards.values().stream().anyMatch(ShardListing::isLost)) JobRun.sleep(JobMeans.RETRY_MILLIS);
@@ -193,7 +193,7 @@ final class MatchListing {
 
     /** An index that has been deleted has no matches. */
     private SortedMap<Integer, CompletableFuture<ShardReply>> ask(
-            SortedMap<Integer, PublishedMatches> questions, Age age) {
+            SortedMap<Integer, PublishedMatches> questions, RequestAge age) {
         SortedMap<Integer, CompletableFuture<ShardReply>> replies = new TreeMap<>();
         questions.forEach((source, question) -> {
             ShardId shard = sources.get(source).shard();

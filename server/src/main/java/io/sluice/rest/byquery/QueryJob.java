@@ -9,11 +9,11 @@ import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
 import io.sluice.job.JobService;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.DeletedIndexRetry;
 import io.sluice.rest.Errors;
-import io.sluice.rest.Survivors;
 import io.sluice.rest.byquery.JobProgress.Phase;
-import io.sluice.rest.byquery.Treatment.PlacedWrite;
-import io.sluice.rest.byquery.Treatment.WriteRound;
+import io.sluice.rest.byquery.MatchAction.PlacedWrite;
+import io.sluice.rest.byquery.MatchAction.WriteRound;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.write.JobCounts;
@@ -21,7 +21,7 @@ import io.sluice.write.MatchPage;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.WriteCondition;
-import io.sluice.write.route.Age;
+import io.sluice.write.route.RequestAge;
 import io.sluice.write.route.WriteRouter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,9 +58,9 @@ final class QueryJob {
     private final JobRoom room;
     private final MemoryClaim listMemory;
     private final JobProgress progress;
-    private final Treatment treatment;
+    private final MatchAction matchAction;
     private final TalliedWrites writes;
-    private final Whereabouts places;
+    private final MatchIndices places;
     private final SwitchFollower switches;
 
     /** The part of the list that is in memory, and its first position. */
@@ -85,8 +85,8 @@ final class QueryJob {
         progress = JobProgress.decode(run.state());
         if (run.isResumed() && JobProgress.hasRoomForLosses())
             progress.losses.watchFrom(progress.done, () -> run.save(snapshot()));
-        places = new Whereabouts(order, sources, progress.heirs);
-        treatment = Treatment.of(means.behind(run.fence()), places, progress);
+        places = new MatchIndices(order, sources, progress.heirs);
+        matchAction = MatchAction.of(means.behind(run.fence()), places, progress);
         writes = new TalliedWrites(means, run, order.proceeds());
         switches = new SwitchFollower(means, places, run, progress, writes);
         // What a copy takes is known only once some have been read.
@@ -165,9 +165,10 @@ final class QueryJob {
     private void list(@Nullable MatchListing begun) {
         for (MatchListing listing = begun; progress.phase == Phase.LISTING && goesOn(); listing = null) {
             try {
-                store(listing != null ? listing : new MatchListing(means, order, sources, Age.NONE));
+                store(listing != null ? listing : new MatchListing(means, order, sources, RequestAge.NONE));
             } catch (SluiceException e) {
-                if (!JobMeans.passes(e) && !e.type().equals(MatchPage.LOST) && !Survivors.lostAnIndex(e)) throw e;
+                if (!JobMeans.passes(e) && !e.type().equals(MatchPage.LOST) && !DeletedIndexRetry.lostAnIndex(e))
+                    throw e;
                 JobRun.sleep(JobMeans.RETRY_MILLIS);
             }
         }
@@ -303,7 +304,7 @@ final class QueryJob {
     /** Null if it has to be tried again, which is then done with fewer. */
     private @Nullable WriteRound prepare(List<ListedMatch> matches, long from, MemoryClaim memory) {
         try {
-            WriteRound round = treatment.prepare(matches, from);
+            WriteRound round = matchAction.prepare(matches, from);
             memory.add(round.costBytes());
             if (order.copy() == null && order.script() != null)
                 memory.add(round.shards() * order.script().length());

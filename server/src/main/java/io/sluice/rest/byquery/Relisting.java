@@ -3,7 +3,7 @@ package io.sluice.rest.byquery;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.rest.byquery.Sighting.Place;
+import io.sluice.rest.byquery.MatchInIndex.Place;
 import io.sluice.write.Document;
 import io.sluice.write.LastCopies;
 import io.sluice.write.Lineage;
@@ -28,13 +28,13 @@ import org.jspecify.annotations.Nullable;
  * and each index since must have kept the rebuild's copy of it up to its own. What was written to an index after the alias had left it does
  * not count, and a {@link ReplacedOriginal} says what was there before.
  *
- * @param newHeirs as {@link Whereabouts#newHeirsIn} gives them
+ * @param newSuccessors as {@link MatchIndices#newSuccessorsIn} gives them
  * @param job its number, or {@link ReplacedOriginal#ANY_SHORT_JOB}
  */
-record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeirs, long job) {
+record Relisting(JobMeans means, MatchIndices before, Map<String, String> newSuccessors, long job) {
     boolean moves(ListedMatch match) {
         return !match.isDone()
-                && newHeirs.containsKey(before.sourceOf(match).shard().indexUuid());
+                && newSuccessors.containsKey(before.sourceOf(match).shard().indexUuid());
     }
 
     /** A get of the match in the index that it leaves. */
@@ -48,7 +48,7 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
         Item last = get(
                 match,
                 Objects.requireNonNull(
-                        newHeirs.get(before.sourceOf(match).shard().indexUuid())));
+                        newSuccessors.get(before.sourceOf(match).shard().indexUuid())));
         List<String> earlier = Lineage.forebearsBackTo(
                 old.index().uuid(), last.index(), means.resolver().cached());
         if (earlier.isEmpty()) throw before.changed(before.sourceOf(match));
@@ -85,12 +85,12 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
                 .map(match -> moves(match) ? places(match, switches) : List.<Place>of())
                 .toList();
         try (MemoryClaim memory = means.memory().open()) {
-            Iterator<Sighting> found = Sighting.at(
+            Iterator<MatchInIndex> found = MatchInIndex.at(
                             chains.stream().flatMap(List::stream).toList(), means, memory)
                     .iterator();
             List<ListedMatch> next = new ArrayList<>(matches);
             for (int i = 0; i < matches.size(); i++) {
-                List<Sighting> chain =
+                List<MatchInIndex> chain =
                         chains.get(i).stream().map(_ -> found.next()).toList();
                 if (!chain.isEmpty())
                     next.set(i, handled.test(i) ? done(matches.get(i), chain) : moved(matches.get(i), chain));
@@ -100,7 +100,7 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
     }
 
     /** Throws if the job wrote it after the switch, as when the alias was moved back for a while, so that the target lacks this write. */
-    private ListedMatch done(ListedMatch match, List<Sighting> chain) {
+    private ListedMatch done(ListedMatch match, List<MatchInIndex> chain) {
         Document chosen = match.document();
         ReplacedOriginal original = chain.getFirst().replaced();
         boolean anotherCameFirst = original != null
@@ -112,11 +112,11 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
         return match.asDone();
     }
 
-    private static ListedMatch moved(ListedMatch match, List<Sighting> chain) {
+    private static ListedMatch moved(ListedMatch match, List<MatchInIndex> chain) {
         Document chosen = match.document();
         Document copy = chain.getLast().copy();
         if (!wasCopied(chosen, chain.getFirst(), copy)
-                || !chain.stream().skip(1).allMatch(Sighting::keptItsCopy)) return match;
+                || !chain.stream().skip(1).allMatch(MatchInIndex::keptItsCopy)) return match;
         // If the alias has left the last index too, only the sequence number is needed to go on from there.
         Revision revision = copy != null
                 ? copy.revision()
@@ -127,7 +127,7 @@ record Relisting(JobMeans means, Whereabouts before, Map<String, String> newHeir
         return new ListedMatch(match.source(), new Document(chosen.id(), revision, chosen.routing(), chosen.source()));
     }
 
-    private static boolean wasCopied(Document chosen, Sighting old, @Nullable Document copy) {
+    private static boolean wasCopied(Document chosen, MatchInIndex old, @Nullable Document copy) {
         if (copy != null && !(hasVersionOf(chosen, copy) && Objects.equals(chosen.routing(), copy.routing())))
             return false;
         if (old.replaced() != null)

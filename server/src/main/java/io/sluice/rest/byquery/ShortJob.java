@@ -6,14 +6,14 @@ import io.sluice.error.SluiceException;
 import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.rest.byquery.Treatment.PlacedWrite;
-import io.sluice.rest.byquery.Treatment.WriteRound;
+import io.sluice.rest.byquery.MatchAction.PlacedWrite;
+import io.sluice.rest.byquery.MatchAction.WriteRound;
 import io.sluice.write.JobCounts;
 import io.sluice.write.MatchPage;
 import io.sluice.write.Outcome;
 import io.sluice.write.ReplacedOriginal;
 import io.sluice.write.message.Addressing;
-import io.sluice.write.route.Hold;
+import io.sluice.write.route.HoldLimit;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
 import java.util.ArrayList;
@@ -35,10 +35,10 @@ final class ShortJob {
 
     private final JobMeans means;
     private final QueryOrder order;
-    private final Hold hold;
+    private final HoldLimit hold;
     private final JobProgress progress = new JobProgress();
 
-    ShortJob(JobMeans means, QueryOrder order, Hold hold) {
+    ShortJob(JobMeans means, QueryOrder order, HoldLimit hold) {
         this.means = means.until(hold.deadline());
         this.order = order;
         this.hold = hold;
@@ -47,7 +47,7 @@ final class ShortJob {
     /** Null, with nothing written, if the documents are too large to take at once. */
     @Nullable
     ObjectNode run(List<MatchSource> sources, MatchListing listing) {
-        Whereabouts places = new Whereabouts(order, sources, progress.heirs);
+        MatchIndices places = new MatchIndices(order, sources, progress.heirs);
         List<ListedMatch> matches = new ArrayList<>();
         progress.total = Math.min(listing.total(), order.mostMatches());
         try (MemoryClaim memory = means.memory().open()) {
@@ -87,29 +87,29 @@ final class ShortJob {
     }
 
     /** It follows the switches that come before the writes are sent. */
-    private WriteRound prepare(Whereabouts places, List<ListedMatch> matches) {
+    private WriteRound prepare(MatchIndices places, List<ListedMatch> matches) {
         while (true) {
             try {
-                return Treatment.of(means, places, progress).prepare(matches, 0);
+                return MatchAction.of(means, places, progress).prepare(matches, 0);
             } catch (SluiceException e) {
-                Map<String, String> newHeirs =
-                        places.newHeirsIn(means.resolver().cached());
-                if (newHeirs.isEmpty()) throw e;
-                goOver(places, newHeirs, matches, _ -> false);
+                Map<String, String> newSuccessors =
+                        places.newSuccessorsIn(means.resolver().cached());
+                if (newSuccessors.isEmpty()) throw e;
+                goOver(places, newSuccessors, matches, _ -> false);
             }
         }
     }
 
     /** Replaces the matches with what they are in the new indices. */
     private void goOver(
-            Whereabouts places, Map<String, String> newHeirs, List<ListedMatch> matches, IntPredicate handled) {
+            MatchIndices places, Map<String, String> newSuccessors, List<ListedMatch> matches, IntPredicate handled) {
         if (order.copy() == null) {
             List<ListedMatch> moved =
-                    new Relisting(means, places, newHeirs, ReplacedOriginal.ANY_SHORT_JOB).of(matches, handled);
+                    new Relisting(means, places, newSuccessors, ReplacedOriginal.ANY_SHORT_JOB).of(matches, handled);
             for (int i = 0; i < moved.size(); i++)
                 matches.set(i, handled.test(i) ? moved.get(i).asDone() : moved.get(i));
         }
-        progress.heirs.putAll(newHeirs);
+        progress.heirs.putAll(newSuccessors);
     }
 
     /** Gives the positions of the writes whose alias had changed, or whose index was gone. */
@@ -122,17 +122,17 @@ final class ShortJob {
     }
 
     /** Sends the matches at those positions again, perhaps to a rebuild's target. Throws if the names no longer show them. */
-    private void finish(Whereabouts places, List<ListedMatch> matches, BitSet astray) {
+    private void finish(MatchIndices places, List<ListedMatch> matches, BitSet astray) {
         if (astray.isEmpty()) return;
         Catalog catalog = JobMeans.await(means.resolver().latest());
-        goOver(places, places.newHeirsIn(catalog), matches, i -> !astray.get(i));
+        goOver(places, places.newSuccessorsIn(catalog), matches, i -> !astray.get(i));
         finish(
                 places,
                 matches,
                 write(order.copy() == null ? prepare(places, matches) : copiesAgain(places, matches, astray)));
     }
 
-    private WriteRound copiesAgain(Whereabouts places, List<ListedMatch> matches, BitSet astray) {
+    private WriteRound copiesAgain(MatchIndices places, List<ListedMatch> matches, BitSet astray) {
         // It throws if their index is gone, which may have taken them first.
         var _ = means.conclude(order, progress);
         if (!progress.destinations.follow(means.resolver().cached()))

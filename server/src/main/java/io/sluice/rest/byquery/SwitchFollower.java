@@ -4,7 +4,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.job.JobRun;
-import io.sluice.rest.byquery.Treatment.PlacedWrite;
+import io.sluice.rest.byquery.MatchAction.PlacedWrite;
 import io.sluice.write.Lineage;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  */
 final class SwitchFollower {
     private final JobMeans means;
-    private final Whereabouts places;
+    private final MatchIndices places;
     private final JobRun run;
     private final JobProgress progress;
     private final TalliedWrites writes;
@@ -29,7 +29,7 @@ final class SwitchFollower {
     /** The last catalog that showed nothing to follow. */
     private long quietVersion = -1;
 
-    SwitchFollower(JobMeans means, Whereabouts places, JobRun run, JobProgress progress, TalliedWrites writes) {
+    SwitchFollower(JobMeans means, MatchIndices places, JobRun run, JobProgress progress, TalliedWrites writes) {
         this.means = means;
         this.places = places;
         this.run = run;
@@ -40,15 +40,16 @@ final class SwitchFollower {
     boolean isDue() {
         Catalog catalog = means.resolver().cached();
         if (catalog.version() != quietVersion
-                && places.newHeirsIn(catalog).isEmpty()
+                && places.newSuccessorsIn(catalog).isEmpty()
                 && !progress.destinations.areSwitchedIn(catalog)) quietVersion = catalog.version();
-        return catalog.version() != quietVersion || !progress.newHeirs.isEmpty();
+        return catalog.version() != quietVersion || !progress.newSuccessors.isEmpty();
     }
 
     /** No round may be on its way. It stops short only if the job is to end. */
     void follow(Runnable save) {
-        if (progress.newHeirs.isEmpty())
-            progress.newHeirs.putAll(places.newHeirsIn(means.resolver().cached()));
+        if (progress.newSuccessors.isEmpty())
+            progress.newSuccessors.putAll(
+                    places.newSuccessorsIn(means.resolver().cached()));
         if (places.order().copy() == null) {
             // A closed tally looks as if it had everything, so no runner may go back to it, even if the alias does.
             save.run();
@@ -57,8 +58,8 @@ final class SwitchFollower {
             save.run();
             if (!relist(handled)) return;
         }
-        progress.heirs.putAll(progress.newHeirs);
-        progress.newHeirs.clear();
+        progress.heirs.putAll(progress.newSuccessors);
+        progress.newSuccessors.clear();
         progress.destinations.follow(means.resolver().cached());
         save.run();
     }
@@ -88,7 +89,7 @@ final class SwitchFollower {
     /** Gives how many matches each shard has handled. They are its first, since it takes them in order. */
     private Map<ShardId, Long> closeOldTallies() {
         Set<String> left =
-                progress.newHeirs.keySet().stream().map(places::uuidOf).collect(Collectors.toSet());
+                progress.newSuccessors.keySet().stream().map(places::uuidOf).collect(Collectors.toSet());
         progress.noteClosed(writes.close(progress.shards.keySet().stream()
                 .filter(shard -> left.contains(shard.indexUuid()))
                 .collect(Collectors.toSet())));
@@ -98,7 +99,7 @@ final class SwitchFollower {
     }
 
     private boolean relist(Map<ShardId, Long> handledByShard) {
-        Relisting relisting = new Relisting(means, places, progress.newHeirs, run.id());
+        Relisting relisting = new Relisting(means, places, progress.newSuccessors, run.id());
         long listing = ThreadLocalRandom.current().nextLong();
         for (int number = 0; number < progress.partSizes.size(); number++) {
             try (var memory = means.memory().open()) {

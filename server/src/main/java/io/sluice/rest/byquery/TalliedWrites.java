@@ -5,7 +5,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.job.JobRun;
-import io.sluice.rest.byquery.Treatment.PlacedWrite;
+import io.sluice.rest.byquery.MatchAction.PlacedWrite;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Moment;
@@ -16,7 +16,7 @@ import io.sluice.write.message.Addressing;
 import io.sluice.write.message.JobStep;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
-import io.sluice.write.route.Hold;
+import io.sluice.write.route.HoldLimit;
 import io.sluice.write.route.WriteRouter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,7 +148,7 @@ final class TalliedWrites {
         Map<ShardId, List<ShardRequest.Writes>> steps = new LinkedHashMap<>();
         for (IndexMetadata index : means.resolver().cached().indices().values())
             index.shardIds().forEach(shard -> steps.put(shard, emptyStep(job, index, JobTally.CLOSED)));
-        Hold hold = new Hold(CLOSING_BLINDLY, Deadline.after(Moment.now(Clock.SYSTEM), CLOSING_BLINDLY));
+        HoldLimit hold = new HoldLimit(CLOSING_BLINDLY, Deadline.after(Moment.now(Clock.SYSTEM), CLOSING_BLINDLY));
         means.router()
                 .advance(steps, hold)
                 .forEach((_, replies) ->
@@ -201,7 +201,7 @@ final class TalliedWrites {
         SluiceException refusal = null;
         SluiceException loss = null;
         for (var shard : means.router()
-                .advance(steps, new Hold(WriteRouter.MAX_WAIT, deadline))
+                .advance(steps, new HoldLimit(WriteRouter.MAX_WAIT, deadline))
                 .entrySet()) {
             for (CompletableFuture<ShardReply> pending : shard.getValue()) {
                 try {

@@ -5,14 +5,14 @@ import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.DeletedIndexRetry;
 import io.sluice.rest.Errors;
 import io.sluice.rest.IndexCreator;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
-import io.sluice.rest.Survivors;
 import io.sluice.write.Outcome;
 import io.sluice.write.message.Addressing;
-import io.sluice.write.route.Hold;
+import io.sluice.write.route.HoldLimit;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Item;
 import io.sluice.write.route.WriteRouter.Refresh;
@@ -55,7 +55,7 @@ final class Dispatcher {
         this.schemas = schemas;
     }
 
-    CompletableFuture<Token> write(List<WriteRequest> writes, Refresh refresh, Hold hold, MemoryClaim memory) {
+    CompletableFuture<Token> write(List<WriteRequest> writes, Refresh refresh, HoldLimit hold, MemoryClaim memory) {
         Map<String, List<WriteRequest>> byIndex = new LinkedHashMap<>();
         for (WriteRequest write : writes) {
             if (write.outcome == null)
@@ -65,7 +65,7 @@ final class Dispatcher {
         Map<String, CompletableFuture<IndexTarget>> targets = new HashMap<>();
         IndexResolver names = resolver.forOneRequest();
         byIndex.forEach((name, own) -> targets.put(name, names.forWrite(name).exceptionallyComposeAsync(failure -> {
-            if (!Survivors.lostAnIndex(failure)) return CompletableFuture.failedFuture(failure);
+            if (!DeletedIndexRetry.lostAnIndex(failure)) return CompletableFuture.failedFuture(failure);
             hold.requireTimeLeft();
             FirstWrites first = new FirstWrites(name, own);
             firsts.add(first);
@@ -151,7 +151,7 @@ final class Dispatcher {
 
     CompletableFuture<Token> get(List<GetRequest> gets, boolean refreshFirst, MemoryClaim memory) {
         Function<List<Item>, CompletableFuture<WriteRouter.Results>> read =
-                items -> router.execute(items, Refresh.NO, Hold.FOR_READS, memory);
+                items -> router.execute(items, Refresh.NO, HoldLimit.FOR_READS, memory);
         return get(
                 gets,
                 resolver.forOneRequest()::single,
@@ -186,7 +186,7 @@ final class Dispatcher {
             List<Item> items, Function<List<Item>, CompletableFuture<WriteRouter.Results>> read) {
         return router.refreshShardsOf(items)
                 .thenCompose(_ -> read.apply(items))
-                .exceptionallyCompose(failure -> Survivors.lostAnIndex(failure)
+                .exceptionallyCompose(failure -> DeletedIndexRetry.lostAnIndex(failure)
                         ? CompletableFuture.completedFuture(new WriteRouter.Results(
                                 Collections.nCopies(items.size(), new Outcome.Failed(Errors.explain(failure))),
                                 Token.EMPTY))

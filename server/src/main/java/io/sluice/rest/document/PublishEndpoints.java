@@ -3,13 +3,13 @@ package io.sluice.rest.document;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.DeletedIndexRetry;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
-import io.sluice.rest.Survivors;
 import io.sluice.security.Role;
 import io.sluice.write.route.WriteRouter;
 import java.util.List;
@@ -47,7 +47,7 @@ final class PublishEndpoints {
         return (onlyIndices
                         ? resolver.resolve(expression)
                         : resolver.latest().thenCompose(_ -> resolver.resolve(expression)))
-                .thenCompose(targets -> new Survivors(resolver, expression)
+                .thenCompose(targets -> new DeletedIndexRetry(resolver, expression)
                         .apply(targets.stream().map(IndexTarget::index).toList(), router::refresh))
                 .thenCompose(indices -> router.spreadNames(indices).thenApply(_ -> done(indices)));
     }

@@ -12,7 +12,7 @@ import io.sluice.rest.Route;
 import io.sluice.rest.document.WriteRequest.Verb;
 import io.sluice.security.Role;
 import io.sluice.source.SourceFilter;
-import io.sluice.write.route.Hold;
+import io.sluice.write.route.HoldLimit;
 import io.sluice.write.route.WriteRouter;
 import io.sluice.write.route.WriteRouter.Refresh;
 import java.io.IOException;
@@ -144,7 +144,7 @@ final class WriteEndpoints {
         // A write is in the remote log before it is acknowledged, however many copies are active.
         if (!request.param("wait_for_active_shards", "all").equals("all")) request.integer("wait_for_active_shards", 1);
         Token presented = request.token();
-        Hold hold = new Hold(
+        HoldLimit hold = new HoldLimit(
                 request.duration("timeout", WriteRouter.MAX_WAIT),
                 request.arrival().deadline(),
                 request.arrival().lastCall());

@@ -5,7 +5,7 @@ import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.RawJson;
-import io.sluice.search.answer.Premises;
+import io.sluice.search.answer.SearchInputs;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.TermsLookup;
 import io.sluice.search.request.SearchRequest;
@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  * @param premises is given the state in which each was looked for
  */
 record LikedDocuments(
-        Searches searches, SearchParameters parameters, SearchRequest outer, Consumer<Premises> premises) {
+        Searches searches, SearchParameters parameters, SearchRequest outer, Consumer<SearchInputs> inputs) {
     private static final long GET_PATIENCE_MILLIS = 2_000;
 
     CompletableFuture<Optional<byte[]>> sourceOf(TermsLookup liked) {
@@ -74,7 +74,7 @@ record LikedDocuments(
                 searches.asAsked(inner, new SearchBody(inner.request().body()), false)
                         .answer(),
                 answer -> {
-                    premises.accept(answer.asPremises());
+                    inputs.accept(answer.asPremises());
                     return answer.gathered().page().stream()
                             .map(hit -> RawJson.of(hit.json()).members())
                             .findFirst()

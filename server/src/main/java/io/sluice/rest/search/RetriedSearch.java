@@ -2,13 +2,13 @@ package io.sluice.rest.search;
 
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
+import io.sluice.rest.DeletedIndexRetry;
 import io.sluice.rest.RestResponse;
-import io.sluice.rest.Survivors;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.answer.Answer;
-import io.sluice.search.answer.Premises;
-import io.sluice.search.gather.Search;
+import io.sluice.search.answer.SearchInputs;
+import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.TermsLookup;
 import java.util.Objects;
@@ -34,7 +34,7 @@ final class RetriedSearch {
     private final Searches searches;
     private final SearchParameters parameters;
     private final SearchBody body;
-    private final Function<Search, CompletableFuture<Answer>> runner;
+    private final Function<ResolvedSearch, CompletableFuture<Answer>> runner;
     private final AtomicInteger retries = new AtomicInteger();
     private @Nullable Supplier<RetriedSearch> stale;
 
@@ -42,7 +42,7 @@ final class RetriedSearch {
             Searches searches,
             SearchParameters parameters,
             SearchBody body,
-            Function<Search, CompletableFuture<Answer>> runner) {
+            Function<ResolvedSearch, CompletableFuture<Answer>> runner) {
         this.searches = searches;
         this.parameters = parameters;
         this.body = body;
@@ -87,7 +87,7 @@ final class RetriedSearch {
 
     /** Fails for the given reason if there is no try or no time left. */
     CompletableFuture<Answer> insteadOf(Answer outdated, SluiceException why) {
-        Search search = outdated.search();
+        ResolvedSearch search = outdated.search();
         return takeRetry(search) ? attempt(search.started()) : CompletableFuture.failedFuture(why);
     }
 
@@ -101,25 +101,24 @@ final class RetriedSearch {
     }
 
     private CompletableFuture<Answer> attemptAsAsked(Moment started) {
-        AtomicReference<Premises> premises = new AtomicReference<>(Premises.NONE);
-        CompletableFuture<Search> resolved =
-                searches.resolve(parameters, body, started, read -> premises.accumulateAndGet(read, Premises::and));
+        AtomicReference<SearchInputs> inputs = new AtomicReference<>(SearchInputs.NONE);
+        CompletableFuture<ResolvedSearch> resolved =
+                searches.resolve(parameters, body, started, read -> inputs.accumulateAndGet(read, SearchInputs::and));
         return Cancellable.then(
                 inTime(resolved, started, () -> withoutTerms(started)),
                 search -> Cancellable.recover(
-                        Cancellable.map(
-                                run(search), answer -> answer.restingOn(Objects.requireNonNull(premises.get()))),
+                        Cancellable.map(run(search), answer -> answer.restingOn(Objects.requireNonNull(inputs.get()))),
                         failure -> lostAnIndex(failure) ? lookAgain(search) : CompletableFuture.failedFuture(failure)));
     }
 
-    private CompletableFuture<Answer> run(Search search) {
+    private CompletableFuture<Answer> run(ResolvedSearch search) {
         CompletableFuture<Answer> answer = runner.apply(search);
         searches.refreshes().hastenFor(search, answer);
         return answer;
     }
 
     /** Only the names can tell whether a 404 is due, since an alias may lead to another index by now. */
-    private CompletableFuture<Answer> lookAgain(Search search) {
+    private CompletableFuture<Answer> lookAgain(ResolvedSearch search) {
         if (search.allowPartial() && !search.timeLeft().isPositive()) return runner.apply(search.outOfTime());
         if (!takeRetry(search))
             return CompletableFuture.failedFuture(new SluiceException(
@@ -149,11 +148,11 @@ final class RetriedSearch {
     }
 
     /** A partial answer names the shards that it lacks. With no time left none is asked, so the terms are not missed. */
-    private CompletableFuture<Search> withoutTerms(Moment started) {
+    private CompletableFuture<ResolvedSearch> withoutTerms(Moment started) {
         if (!parameters.allowPartial() || body.lookups().isEmpty()) return timeExceeded();
-        CompletableFuture<Search> search =
+        CompletableFuture<ResolvedSearch> search =
                 searches.resolve(parameters, TermsLookup.inline(body, _ -> Optional.empty()), started, _ -> {});
-        return search.isDone() ? search.thenApply(Search::outOfTime) : timeExceeded();
+        return search.isDone() ? search.thenApply(ResolvedSearch::outOfTime) : timeExceeded();
     }
 
     private <T> CompletableFuture<T> timeExceeded() {
@@ -170,10 +169,10 @@ final class RetriedSearch {
 
     /** A point in time stands for the same indices for good. */
     private boolean lostAnIndex(Throwable failure) {
-        return Survivors.lostAnIndex(failure) && body.request().pointInTime() == null;
+        return DeletedIndexRetry.lostAnIndex(failure) && body.request().pointInTime() == null;
     }
 
-    private boolean takeRetry(Search search) {
+    private boolean takeRetry(ResolvedSearch search) {
         return search.timeLeft().isPositive() && retries.getAndIncrement() < MAX_RETRIES;
     }
 }

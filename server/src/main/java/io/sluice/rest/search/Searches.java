@@ -9,24 +9,24 @@ import io.sluice.id.Token;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.rest.CatalogScanThreads;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.Sources;
-import io.sluice.rest.Surveys;
 import io.sluice.runtime.Moment;
 import io.sluice.search.SearchService;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.AnswerStyle;
-import io.sluice.search.answer.Premises;
+import io.sluice.search.answer.SearchInputs;
 import io.sluice.search.gather.Preference;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchBody;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.StoredScriptUses;
-import io.sluice.search.message.Task;
 import io.sluice.search.message.TermsLookup;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
@@ -66,7 +66,7 @@ record Searches(
         try {
             Preference preference = Preference.parse(head.param("preference"));
             IndexExpression indices = IndexExpression.of(head);
-            if (Surveys.isNeededFor(indices, resolver.cached())) return true;
+            if (CatalogScanThreads.isNeededFor(indices, resolver.cached())) return true;
             List<IndexTarget> targets = indices.targets(resolver.cached());
             return !preference.nodes().isEmpty()
                     || service.admits(
@@ -112,13 +112,13 @@ record Searches(
     }
 
     /** @param premises is given what was read on the way, by any thread */
-    CompletableFuture<Search> resolve(
-            SearchParameters parameters, SearchBody body, Moment started, Consumer<Premises> premises) {
+    CompletableFuture<ResolvedSearch> resolve(
+            SearchParameters parameters, SearchBody body, Moment started, Consumer<SearchInputs> inputs) {
         return Cancellable.then(
                 resolver.covering(parameters.request().token()),
                 _ -> Cancellable.then(catalogLag(parameters), lag -> {
-                    premises.accept(new Premises(lag, Token.EMPTY));
-                    return fillIn(parameters, body, started, premises);
+                    inputs.accept(new SearchInputs(lag, Token.EMPTY));
+                    return fillIn(parameters, body, started, inputs);
                 }));
     }
 
@@ -130,20 +130,20 @@ record Searches(
                 : CompletableFuture.completedFuture(() -> 0);
     }
 
-    private CompletableFuture<Search> fillIn(
-            SearchParameters parameters, SearchBody body, Moment started, Consumer<Premises> premises) {
+    private CompletableFuture<ResolvedSearch> fillIn(
+            SearchParameters parameters, SearchBody body, Moment started, Consumer<SearchInputs> inputs) {
         if (body.usesStoredScripts()) {
             return resolver.lookUp(
                             catalog -> StoredScriptUses.inline(body, catalog.scripts()::require),
                             parameters.maxStaleness())
                     .thenCompose(filled -> {
                         parameters.request().memory().add(filled.memoryBytes());
-                        return fillIn(parameters, filled, started, premises);
+                        return fillIn(parameters, filled, started, inputs);
                     });
         }
         if (!body.lookups().isEmpty())
-            return lookUpTerms(body, parameters, premises)
-                    .thenCompose(filled -> fillIn(parameters, filled, started, premises));
+            return lookUpTerms(body, parameters, inputs)
+                    .thenCompose(filled -> fillIn(parameters, filled, started, inputs));
         CompletableFuture<?> learning = pipelines().learning(parameters.request(), body);
         return learning == null
                 ? inShards(parameters, body, started)
@@ -154,7 +154,7 @@ record Searches(
         return new SearchPipelines(resolver, service.bodies());
     }
 
-    private CompletableFuture<Search> inShards(SearchParameters parameters, SearchBody body, Moment started) {
+    private CompletableFuture<ResolvedSearch> inShards(SearchParameters parameters, SearchBody body, Moment started) {
         SearchRequest.PointInTime pointInTime = body.request().pointInTime();
         return pointInTime == null
                 ? inIndices(parameters, body, started)
@@ -163,14 +163,14 @@ record Searches(
 
     /** One node fetches the values, so every shard filters by the same ones. */
     private CompletableFuture<SearchBody> lookUpTerms(
-            SearchBody body, SearchParameters parameters, Consumer<Premises> premises) {
+            SearchBody body, SearchParameters parameters, Consumer<SearchInputs> inputs) {
         MemoryClaim memory = parameters.request().memory();
         Map<TermsLookup, CompletableFuture<Optional<byte[]>>> documents = new HashMap<>();
         for (TermsLookup lookup : body.lookups())
             documents.computeIfAbsent(
                     lookup,
                     _ -> lookup.path().isEmpty()
-                            ? new LikedDocuments(this, parameters, body.request(), premises).sourceOf(lookup)
+                            ? new LikedDocuments(this, parameters, body.request(), inputs).sourceOf(lookup)
                             : sources.get(lookup.index(), lookup.id(), lookup.routing(), memory));
         // A large source must not be parsed on an I/O thread.
         return CompletableFuture.allOf(documents.values().toArray(CompletableFuture<?>[]::new))
@@ -182,7 +182,7 @@ record Searches(
                 }));
     }
 
-    private CompletableFuture<Search> inIndices(SearchParameters parameters, SearchBody body, Moment started) {
+    private CompletableFuture<ResolvedSearch> inIndices(SearchParameters parameters, SearchBody body, Moment started) {
         RestRequest request = parameters.request();
         for (SortKey key : body.request().sort()) {
             if (key.isShardDoc())
@@ -213,7 +213,7 @@ record Searches(
         });
     }
 
-    private CompletableFuture<Search> inPointInTime(
+    private CompletableFuture<ResolvedSearch> inPointInTime(
             SearchParameters parameters, SearchBody body, SearchRequest.PointInTime pointInTime, Moment started) {
         for (String name : List.of("index", "routing", "preference", "max_staleness")) {
             // The high-level Java client sends an empty list of indices.
@@ -251,7 +251,7 @@ record Searches(
                                         : opening.putBack(pinned.shards(), resolver.cached()),
                                 part == null ? pinned.shards() : part.of(pinned, resolver.cached()),
                                 Preference.DEFAULT,
-                                Task.ANY_AGE,
+                                SearchContext.ANY_AGE,
                                 pinned.lease(),
                                 pinned.mixedSort(),
                                 started);
@@ -262,17 +262,17 @@ record Searches(
                 });
     }
 
-    private Search search(
+    private ResolvedSearch search(
             SearchParameters parameters,
             SearchBody body,
             Catalog names,
             List<ShardRef> shards,
             Preference preference,
             long maxAgeMillis,
-            Task.@Nullable Lease lease,
+            SearchContext.@Nullable Lease lease,
             boolean mixedSort,
             Moment started) {
-        Task task = new Task(
+        SearchContext task = new SearchContext(
                 pipelines()
                         .applied(
                                 parameters.request(),
@@ -284,12 +284,12 @@ record Searches(
                                 shards),
                 System.currentTimeMillis(),
                 maxAgeMillis,
-                shards.size() > Search.MAX_NARROW_SHARDS,
+                shards.size() > ResolvedSearch.MAX_NARROW_SHARDS,
                 lease,
                 null,
                 mixedSort,
                 parameters.request().caller());
-        return new Search(
+        return new ResolvedSearch(
                 task,
                 shards,
                 preference,

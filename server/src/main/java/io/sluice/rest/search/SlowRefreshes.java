@@ -2,7 +2,7 @@ package io.sluice.rest.search;
 
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.rest.IndexResolver;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.message.ShardRef;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +17,7 @@ record SlowRefreshes(IndexResolver resolver, SearchEndpoints.Publisher publisher
     /** Most tokens name writes that were published long ago, and their searches are over by then. */
     private static final Executor ONCE_WAITING = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
-    void hastenFor(Search search, CompletableFuture<?> answer) {
+    void hastenFor(ResolvedSearch search, CompletableFuture<?> answer) {
         List<ShardRef> slow = new ArrayList<>(0);
         for (ShardRef shard : search.shards()) {
             IndexMetadata index = shard.minSeqNo() < 0

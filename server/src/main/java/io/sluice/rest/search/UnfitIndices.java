@@ -5,7 +5,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.rest.Errors;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.gather.Gathered;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.ShardRef;
 import java.util.ArrayList;
@@ -21,16 +21,17 @@ import java.util.function.Predicate;
  * for one such index, so they are found by asking one shard of each. Used once.
  */
 final class UnfitIndices {
-    private final Search search;
-    private final Function<Search, CompletableFuture<Answer>> runner;
+    private final ResolvedSearch search;
+    private final Function<ResolvedSearch, CompletableFuture<Answer>> runner;
     private final Map<IndexRef, SluiceException> causes = new ConcurrentHashMap<>();
 
-    private UnfitIndices(Search search, Function<Search, CompletableFuture<Answer>> runner) {
+    private UnfitIndices(ResolvedSearch search, Function<ResolvedSearch, CompletableFuture<Answer>> runner) {
         this.search = search;
         this.runner = runner;
     }
 
-    static CompletableFuture<Answer> leftOutOf(Search search, Function<Search, CompletableFuture<Answer>> runner) {
+    static CompletableFuture<Answer> leftOutOf(
+            ResolvedSearch search, Function<ResolvedSearch, CompletableFuture<Answer>> runner) {
         CompletableFuture<Answer> whole = runner.apply(search);
         if (!search.allowPartial()) return whole;
         return Cancellable.recover(
@@ -70,13 +71,13 @@ final class UnfitIndices {
         });
     }
 
-    private Search among(Predicate<ShardRef> wanted) {
+    private ResolvedSearch among(Predicate<ShardRef> wanted) {
         List<ShardRef> shards = new ArrayList<>();
         for (ShardRef shard : search.shards()) {
             if (wanted.test(shard))
                 shards.add(new ShardRef(shard.index(), shard.number(), shards.size(), shard.minSeqNo(), shard.pin()));
         }
-        return new Search(
+        return new ResolvedSearch(
                 search.task(), shards, search.preference(), true, search.timeout(), search.started(), search.memory());
     }
 

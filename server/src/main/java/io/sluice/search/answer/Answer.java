@@ -11,7 +11,7 @@ import io.sluice.search.aggregation.Output;
 import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.gather.Gathered;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.lucene.SearchLimits;
 import io.sluice.search.message.ShardRef;
@@ -34,13 +34,13 @@ import org.jspecify.annotations.Nullable;
  * @param scrollId null unless this is a page of a scroll
  */
 public record Answer(
-        Search search,
+        ResolvedSearch search,
         Gathered gathered,
         AnswerStyle style,
         List<Schema> schemas,
         Freshness catalog,
         long catalogVersion,
-        Premises premises,
+        SearchInputs inputs,
         @Nullable String scrollId) {
     /** {@code staleness_millis} allows this long for the answer to leave. */
     private static final long LEAVING_MILLIS = 1_000;
@@ -56,21 +56,21 @@ public record Answer(
 
     /** The total is that of the scroll's first page. */
     public Answer asScrollPage(String id, long total) {
-        return new Answer(search, gathered.withTotal(total), style, schemas, catalog, catalogVersion, premises, id);
+        return new Answer(search, gathered.withTotal(total), style, schemas, catalog, catalogVersion, inputs, id);
     }
 
     public Answer withMissing(List<Gathered.Missing> missing) {
         return new Answer(
-                search, gathered.withMissing(missing), style, schemas, catalog, catalogVersion, premises, scrollId);
+                search, gathered.withMissing(missing), style, schemas, catalog, catalogVersion, inputs, scrollId);
     }
 
-    public Answer restingOn(Premises read) {
+    public Answer restingOn(SearchInputs read) {
         return new Answer(search, gathered, style, schemas, catalog, catalogVersion, read, scrollId);
     }
 
     /** For the search that this one was made for. */
-    public Premises asPremises() {
-        return new Premises(this::oldestMillis, seen());
+    public SearchInputs asPremises() {
+        return new SearchInputs(this::oldestMillis, seen());
     }
 
     public Rendered render() {
@@ -87,13 +87,13 @@ public record Answer(
     private long oldestMillis() {
         return gathered.sources().stream()
                 .mapToLong(Gathered.Source::ageMillis)
-                .reduce(premises.oldest().ageMillis(), Math::max);
+                .reduce(inputs.oldest().ageMillis(), Math::max);
     }
 
     private @Nullable SluiceException tooOld(long limitMillis) {
         SluiceException oldCopy = gathered.tooOld(limitMillis);
         if (oldCopy != null) return oldCopy;
-        if (style.staleness() && premises.oldest().ageMillis() > limitMillis)
+        if (style.staleness() && inputs.oldest().ageMillis() > limitMillis)
             return new SluiceException(
                     503,
                     "search_phase_execution_exception",
@@ -226,6 +226,6 @@ public record Answer(
                         .collect(Collectors.toMap(
                                 source -> source.shard().id(),
                                 source -> source.served().maxSeqNo())))
-                .merge(premises.seen());
+                .merge(inputs.seen());
     }
 }

@@ -6,17 +6,17 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.RecentCatalog;
 import io.sluice.error.SluiceException;
-import io.sluice.load.JobKind;
+import io.sluice.load.SearchJobKind;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Renewal;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.insight.RunningSearches;
 import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import io.sluice.search.serve.SearchThreads;
 import io.sluice.shard.Freshness;
 import java.util.List;
@@ -52,7 +52,7 @@ public final class Answers {
     }
 
     /** It never throws, so a caller may leave its tidying to the future. Cancelling that stops the search. */
-    public CompletableFuture<Answer> to(Search search, AnswerStyle style) {
+    public CompletableFuture<Answer> to(ResolvedSearch search, AnswerStyle style) {
         return running.track(
                 search, Cancellable.then(CompletableFuture.completedFuture(search), _ -> run(search, style)));
     }
@@ -61,7 +61,7 @@ public final class Answers {
         return running;
     }
 
-    private CompletableFuture<Answer> run(Search search, AnswerStyle style) {
+    private CompletableFuture<Answer> run(ResolvedSearch search, AnswerStyle style) {
         boolean fixed = !search.shards().isEmpty() && search.shards().getFirst().pin() != null;
         if (!fixed) return run(search, style, catalog.freshness());
         // No name was looked up, and the nodes that hold the views may have missed a change.
@@ -69,11 +69,11 @@ public final class Answers {
                 recent.lookUpAtAnyAge(known -> requireOpen(search, known)), _ -> run(search, style, () -> 0));
     }
 
-    private static Search requireOpen(Search fixed, Catalog known) {
+    private static ResolvedSearch requireOpen(ResolvedSearch fixed, Catalog known) {
         for (ShardRef shard : fixed.shards()) {
             IndexMetadata index = known.byUuid(shard.index().uuid());
             if (index == null)
-                throw Task.Lease.missing(
+                throw SearchContext.Lease.missing(
                         Objects.requireNonNull(fixed.task().lease()).id());
             SluiceException closed = index.closedRefusal();
             if (closed != null) throw closed;
@@ -81,14 +81,14 @@ public final class Answers {
         return fixed;
     }
 
-    private CompletableFuture<Answer> run(Search search, AnswerStyle style, Freshness readAt) {
+    private CompletableFuture<Answer> run(ResolvedSearch search, AnswerStyle style, Freshness readAt) {
         Catalog resolvedBy = catalog.current();
         CompletableFuture<Gathered> found = Cancellable.then(
                 gather(search, style, MOST_TRIES_AT_GROUPS), parts -> Renewal.of(search, parts, gatherer));
         return Cancellable.then(Cancellable.then(found, parts -> withSchemasCompiled(search, parts)), gathered -> {
             Freshness catalogAge = renewed(readAt, resolvedBy, search);
             Function<Gathered, Answer> made = shown -> new Answer(
-                    search, shown, style, schemasOf(shown), catalogAge, resolvedBy.version(), Premises.NONE, null);
+                    search, shown, style, schemasOf(shown), catalogAge, resolvedBy.version(), SearchInputs.NONE, null);
             if (lacksAMappingOf(gathered))
                 return Cancellable.then(
                         after(catalog.refresh(), search, gathered),
@@ -100,11 +100,11 @@ public final class Answers {
         });
     }
 
-    private CompletableFuture<Answer> onASearchThread(Search search, SearchThreads.Work<Answer> work) {
-        return threads.submit(JobKind.FOLLOW_UP, search.task().caller(), work, () -> {});
+    private CompletableFuture<Answer> onASearchThread(ResolvedSearch search, SearchThreads.Work<Answer> work) {
+        return threads.submit(SearchJobKind.FOLLOW_UP, search.task().caller(), work, () -> {});
     }
 
-    private CompletableFuture<Gathered> gather(Search search, AnswerStyle style, int tries) {
+    private CompletableFuture<Gathered> gather(ResolvedSearch search, AnswerStyle style, int tries) {
         CompletableFuture<Gathered> found = gatherer.gather(search);
         if (search.task().body().request().groupHits().isEmpty()) return found;
         GroupExpansion expansion = new GroupExpansion(
@@ -134,13 +134,13 @@ public final class Answers {
     }
 
     /** This node may hold none of the shards, and so have compiled nothing. */
-    private CompletableFuture<Gathered> withSchemasCompiled(Search search, Gathered gathered) {
+    private CompletableFuture<Gathered> withSchemasCompiled(ResolvedSearch search, Gathered gathered) {
         return gathered.aggregations().isEmpty()
                 ? CompletableFuture.completedFuture(gathered)
                 : withSchemas(search, gathered);
     }
 
-    private CompletableFuture<Gathered> withSchemas(Search search, Gathered gathered) {
+    private CompletableFuture<Gathered> withSchemas(ResolvedSearch search, Gathered gathered) {
         return after(
                 schemas.prepare(
                         gathered.sources(), source -> source.shard().index().uuid()),
@@ -149,7 +149,7 @@ public final class Answers {
     }
 
     /** What was found cannot be shown before the work is done. If that outlasts the timeout, every shard counts as too late. */
-    private CompletableFuture<Gathered> after(CompletableFuture<?> work, Search search, Gathered found) {
+    private CompletableFuture<Gathered> after(CompletableFuture<?> work, ResolvedSearch search, Gathered found) {
         long waitMillis = Math.max(LEAST_WAIT_MILLIS, search.timeLeft().toMillis());
         return Cancellable.then(
                 work.thenApply(_ -> true).completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS),
@@ -157,7 +157,7 @@ public final class Answers {
     }
 
     /** A slow search outlasts the reading of the catalog that it began with. A later one will do if its indices have the same names. */
-    private Freshness renewed(Freshness readAt, Catalog resolvedBy, Search search) {
+    private Freshness renewed(Freshness readAt, Catalog resolvedBy, ResolvedSearch search) {
         if (readAt.ageMillis() < CatalogService.MAX_AGE_MILLIS - Renewal.MARGIN_MILLIS) return readAt;
         Freshness latest = catalog.freshness();
         Catalog now = catalog.current();

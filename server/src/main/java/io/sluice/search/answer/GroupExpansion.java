@@ -9,12 +9,12 @@ import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Gatherer;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchBody;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import io.sluice.search.request.InnerRequest;
 import io.sluice.search.request.Refinements;
 import io.sluice.search.request.SearchRequest;
@@ -35,12 +35,12 @@ import org.jspecify.annotations.Nullable;
 final class GroupExpansion {
     private static final int HITS_AT_ONCE = 8;
 
-    private final Search search;
+    private final ResolvedSearch search;
     private final SearchRequest request;
     private final Gatherer gatherer;
     private final Function<IndexRef, Schema> schemas;
 
-    GroupExpansion(Search search, Gatherer gatherer, Function<IndexRef, Schema> schemas) {
+    GroupExpansion(ResolvedSearch search, Gatherer gatherer, Function<IndexRef, Schema> schemas) {
         this.search = search;
         this.request = search.task().body().request();
         this.gatherer = gatherer;
@@ -72,7 +72,7 @@ final class GroupExpansion {
     /** Whether a view has been let go, or its node does not answer. */
     static boolean lostAView(Throwable failure) {
         return failure instanceof SluiceException known
-                && (known.status() == 503 || known.type().equals(Task.Lease.MISSING));
+                && (known.status() == 503 || known.type().equals(SearchContext.Lease.MISSING));
     }
 
     private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> parts) {
@@ -122,15 +122,15 @@ final class GroupExpansion {
         }
     }
 
-    private Search searchFor(InnerRequest wanted, ObjectNode query, List<ShardRef> shards) {
+    private ResolvedSearch searchFor(InnerRequest wanted, ObjectNode query, List<ShardRef> shards) {
         ObjectNode body = wanted.body().deepCopy().put("track_total_hits", true).set("query", query);
         if (request.postFilter() != null) body.set("post_filter", request.postFilter());
         if (request.contents().hiddenSource()) body.put("hidden_source", true);
         if (request.refinements().namedScores()) body.put("include_named_queries_score", true);
         body.set(Refinements.ALIASES, request.refinements().aliases());
-        Task task = search.task();
-        return new Search(
-                new Task(
+        SearchContext task = search.task();
+        return new ResolvedSearch(
+                new SearchContext(
                         new SearchBody(Json.toBytes(body)),
                         task.nowMillis(),
                         task.maxAgeMillis(),

@@ -17,18 +17,18 @@ final class CallWording {
         Share of(int shards, int calls);
     }
 
-    private final Search search;
+    private final ResolvedSearch search;
     private final Sharing sharing;
     private final IntUnaryOperator countLimitOfShards;
 
-    private CallWording(Search search, Sharing sharing, IntUnaryOperator countLimitOfShards) {
+    private CallWording(ResolvedSearch search, Sharing sharing, IntUnaryOperator countLimitOfShards) {
         this.search = search;
         this.sharing = sharing;
         this.countLimitOfShards = countLimitOfShards;
     }
 
     /** With {@code oneRound}, every hit is fetched along with the query. With {@code fullCounts}, each call counts as far as the request says. */
-    static CallWording of(Search search, boolean oneRound, boolean fullCounts) {
+    static CallWording of(ResolvedSearch search, boolean oneRound, boolean fullCounts) {
         return new CallWording(
                 search,
                 (shards, calls) -> share(search, oneRound, shards, calls),
@@ -36,7 +36,7 @@ final class CallWording {
     }
 
     /** A relay's, for what {@link #forRelay} has asked of it. */
-    static CallWording relayed(Search section, NodeQuery asked) {
+    static CallWording relayed(ResolvedSearch section, NodeQuery asked) {
         int limit = section.task().body().request().countLimit();
         return new CallWording(
                 section,
@@ -60,7 +60,7 @@ final class CallWording {
         return new NodeQuery(search.task(), shards, sharing.of(shards.size(), calls), countLimit, patient);
     }
 
-    private static Share share(Search search, boolean oneRound, int shards, int calls) {
+    private static Share share(ResolvedSearch search, boolean oneRound, int shards, int calls) {
         if (shards == search.shards().size()) return Share.WHOLE;
         SearchRequest request = search.task().body().request();
         if (oneRound || (long) request.window() * calls - request.size() <= MAX_WASTED_FETCHES) return Share.FETCH_ALL;

@@ -3,7 +3,7 @@ package io.sluice.search.gather;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.index.LocalCopies;
-import io.sluice.load.Quote;
+import io.sluice.load.ExpectedWait;
 import io.sluice.search.gather.Selector.Candidate;
 import io.sluice.search.gather.Selector.Choice;
 import io.sluice.search.message.ShardRef;
@@ -32,13 +32,13 @@ public final class CopyChooser {
      * Counted against a primary's copy, so that it is asked only when every replica has a real queue. And against the last replica
      * of a shard in a wide search, since its quote does not show what all the group's clients cost its network thread.
      */
-    private static final long RESERVE_WAIT_NANOS = Quote.NOTICEABLE_NANOS;
+    private static final long RESERVE_WAIT_NANOS = ExpectedWait.NOTICEABLE_NANOS;
 
     /** Counted against a node that says it is slow. It is asked only once the others are about to refuse, so no capacity is lost. */
-    private static final long SLOW_NODE_WAIT_NANOS = 20 * Quote.NOTICEABLE_NANOS;
+    private static final long SLOW_NODE_WAIT_NANOS = 20 * ExpectedWait.NOTICEABLE_NANOS;
 
     /** Counted against a copy that is still warming up. It is slow, but better than a refusal by the others. */
-    private static final long COLD_COPY_WAIT_NANOS = 5 * Quote.NOTICEABLE_NANOS;
+    private static final long COLD_COPY_WAIT_NANOS = 5 * ExpectedWait.NOTICEABLE_NANOS;
 
     private final ClusterView cluster;
     private final LocalCopies copies;
@@ -53,7 +53,7 @@ public final class CopyChooser {
     }
 
     /** A wide search draws the same lots on every gatherer, so that a popular one goes where its results and counts are kept. */
-    long seedFor(Search search) {
+    long seedFor(ResolvedSearch search) {
         if (search.preference().kind() == Preference.Kind.STICKY)
             return search.preference().text().hashCode();
         return search.task().wide() ? search.task().body().hashCode() : random.getAsLong();
@@ -65,7 +65,7 @@ public final class CopyChooser {
      * @param shardsOn how many of the search's shards a node has been given so far
      */
     @Nullable
-    Choice choose(Target target, Search search, long seed, long now, ToIntFunction<Peer> shardsOn) {
+    Choice choose(Target target, ResolvedSearch search, long seed, long now, ToIntFunction<Peer> shardsOn) {
         ShardRef shard = target.shard();
         if (shard.pin() != null) {
             return target.misses().isEmpty() ? new Choice(peers.get(shard.pin().node()), 0, SearchHost.ANY_WAIT) : null;
@@ -112,7 +112,7 @@ public final class CopyChooser {
 
     /** Now and then, the primary that would stand in for the node that these shards are asked of. See {@link PracticeCall}. */
     @Nullable
-    Peer understudyOf(Peer asked, List<Target> targets, Search search) {
+    Peer understudyOf(Peer asked, List<Target> targets, ResolvedSearch search) {
         if (!search.task().wide()
                 || search.task().lease() != null
                 || !search.preference().letsPrimaryStandIn()
@@ -135,7 +135,7 @@ public final class CopyChooser {
 
     /** Null for a search that is gathered directly. */
     @Nullable
-    Sections sectionsOf(Search search) {
+    Sections sectionsOf(ResolvedSearch search) {
         return Sections.of(search, cluster.layout());
     }
 
@@ -154,7 +154,7 @@ public final class CopyChooser {
         return drawn;
     }
 
-    private boolean servesHere(ShardRef shard, Search search) {
+    private boolean servesHere(ShardRef shard, ResolvedSearch search) {
         Freshness proof = copies.freshness(shard.id());
         return proof != null && proof.ageMillis() <= search.task().maxAgeMillis();
     }

@@ -13,18 +13,18 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One search's query phase. It ends with every shard in exactly one {@link Part}: a node's answer mixes all its shards, so an
+ * One search's query phase. It ends with every shard in exactly one {@link PartialResult}: a node's answer mixes all its shards, so an
  * answer is used whole or not at all.
  */
 final class FanOut {
-    private final Search search;
+    private final ResolvedSearch search;
     private final CopyChooser chooser;
     private final Peers peers;
     private final long seed;
     private final long deadlineNanos;
     private final CallWording queries;
     private final FetchHolds holds;
-    private final CompletableFuture<List<Part>> outcome = new CompletableFuture<>();
+    private final CompletableFuture<List<PartialResult>> outcome = new CompletableFuture<>();
 
     /** Set before any call is sent. A call that stands in for another is judged as one of these. */
     private volatile @Nullable Round firstRound;
@@ -44,7 +44,7 @@ final class FanOut {
     /** @param until when it is done, these calls are no longer wanted */
     record Purpose(Role role, CompletableFuture<?> until) {}
 
-    FanOut(Search search, CopyChooser chooser, Peers peers, long deadlineNanos, CallWording queries) {
+    FanOut(ResolvedSearch search, CopyChooser chooser, Peers peers, long deadlineNanos, CallWording queries) {
         this.search = search;
         this.chooser = chooser;
         this.peers = peers;
@@ -55,7 +55,7 @@ final class FanOut {
     }
 
     /** Fails for a request that no copy could take, or for a shard that must not be missing. Then it cancels the other calls. */
-    CompletableFuture<List<Part>> run() {
+    CompletableFuture<List<PartialResult>> run() {
         List<Target> targets = new ArrayList<>(search.shards().size());
         for (ShardRef shard : search.shards()) targets.add(Target.of(shard));
         Cancellable.forward(cover(targets, new Purpose(Role.ONLY, outcome)), outcome);
@@ -63,11 +63,11 @@ final class FanOut {
     }
 
     /** The same in two levels. A section's relay is a node that would be called in any case. */
-    CompletableFuture<List<Part>> runThrough(Sections sections) {
+    CompletableFuture<List<PartialResult>> runThrough(Sections sections) {
         Purpose purpose = new Purpose(Role.ONLY, outcome);
         firstRound = new Round(sections.groups(), peers.paceOf(1, true), deadlineNanos);
         Round relays = new Round(sections.groups(), peers.paceOf(sections.all().size(), true), deadlineNanos);
-        List<CompletableFuture<List<Part>>> parts = new ArrayList<>();
+        List<CompletableFuture<List<PartialResult>>> parts = new ArrayList<>();
         for (Sections.Section section : sections.all()) {
             Choice relay = nextChoice(chooser.hostOfRelay(section.targets()));
             parts.add(
@@ -80,10 +80,10 @@ final class FanOut {
         return outcome;
     }
 
-    CompletableFuture<List<Part>> cover(List<Target> targets, Purpose purpose) {
+    CompletableFuture<List<PartialResult>> cover(List<Target> targets, Purpose purpose) {
         if (purpose.until().isDone()) return CompletableFuture.failedFuture(new CancellationException());
         Map<Peer, NodeCall> attempts = new LinkedHashMap<>();
-        List<CompletableFuture<List<Part>>> parts = new ArrayList<>();
+        List<CompletableFuture<List<PartialResult>>> parts = new ArrayList<>();
         long now = peers.now();
         for (Target target : targets) {
             Choice choice = chooser.choose(
@@ -106,19 +106,19 @@ final class FanOut {
         return all(parts);
     }
 
-    private static CompletableFuture<List<Part>> all(List<CompletableFuture<List<Part>>> parts) {
+    private static CompletableFuture<List<PartialResult>> all(List<CompletableFuture<List<PartialResult>>> parts) {
         if (parts.size() == 1) return parts.getFirst();
         return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ ->
                         parts.stream().flatMap(part -> part.join().stream()).toList());
     }
 
-    List<Part> failed(List<Target> targets, Purpose purpose) {
+    List<PartialResult> failed(List<Target> targets, Purpose purpose) {
         for (Target target : targets) {
             if (purpose.role() == Role.ONLY && !search.allowPartial() && !target.mayComeSoon())
                 outcome.completeExceptionally(target.failure(search.preference()));
         }
-        return targets.stream().<Part>map(Part.Failed::new).toList();
+        return targets.stream().<PartialResult>map(PartialResult.Failed::new).toList();
     }
 
     void practise(Peer asked, List<Target> targets, NodeQuery query) {
@@ -126,7 +126,7 @@ final class FanOut {
         if (understudy != null) PracticeCall.send(peers, understudy, query, deadlineNanos);
     }
 
-    void onAnswered(Part.Answered part, NodeQuery query) {
+    void onAnswered(PartialResult.Answered part, NodeQuery query) {
         if (query.holdsViews()) holds.keep(part, peers.now());
     }
 

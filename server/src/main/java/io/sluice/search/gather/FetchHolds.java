@@ -2,8 +2,8 @@ package io.sluice.search.gather;
 
 import io.sluice.capacity.Cancellable;
 import io.sluice.search.message.NodeFetch;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,17 +20,17 @@ final class FetchHolds {
     /** A hold lasts 3 s. Searches wait when nodes are overloaded, so each renewal adds to what delays them. */
     private static final long RENEW_EVERY_NANOS = 2_000_000_000;
 
-    private final Search search;
+    private final ResolvedSearch search;
     private final CompletableFuture<?> queryPhase;
-    private final Queue<Part.Answered> answered = new ConcurrentLinkedQueue<>();
+    private final Queue<PartialResult.Answered> answered = new ConcurrentLinkedQueue<>();
     private volatile long renewedNanos;
 
-    FetchHolds(Search search, CompletableFuture<?> queryPhase) {
+    FetchHolds(ResolvedSearch search, CompletableFuture<?> queryPhase) {
         this.search = search;
         this.queryPhase = queryPhase;
     }
 
-    synchronized void keep(Part.Answered part, long nowNanos) {
+    synchronized void keep(PartialResult.Answered part, long nowNanos) {
         if (answered.isEmpty()) renewedNanos = nowNanos;
         answered.add(part);
     }
@@ -45,7 +45,7 @@ final class FetchHolds {
     }
 
     /** A fetch of no hits is such a use. */
-    private void renew(Part.Answered part, Map<Integer, ShardRef> byRank) {
+    private void renew(PartialResult.Answered part, Map<Integer, ShardRef> byRank) {
         List<ShardRef> shards = part.answer().served().stream()
                 .map(served -> new Gathered.Source(
                                 Objects.requireNonNull(byRank.get(served.rank())),
@@ -54,7 +54,8 @@ final class FetchHolds {
                                 part.sent())
                         .pinned())
                 .toList();
-        Task nothing = new Task(Renewal.NOTHING, search.task().nowMillis(), Task.ANY_AGE, false, null, null);
+        SearchContext nothing =
+                new SearchContext(Renewal.NOTHING, search.task().nowMillis(), SearchContext.ANY_AGE, false, null, null);
         Cancellable.cancelWhenDone(queryPhase, part.peer().host.fetch(new NodeFetch(nothing, shards, List.of())));
     }
 }

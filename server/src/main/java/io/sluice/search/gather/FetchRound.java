@@ -5,8 +5,8 @@ import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.message.NodeFetch;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import io.sluice.transport.UnreachableException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,13 +20,13 @@ import java.util.stream.IntStream;
 /** Fetches the hits of a page from the very views that found them. No other copy can stand in. */
 final class FetchRound implements Peers.Listener {
     private final CompletableFuture<Gathered> outcome = new CompletableFuture<>();
-    private final Search search;
+    private final ResolvedSearch search;
 
-    private FetchRound(Search search) {
+    private FetchRound(ResolvedSearch search) {
         this.search = search;
     }
 
-    static CompletableFuture<Gathered> run(Search search, Gathered found, Peers peers, long deadlineNanos) {
+    static CompletableFuture<Gathered> run(ResolvedSearch search, Gathered found, Peers peers, long deadlineNanos) {
         for (Hit hit : found.page()) {
             if (!hit.fetched()) return new FetchRound(search).fetch(found, peers, deadlineNanos);
         }
@@ -43,7 +43,7 @@ final class FetchRound implements Peers.Listener {
                 .boxed()
                 .collect(Collectors.groupingBy(
                         position -> sourceAt.apply(position).node()));
-        Task task = search.task().with(search.task().body().forFetching());
+        SearchContext task = search.task().with(search.task().body().forFetching());
         List<CompletableFuture<?>> calls = new ArrayList<>();
         positionsByNode.forEach((node, positions) -> {
             List<ShardRef> shards = positions.stream()

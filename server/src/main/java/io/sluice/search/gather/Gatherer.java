@@ -45,7 +45,7 @@ public final class Gatherer {
     }
 
     /** Cancelling the future stops the work on every node. */
-    public CompletableFuture<Gathered> gather(Search search) {
+    public CompletableFuture<Gathered> gather(ResolvedSearch search) {
         if (underWay.get() >= MAX_UNDER_WAY)
             return CompletableFuture.failedFuture(
                     SluiceException.rejected("this node has " + MAX_UNDER_WAY + " searches under way"));
@@ -58,32 +58,33 @@ public final class Gatherer {
         return run.result;
     }
 
-    private static Gathered unasked(Search search) {
+    private static Gathered unasked(ResolvedSearch search) {
         var late = new Target.Miss("none", Target.Why.TIMED_OUT, "was asked, since no time was left");
         return merge(
                 search,
                 search.shards().stream()
-                        .<Part>map(shard -> new Part.Failed(Target.of(shard).missed(late)))
+                        .<PartialResult>map(shard ->
+                                new PartialResult.Failed(Target.of(shard).missed(late)))
                         .toList());
     }
 
-    private static Gathered merge(Search search, List<Part> parts) {
+    private static Gathered merge(ResolvedSearch search, List<PartialResult> parts) {
         List<Matches> matches = new ArrayList<>(parts.size());
         List<byte[]> aggregations = new ArrayList<>();
         List<Gathered.Source> sources = new ArrayList<>(search.shards().size());
         List<Gathered.Missing> missing = new ArrayList<>();
         boolean timedOut = false;
-        for (Part part : parts) {
+        for (PartialResult part : parts) {
             switch (part) {
-                case Part.Answered(Peer peer, NodeAnswer answer, Moment sent) -> {
-                    matches.add(answer.findings().matches());
-                    if (answer.findings().aggregations().length > 0)
-                        aggregations.add(answer.findings().aggregations());
+                case PartialResult.Answered(Peer peer, NodeAnswer answer, Moment sent) -> {
+                    matches.add(answer.nodeResult().matches());
+                    if (answer.nodeResult().aggregations().length > 0)
+                        aggregations.add(answer.nodeResult().aggregations());
                     answer.served()
                             .forEach(served -> sources.add(
                                     new Gathered.Source(search.shards().get(served.rank()), peer.name, served, sent)));
                 }
-                case Part.Failed(Target target) -> {
+                case PartialResult.Failed(Target target) -> {
                     missing.add(new Gathered.Missing(target.shard(), target.failure(search.preference())));
                     timedOut |= target.met(Target.Why.TIMED_OUT);
                 }
@@ -101,24 +102,24 @@ public final class Gatherer {
         return new Gathered(best.total(), best.maxScore(), page, aggregations, sources, missing, timedOut);
     }
 
-    private static List<Target> failed(List<Part> parts) {
+    private static List<Target> failed(List<PartialResult> parts) {
         List<Target> failed = new ArrayList<>();
-        for (Part part : parts) {
-            if (part instanceof Part.Failed(Target target)) failed.add(target);
+        for (PartialResult part : parts) {
+            if (part instanceof PartialResult.Failed(Target target)) failed.add(target);
         }
         return failed;
     }
 
     /** One search, through however many rounds. Each round starts afresh, so no answer mixes two views of a shard. */
     private final class Run {
-        private final Search search;
+        private final ResolvedSearch search;
         private final CompletableFuture<Gathered> result = new CompletableFuture<>();
         private final long startNanos = peers.now();
         private final long deadlineNanos;
         private final AtomicInteger freshStarts = new AtomicInteger();
         private volatile boolean fullCounts;
 
-        Run(Search search) {
+        Run(ResolvedSearch search) {
             this.search = search;
             this.deadlineNanos = startNanos + search.timeLeft().toNanos();
         }
@@ -133,7 +134,7 @@ public final class Gatherer {
                     result::completeExceptionally);
         }
 
-        private void queried(List<Part> parts) {
+        private void queried(List<PartialResult> parts) {
             List<Target> failed = failed(parts);
             failed.forEach(this::requireIndex);
             if (worthWaiting(failed)) {
@@ -149,13 +150,13 @@ public final class Gatherer {
             }
         }
 
-        /** Whether a node stopped counting, though all together have not passed the limit. See {@link Search#countLimitFor}. */
-        private boolean countedTooFew(List<Part> parts) {
+        /** Whether a node stopped counting, though all together have not passed the limit. See {@link ResolvedSearch#countLimitFor}. */
+        private boolean countedTooFew(List<PartialResult> parts) {
             long total = 0;
             boolean stopped = false;
-            for (Part part : parts) {
-                if (!(part instanceof Part.Answered answered)) continue;
-                Matches matches = answered.answer().findings().matches();
+            for (PartialResult part : parts) {
+                if (!(part instanceof PartialResult.Answered answered)) continue;
+                Matches matches = answered.answer().nodeResult().matches();
                 total += matches.total();
                 stopped |= matches.atLeast();
             }

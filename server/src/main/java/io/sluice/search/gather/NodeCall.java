@@ -3,7 +3,7 @@ package io.sluice.search.gather;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.load.Quote;
+import io.sluice.load.ExpectedWait;
 import io.sluice.runtime.Moment;
 import io.sluice.search.gather.FanOut.Purpose;
 import io.sluice.search.gather.FanOut.Role;
@@ -39,22 +39,22 @@ final class NodeCall implements Peers.Listener {
     private static final long PARTIAL_PATIENCE_NANOS = 3_000_000_000L;
 
     private final FanOut fanOut;
-    private final Search search;
+    private final ResolvedSearch search;
     private final Peers peers;
     private final Peer peer;
     private final Purpose purpose;
     private final List<Target> targets = new ArrayList<>();
     private final Moment sent;
-    private final CompletableFuture<List<Part>> result = new CompletableFuture<>();
-    private final CompletableFuture<List<Part>> backup = new CompletableFuture<>();
+    private final CompletableFuture<List<PartialResult>> result = new CompletableFuture<>();
+    private final CompletableFuture<List<PartialResult>> backup = new CompletableFuture<>();
     private final AtomicBoolean backupStarted = new AtomicBoolean();
     private final long sentNanos;
-    private CompletableFuture<List<Part>> latestBackup = backup;
+    private CompletableFuture<List<PartialResult>> latestBackup = backup;
     private int tier;
     private long longestWaitNanos;
     private boolean patient;
 
-    NodeCall(FanOut fanOut, Search search, Peers peers, Peer peer, Purpose purpose) {
+    NodeCall(FanOut fanOut, ResolvedSearch search, Peers peers, Peer peer, Purpose purpose) {
         this.fanOut = fanOut;
         this.search = search;
         this.peers = peers;
@@ -75,7 +75,7 @@ final class NodeCall implements Peers.Listener {
         patient |= target.patient();
     }
 
-    CompletableFuture<List<Part>> start(Round round) {
+    CompletableFuture<List<PartialResult>> start(Round round) {
         NodeQuery query = fanOut.query(targets, round, patient);
         CompletableFuture<Reply> reply = peer.host.query(query, longestWaitNanos());
         peers.watch(peer, reply, round.pace(), round.deadlineNanos(), this);
@@ -92,15 +92,15 @@ final class NodeCall implements Peers.Listener {
     }
 
     private long longestWaitNanos() {
-        if (purpose.role() == Role.HEDGE) return Quote.NOTICEABLE_NANOS;
+        if (purpose.role() == Role.HEDGE) return ExpectedWait.NOTICEABLE_NANOS;
         return patient ? SearchHost.ANY_WAIT : longestWaitNanos;
     }
 
     private void replied(Reply reply, NodeQuery query, CallPace pace) {
         long now = peers.now();
-        peer.expectWait(search.task().wide(), reply.quote().usualNanos(), now);
+        peer.expectWait(search.task().wide(), reply.expectedWait().usualNanos(), now);
         if (reply.answer() == null) {
-            long quoted = reply.quote().nowNanos();
+            long quoted = reply.expectedWait().nowNanos();
             List<Target> again = targets.stream()
                     .map(target -> target.declinedBy(peer.name, quoted))
                     .toList();
@@ -117,12 +117,12 @@ final class NodeCall implements Peers.Listener {
     private void expectLongerWait() {
         long now = peers.now();
         long before = peer.waitNanos(search.task().wide(), now);
-        peer.expectWait(search.task().wide(), Math.max(before + Quote.NOTICEABLE_NANOS, now - sentNanos), now);
+        peer.expectWait(search.task().wide(), Math.max(before + ExpectedWait.NOTICEABLE_NANOS, now - sentNanos), now);
     }
 
     private void answered(NodeAnswer answer, NodeQuery query) {
         try {
-            search.memory().add(answer.findings().memoryBytes());
+            search.memory().add(answer.nodeResult().memoryBytes());
         } catch (SluiceException noRoom) {
             fanOut.fail(noRoom);
             return;
@@ -137,9 +137,9 @@ final class NodeCall implements Peers.Listener {
             refusals.put(served.rank(), Refusal.stale(served.rank(), served.checkpoint(), age, limit));
             usable = false;
         }
-        Part.Answered part = new Part.Answered(peer, answer, sent);
+        PartialResult.Answered part = new PartialResult.Answered(peer, answer, sent);
         if (usable) fanOut.onAnswered(part, query);
-        List<Part> own = usable ? List.of(part) : List.of();
+        List<PartialResult> own = usable ? List.of(part) : List.of();
         if (refusals.isEmpty()) {
             result.complete(own);
             return;
@@ -230,15 +230,15 @@ final class NodeCall implements Peers.Listener {
         result.complete(fanOut.failed(missed(Miss.timedOut(peer.name, search.timeout())), purpose));
     }
 
-    private void race(CompletableFuture<List<Part>> rival) {
+    private void race(CompletableFuture<List<PartialResult>> rival) {
         rival.thenAccept(parts -> {
-            if (result.isDone() || !parts.stream().allMatch(Part.Answered.class::isInstance)) return;
+            if (result.isDone() || !parts.stream().allMatch(PartialResult.Answered.class::isInstance)) return;
             expectLongerWait();
             result.complete(parts);
         });
     }
 
-    private CompletableFuture<List<Part>> startBackup(List<Target> missed, Purpose why) {
+    private CompletableFuture<List<PartialResult>> startBackup(List<Target> missed, Purpose why) {
         if (backupStarted.compareAndSet(false, true)) Cancellable.forward(fanOut.cover(missed, why), backup);
         return backup;
     }

@@ -1,7 +1,7 @@
 package io.sluice.search.gather;
 
 import io.sluice.id.ShardId;
-import io.sluice.load.Quote;
+import io.sluice.load.ExpectedWait;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -79,7 +79,7 @@ final class Peer {
 
     /** Whether its late calls are late because it reads nothing, and not because they are long or queued. */
     synchronized boolean stalled(long now) {
-        return owesPing && now - owedSince >= Quote.NOTICEABLE_NANOS;
+        return owesPing && now - owedSince >= ExpectedWait.NOTICEABLE_NANOS;
     }
 
     synchronized boolean silent(long now) {

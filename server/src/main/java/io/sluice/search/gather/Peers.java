@@ -72,7 +72,7 @@ public final class Peers {
     public Peers(
             ClusterView cluster,
             Transport transport,
-            Reception local,
+            CallReceiver local,
             Executor nextTick,
             LongSupplier nanos,
             Clock clock,

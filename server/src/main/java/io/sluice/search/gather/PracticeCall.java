@@ -1,6 +1,6 @@
 package io.sluice.search.gather;
 
-import io.sluice.load.Quote;
+import io.sluice.load.ExpectedWait;
 import io.sluice.search.message.NodeQuery;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,7 +14,7 @@ record PracticeCall(CompletableFuture<?> reply) implements Peers.Listener {
 
     /** A primary that has anything better to do declines. */
     static void send(Peers peers, Peer primary, NodeQuery query, long deadlineNanos) {
-        CompletableFuture<?> reply = primary.host.query(query, Quote.NOTICEABLE_NANOS);
+        CompletableFuture<?> reply = primary.host.query(query, ExpectedWait.NOTICEABLE_NANOS);
         peers.watch(primary, reply, peers.paceOf(1, true), deadlineNanos, new PracticeCall(reply));
     }
 

@@ -6,10 +6,10 @@ import io.sluice.capacity.Cancellable;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.search.hit.Matches;
-import io.sluice.search.message.Findings;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.NodeAnswer.Served;
 import io.sluice.search.message.NodeQuery;
+import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchBodies;
 import io.sluice.transport.Transport;
 import java.time.Duration;
@@ -58,8 +58,8 @@ public final class Relay {
         Duration timeLeft = Duration.ofNanos(request.number());
         NodeQuery asked = NodeQuery.decode(request.bytes(), bodies);
         MemoryClaim memory = budget.open();
-        Search search =
-                new Search(asked.task(), asked.shards(), Preference.DEFAULT, false, timeLeft, peers.moment(), memory);
+        ResolvedSearch search = new ResolvedSearch(
+                asked.task(), asked.shards(), Preference.DEFAULT, false, timeLeft, peers.moment(), memory);
         FanOut fanOut = new FanOut(
                 search, chooser, peers, arrivedNanos + timeLeft.toNanos(), CallWording.relayed(search, asked));
         return memory.closeAfter(Cancellable.map(
@@ -72,28 +72,28 @@ public final class Relay {
     }
 
     /** The first answer carries the matches of all. */
-    private List<Passed> pass(List<Part> parts, Search search, long arrivedNanos) {
-        List<Part.Answered> answered = parts.stream()
-                .filter(Part.Answered.class::isInstance)
-                .map(Part.Answered.class::cast)
+    private List<Passed> pass(List<PartialResult> parts, ResolvedSearch search, long arrivedNanos) {
+        List<PartialResult.Answered> answered = parts.stream()
+                .filter(PartialResult.Answered.class::isInstance)
+                .map(PartialResult.Answered.class::cast)
                 .toList();
         Matches best = Matches.merge(
                 answered.stream()
-                        .map(part -> part.answer().findings().matches())
+                        .map(part -> part.answer().nodeResult().matches())
                         .toList(),
                 search.task().body().request());
         // Read before the ages, so that a pause between the two can only make a proof look older.
         long spentMillis = (peers.now() - arrivedNanos) / 1_000_000;
         List<Passed> passed = new ArrayList<>();
-        for (Part.Answered part : answered) {
+        for (PartialResult.Answered part : answered) {
             long laterMillis = part.sent().ageMillis() - spentMillis;
             List<Served> served = part.answer().served().stream()
                     .map(it -> it.withAgeOnArrival(it.ageOnArrivalMillis() + laterMillis))
                     .toList();
-            Findings findings = new Findings(
+            NodeResult nodeResult = new NodeResult(
                     passed.isEmpty() ? best : Matches.NONE,
-                    part.answer().findings().aggregations());
-            passed.add(new Passed(part.peer().name, new NodeAnswer(served, List.of(), findings)));
+                    part.answer().nodeResult().aggregations());
+            passed.add(new Passed(part.peer().name, new NodeAnswer(served, List.of(), nodeResult)));
         }
         return passed;
     }

@@ -18,16 +18,16 @@ import java.util.stream.Stream;
 /** One call to a {@link Relay}. What that does not answer for is asked for directly, so a relay's trouble costs only time. */
 final class RelayCall implements Peers.Listener {
     private final FanOut fanOut;
-    private final Search search;
+    private final ResolvedSearch search;
     private final Peers peers;
     private final Peer relay;
     private final Section section;
     private final Purpose purpose;
     private final Moment sent;
-    private final CompletableFuture<List<Part>> result = new CompletableFuture<>();
+    private final CompletableFuture<List<PartialResult>> result = new CompletableFuture<>();
     private final AtomicBoolean settled = new AtomicBoolean();
 
-    RelayCall(FanOut fanOut, Search search, Peers peers, Peer relay, Section section, Purpose purpose) {
+    RelayCall(FanOut fanOut, ResolvedSearch search, Peers peers, Peer relay, Section section, Purpose purpose) {
         this.fanOut = fanOut;
         this.search = search;
         this.peers = peers;
@@ -37,7 +37,7 @@ final class RelayCall implements Peers.Listener {
         this.purpose = purpose;
     }
 
-    CompletableFuture<List<Part>> start(NodeQuery query, Round round) {
+    CompletableFuture<List<PartialResult>> start(NodeQuery query, Round round) {
         long sentNanos = peers.now();
         CompletableFuture<byte[]> reply = peers.relay(relay, Relay.request(query, round.deadlineNanos() - sentNanos));
         peers.watch(relay, reply, round.pace(), round.deadlineNanos(), this);
@@ -54,11 +54,11 @@ final class RelayCall implements Peers.Listener {
         return result;
     }
 
-    private List<Part.Answered> read(byte[] reply) {
-        List<Part.Answered> answered = new ArrayList<>();
+    private List<PartialResult.Answered> read(byte[] reply) {
+        List<PartialResult.Answered> answered = new ArrayList<>();
         for (Relay.Passed passed : Relay.decode(reply)) {
-            search.memory().add(passed.answer().findings().memoryBytes());
-            answered.add(new Part.Answered(peers.get(passed.node()), passed.answer(), sent));
+            search.memory().add(passed.answer().nodeResult().memoryBytes());
+            answered.add(new PartialResult.Answered(peers.get(passed.node()), passed.answer(), sent));
         }
         return answered;
     }
@@ -70,7 +70,7 @@ final class RelayCall implements Peers.Listener {
         else fanOut.fail(failure);
     }
 
-    private void askForRest(List<Part.Answered> answered) {
+    private void askForRest(List<PartialResult.Answered> answered) {
         BitSet served = new BitSet();
         answered.forEach(part -> part.answer().served().forEach(shard -> served.set(shard.rank())));
         List<Target> rest = section.targets().stream()
@@ -101,7 +101,7 @@ final class RelayCall implements Peers.Listener {
         if (settled.get() || waitedNanos >= Peer.SILENCE_NANOS || peers.isInOutage()) return;
         if (!peers.takeExtraCalls(section.groups(), 0)) return;
         fanOut.cover(section.targets(), new Purpose(FanOut.Role.BACKUP, result)).thenAccept(parts -> {
-            if (parts.stream().allMatch(Part.Answered.class::isInstance)) result.complete(parts);
+            if (parts.stream().allMatch(PartialResult.Answered.class::isInstance)) result.complete(parts);
         });
     }
 

@@ -3,7 +3,7 @@ package io.sluice.search.gather;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.capacity.Cancellable;
-import io.sluice.load.Quote;
+import io.sluice.load.ExpectedWait;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.NodeFetch;
 import io.sluice.search.message.NodeQuery;
@@ -33,7 +33,7 @@ public final class RemoteSearcher implements SearchHost {
     }
 
     /** Lets other nodes reach this node's copies. */
-    public static void offer(Reception local, Transport transport, SearchBodies bodies) {
+    public static void offer(CallReceiver local, Transport transport, SearchBodies bodies) {
         transport.register(NodeQuery.ACTION, (_, request) -> {
             Decoder in = new Decoder(request);
             long longestWaitNanos = in.number();
@@ -63,15 +63,15 @@ public final class RemoteSearcher implements SearchHost {
 
     private static byte[] encode(Reply reply) {
         return new Encoder()
-                .number(reply.quote().nowNanos())
-                .number(reply.quote().usualNanos())
+                .number(reply.expectedWait().nowNanos())
+                .number(reply.expectedWait().usualNanos())
                 .optional(reply.answer(), NodeAnswer::writeTo)
                 .toBytes();
     }
 
     private static Reply decode(byte[] reply) {
         Decoder in = new Decoder(reply);
-        return new Reply(new Quote(in.number(), in.number()), in.optional(NodeAnswer::readFrom));
+        return new Reply(new ExpectedWait(in.number(), in.number()), in.optional(NodeAnswer::readFrom));
     }
 
     @Override

@@ -3,8 +3,8 @@ package io.sluice.search.gather;
 import io.sluice.capacity.Cancellable;
 import io.sluice.search.gather.Gathered.Source;
 import io.sluice.search.message.SearchBody;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,9 +26,9 @@ public final class Renewal {
     private Renewal() {}
 
     /** It never fails. A part that it cannot renew stays as old as it is. */
-    public static CompletableFuture<Gathered> of(Search search, Gathered found, Gatherer gatherer) {
+    public static CompletableFuture<Gathered> of(ResolvedSearch search, Gathered found, Gatherer gatherer) {
         if (search.started().ageMillis() < MARGIN_MILLIS) return CompletableFuture.completedFuture(found);
-        Task task = search.task();
+        SearchContext task = search.task();
         List<Source> old = found.sources().stream()
                 .filter(source -> source.ageMillis() > task.maxAgeMillis() - MARGIN_MILLIS)
                 .toList();
@@ -38,8 +38,8 @@ public final class Renewal {
             ShardRef shard = source.shard();
             shards.add(new ShardRef(shard.index(), shard.number(), shards.size(), shard.minSeqNo(), null));
         }
-        Search probe = new Search(
-                new Task(NOTHING, task.nowMillis(), task.maxAgeMillis(), false, null, null),
+        ResolvedSearch probe = new ResolvedSearch(
+                new SearchContext(NOTHING, task.nowMillis(), task.maxAgeMillis(), false, null, null),
                 shards,
                 search.preference(),
                 true,

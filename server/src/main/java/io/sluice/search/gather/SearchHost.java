@@ -1,6 +1,6 @@
 package io.sluice.search.gather;
 
-import io.sluice.load.Quote;
+import io.sluice.load.ExpectedWait;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.NodeFetch;
 import io.sluice.search.message.NodeQuery;
@@ -13,7 +13,7 @@ interface SearchHost {
     long ANY_WAIT = Long.MAX_VALUE;
 
     /** It has no answer if the node declined, and did nothing. */
-    record Reply(Quote quote, @Nullable NodeAnswer answer) {}
+    record Reply(ExpectedWait expectedWait, @Nullable NodeAnswer answer) {}
 
     /** The node declines if it expects the search to wait longer than that. Only it knows its queue of this instant. */
     CompletableFuture<Reply> query(NodeQuery query, long longestWaitNanos);

@@ -25,7 +25,7 @@ record Sections(List<Section> all, int groups) {
     record Section(List<Target> targets, int groups) {}
 
     /** Null for a search that is gathered directly: it is small, it says which copies to use, or it may end without some. */
-    static @Nullable Sections of(Search search, Layout layout) {
+    static @Nullable Sections of(ResolvedSearch search, Layout layout) {
         if (search.shards().size() < FEWEST_GROUPS
                 || search.allowPartial()
                 || search.task().lease() != null

@@ -1,6 +1,6 @@
 package io.sluice.search.gather;
 
-import io.sluice.load.Quote;
+import io.sluice.load.ExpectedWait;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -35,7 +35,7 @@ final class Selector {
 
     /** The one measure of haste: a wait or a call is too long beyond this, where another would take that. */
     static long muchLongerThan(long nanos) {
-        return 2 * nanos + Quote.NOTICEABLE_NANOS;
+        return 2 * nanos + ExpectedWait.NOTICEABLE_NANOS;
     }
 
     /**
@@ -80,6 +80,6 @@ final class Selector {
     }
 
     private static double score(Candidate candidate) {
-        return candidate.lot() * (double) (Quote.NOTICEABLE_NANOS + candidate.waitNanos());
+        return candidate.lot() * (double) (ExpectedWait.NOTICEABLE_NANOS + candidate.waitNanos());
     }
 }

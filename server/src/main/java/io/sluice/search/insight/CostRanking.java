@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
 import io.sluice.load.Caller;
-import io.sluice.search.message.Task;
+import io.sluice.search.message.SearchContext;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -47,7 +47,7 @@ public final class CostRanking {
     private volatile long second;
 
     /** The lot is a random number from 0 to 1. */
-    public void onEnded(Task task, long cpuNanos, long now, double lot) {
+    public void onEnded(SearchContext task, long cpuNanos, long now, double lot) {
         if (second != now / SECOND_NANOS) {
             second = now / SECOND_NANOS;
             spentThisSecond.set(0);

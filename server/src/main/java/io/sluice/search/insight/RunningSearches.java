@@ -1,7 +1,7 @@
 package io.sluice.search.insight;
 
 import io.sluice.error.SluiceException;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The searches that this node is gathering. Any thread may call it. */
 public final class RunningSearches {
-    public record Running(long id, Search search, CompletableFuture<?> answer) {
+    public record Running(long id, ResolvedSearch search, CompletableFuture<?> answer) {
         /** Stops its work on every node. False if it has ended already. */
         public boolean cancel() {
             // Clients send a request again after a 429 or a 5xx.
@@ -25,7 +25,7 @@ public final class RunningSearches {
     private final AtomicLong lastId = new AtomicLong(System.currentTimeMillis() * 1_000);
 
     /** Lists the search until its answer is done, and returns that. */
-    public <T> CompletableFuture<T> track(Search search, CompletableFuture<T> answer) {
+    public <T> CompletableFuture<T> track(ResolvedSearch search, CompletableFuture<T> answer) {
         if (answer.isDone()) return answer;
         Long id = lastId.incrementAndGet();
         running.put(id, new Running(id, search, answer));

@@ -5,7 +5,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.sluice.json.Json;
-import io.sluice.load.JobKind;
+import io.sluice.load.SearchJobKind;
 import io.sluice.load.SearchScheduler;
 import java.util.stream.Stream;
 
@@ -14,7 +14,7 @@ public final class SchedulerMetrics {
     private SchedulerMetrics() {}
 
     public static void register(SearchScheduler scheduler, MeterRegistry meters) {
-        for (JobKind kind : JobKind.values()) {
+        for (SearchJobKind kind : SearchJobKind.values()) {
             String lane = switch (kind) {
                 case ROUTED -> "cheap";
                 case WIDE -> "costly";
@@ -44,7 +44,7 @@ public final class SchedulerMetrics {
                 .put("active", totals.running())
                 .put(
                         "rejected",
-                        Stream.of(JobKind.values())
+                        Stream.of(SearchJobKind.values())
                                 .mapToLong(scheduler::refused)
                                 .sum())
                 .put("completed", totals.completed());

@@ -8,7 +8,7 @@ import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import io.sluice.json.TimeValues;
 import io.sluice.search.message.CallProfile;
-import io.sluice.search.message.Task;
+import io.sluice.search.message.SearchContext;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,13 +33,13 @@ public final class SlowLog {
      * @param finished false if it failed, timed out or was cancelled
      */
     public static void consider(
-            Task task, List<ShardId> shards, List<IndexMetadata> indices, CallProfile call, boolean finished) {
+            SearchContext task, List<ShardId> shards, List<IndexMetadata> indices, CallProfile call, boolean finished) {
         // The index's settings have asked for it, so the node's own log level must not hide it.
         for (String line : lines(task, shards, indices, call, finished)) LOG.warn("{}", line);
     }
 
     static List<String> lines(
-            Task task, List<ShardId> shards, List<IndexMetadata> indices, CallProfile call, boolean finished) {
+            SearchContext task, List<ShardId> shards, List<IndexMetadata> indices, CallProfile call, boolean finished) {
         Map<String, ObjectNode> entries = new LinkedHashMap<>();
         for (int i = 0; i < indices.size(); i++) {
             IndexMetadata index = indices.get(i);

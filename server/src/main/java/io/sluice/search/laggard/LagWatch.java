@@ -3,7 +3,7 @@ package io.sluice.search.laggard;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
-import io.sluice.search.laggard.Mates.Word;
+import io.sluice.search.laggard.GroupPeers.Word;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.time.Duration;
@@ -43,10 +43,10 @@ public final class LagWatch {
     private final Transport transport;
     private final Vitals vitals;
     private final BooleanSupplier isSearched;
-    private final Mates mates;
-    private final Suspicion suspicion;
+    private final GroupPeers groupPeers;
+    private final LatenessScore lateness;
 
-    private volatile long usualNanos = Mates.UNMEASURED;
+    private volatile long usualNanos = GroupPeers.UNMEASURED;
     private volatile @Nullable String reason;
     private volatile boolean mateIsSearched;
 
@@ -67,11 +67,11 @@ public final class LagWatch {
         this.transport = transport;
         this.vitals = vitals;
         this.isSearched = isSearched;
-        this.mates = new Mates(cluster.localNode());
+        this.groupPeers = new GroupPeers(cluster.localNode());
         this.reviewedAtNanos = vitals.nanos();
         this.tripEndedAtNanos = reviewedAtNanos;
         this.busyNanosBefore = vitals.busyNanos();
-        this.suspicion = new Suspicion(reviewedAtNanos);
+        this.lateness = new LatenessScore(reviewedAtNanos);
     }
 
     public void start() {
@@ -102,9 +102,9 @@ public final class LagWatch {
 
     private void trip(long dueNanos) {
         if (dueNanos - reviewedAtNanos >= SECOND) review(vitals.nanos());
-        List<String> all = mates.in(cluster.layout());
+        List<String> all = groupPeers.in(cluster.layout());
         if (!watching || all.isEmpty()) {
-            usualNanos = Mates.UNMEASURED;
+            usualNanos = GroupPeers.UNMEASURED;
             reason = null;
             scheduleTrip(SECOND);
             return;
@@ -116,7 +116,7 @@ public final class LagWatch {
                     .call(mate, TRIP, request, TRIP_TIMEOUT)
                     .thenAcceptAsync(
                             reply -> {
-                                mates.onWord(mate, Word.decode(reply), vitals.nanos());
+                                groupPeers.onWord(mate, Word.decode(reply), vitals.nanos());
                                 first.complete(mate);
                             },
                             this::onOwnThread);
@@ -134,13 +134,13 @@ public final class LagWatch {
     }
 
     private void review(long now) {
-        searched = isSearched.getAsBoolean() || suspicion.isGrave();
+        searched = isSearched.getAsBoolean() || lateness.isGrave();
         watching = searched || mateIsSearched;
         mateIsSearched = false;
         reviewedAtNanos = now;
         // What the mates say must be known beforehand, since a starved node hears it too late.
         quickest = null;
-        if (!suspicion.isLagging() || !suspicion.isNone()) return;
+        if (!lateness.isLagging() || !lateness.isNone()) return;
         // Without its clients a starved node is quick. Only work shows whether it can get a processor.
         timeExercise().thenAcceptAsync(this::onExercised, this::onOwnThread);
     }
@@ -153,9 +153,9 @@ public final class LagWatch {
     /** Where every node is short of processors, its clients are no better off elsewhere. */
     private void onExercised(long tookNanos) {
         acquitIfNear(tookNanos, EXERCISE_NANOS);
-        if (!suspicion.isLagging() || ++failedExercises % FAILED_EXERCISES_PER_COMPARISON != 0) return;
+        if (!lateness.isLagging() || ++failedExercises % FAILED_EXERCISES_PER_COMPARISON != 0) return;
         long askedAtNanos = vitals.nanos();
-        Broadcast.call(transport, mates.in(cluster.layout()), EXERCISE, new byte[0])
+        Broadcast.call(transport, groupPeers.in(cluster.layout()), EXERCISE, new byte[0])
                 .thenApply(replies -> replies.values().stream()
                         .mapToLong(reply -> new Decoder(reply).number())
                         .min()
@@ -164,7 +164,7 @@ public final class LagWatch {
     }
 
     private void acquitIfNear(long tookNanos, long bestNanos) {
-        if (suspicion.isLagging() && tookNanos < 5 * bestNanos / 2) suspicion.acquit(vitals.nanos());
+        if (lateness.isLagging() && tookNanos < 5 * bestNanos / 2) lateness.acquit(vitals.nanos());
     }
 
     private void judge(@Nullable String answeredFirst, long dueNanos, long now) {
@@ -176,20 +176,20 @@ public final class LagWatch {
         busyNanosBefore = busyNanos;
         tripEndedAtNanos = now;
         long before = usualNanos;
-        usualNanos = before == Mates.UNMEASURED ? took : before + (long) (weight * (double) (took - before));
+        usualNanos = before == GroupPeers.UNMEASURED ? took : before + (long) (weight * (double) (took - before));
 
-        long theirs = mates.usualNanos(now);
-        long late = Suspicion.lateness(took, theirs);
-        boolean counts = theirs != Mates.UNMEASURED && busyShare < BUSY_SHARE;
-        suspicion.add(counts ? late : 0, now);
+        long theirs = groupPeers.usualNanos(now);
+        long late = LatenessScore.lateness(took, theirs);
+        boolean counts = theirs != GroupPeers.UNMEASURED && busyShare < BUSY_SHARE;
+        lateness.add(counts ? late : 0, now);
         // Its group may be able to spare it only later, after a trip that was quick.
         if (counts && late > 0) {
             lateTripNanos = took;
             matesTripNanos = theirs;
         }
-        quickest = late == 0 && !suspicion.isGrave() ? answeredFirst : null;
+        quickest = late == 0 && !lateness.isGrave() ? answeredFirst : null;
 
-        boolean stepsAside = suspicion.isLagging() && mates.canSpareThisNode(isAside(), now);
+        boolean stepsAside = lateness.isLagging() && groupPeers.canSpareThisNode(isAside(), now);
         if (stepsAside == isAside()) return;
         if (stepsAside) {
             reason =
@@ -199,7 +199,7 @@ public final class LagWatch {
             LOG.warn("{}", reason);
         } else {
             reason = null;
-            LOG.info("takes clients again, since {}", suspicion.isLagging() ? "its group needs it" : "it is quick");
+            LOG.info("takes clients again, since {}", lateness.isLagging() ? "its group needs it" : "it is quick");
         }
     }
 }

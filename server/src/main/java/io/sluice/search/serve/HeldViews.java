@@ -5,7 +5,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.memory.Account;
-import io.sluice.search.message.Task.Lease;
+import io.sluice.search.message.SearchContext.Lease;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -12,14 +12,13 @@ import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.index.ShardView;
 import io.sluice.index.folder.Damage;
-import io.sluice.load.JobKind;
+import io.sluice.load.SearchJobKind;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.OpenShard;
-import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.NodeAnswer.Cause;
@@ -27,9 +26,10 @@ import io.sluice.search.message.NodeAnswer.Refusal;
 import io.sluice.search.message.NodeFetch;
 import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.message.NodeResult;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.ShardSearcher;
-import io.sluice.search.message.Task;
 import io.sluice.shard.Freshness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,9 +68,9 @@ public final class LocalSearcher implements ShardSearcher {
     private final CatalogService catalog;
     private final Schemas schemas;
     private final SearchThreads threads;
-    private final Billing billing;
+    private final CallAccounting accounting;
     private final LuceneSearch lucene;
-    private final Results results;
+    private final ResultCache results;
     private final HeldViews held;
     private final Map<Cause, Counter> refused = new EnumMap<>(Cause.class);
 
@@ -79,18 +79,18 @@ public final class LocalSearcher implements ShardSearcher {
             CatalogService catalog,
             Schemas schemas,
             SearchThreads threads,
-            Billing billing,
+            CallAccounting accounting,
             MemoryLedger memory,
             MeterRegistry meters) {
         this.copies = copies;
         this.catalog = catalog;
         this.schemas = schemas;
         this.threads = threads;
-        this.billing = billing;
+        this.accounting = accounting;
         this.held = new HeldViews(
                 memory.account("scrolls.views", memory.heapBytes() / 64), MemoryMappings.ofThisProcess()::areScarce);
         this.lucene = new LuceneSearch(memory);
-        this.results = new Results(memory, meters);
+        this.results = new ResultCache(memory, meters);
         for (Cause cause : Cause.values())
             refused.put(
                     cause,
@@ -162,7 +162,7 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     private CompletableFuture<NodeAnswer> answer(NodeQuery query, TakenViews taken, long arrivedNanos) {
-        Task task = query.task();
+        SearchContext task = query.task();
         List<Refusal> refusals = new ArrayList<>();
         for (ShardRef shard : query.shards()) {
             Refusal refusal = take(task, shard, taken);
@@ -171,23 +171,23 @@ public final class LocalSearcher implements ShardSearcher {
             Objects.requireNonNull(refused.get(refusal.cause())).increment();
         }
         if (taken.ids.isEmpty())
-            return CompletableFuture.completedFuture(new NodeAnswer(List.of(), refusals, Findings.NONE));
-        billing.counts().onAsked(taken.ids);
+            return CompletableFuture.completedFuture(new NodeAnswer(List.of(), refusals, NodeResult.NONE));
+        accounting.counts().onAsked(taken.ids);
         Share share = query.share() == Share.WHOLE && !refusals.isEmpty() ? Share.FETCH_ALL : query.share();
         // A hit shows its score, and a candidate has none before all shards have answered.
         if (share != Share.WHOLE && task.body().request().fusing() != null) share = Share.FETCH_LATER;
-        CompletableFuture<Findings> found = find(task, taken, share, query.countLimit());
+        CompletableFuture<NodeResult> found = find(task, taken, share, query.countLimit());
         if (query.holdsViews() || (task.lease() == null && share == Share.FETCH_LATER))
             found = taken.holdForFetch(found, held);
-        return Cancellable.map(found, findings -> {
+        return Cancellable.map(found, nodeResult -> {
             // Read before the ages, so that a pause between the two can only make a proof look older.
             long spentMillis = (System.nanoTime() - arrivedNanos) / 1_000_000;
-            return new NodeAnswer(taken.served(task, spentMillis, copies), refusals, findings);
+            return new NodeAnswer(taken.served(task, spentMillis, copies), refusals, nodeResult);
         });
     }
 
     /** Adds the shard's view to the list, or says why the copy will not serve. */
-    private @Nullable Refusal take(Task task, ShardRef shard, TakenViews taken) {
+    private @Nullable Refusal take(SearchContext task, ShardRef shard, TakenViews taken) {
         if (shard.pin() != null) {
             // The gatherer may not have heard of the close yet.
             IndexMetadata index = catalog.current().byUuid(shard.index().uuid());
@@ -208,7 +208,7 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     /** A fetch that waited for a slower node has outlasted its hold, which is no loss if the copy has not moved on. */
-    private SharedView pinnedView(Task task, ShardId shard, CheckpointId checkpoint) {
+    private SharedView pinnedView(SearchContext task, ShardId shard, CheckpointId checkpoint) {
         try {
             return held.take(task.lease(), shard, checkpoint);
         } catch (SluiceException expired) {
@@ -220,7 +220,7 @@ public final class LocalSearcher implements ShardSearcher {
         }
     }
 
-    private static @Nullable Refusal judge(Task task, ShardRef shard, LocalCopies.ProvenView proven) {
+    private static @Nullable Refusal judge(SearchContext task, ShardRef shard, LocalCopies.ProvenView proven) {
         ShardView view = proven.view();
         long ageMillis = proven.freshness().ageMillis();
         if (ageMillis > task.maxAgeMillis())
@@ -232,7 +232,7 @@ public final class LocalSearcher implements ShardSearcher {
                 "has operations up to " + view.maxSeqNo() + " and the token needs " + shard.minSeqNo());
     }
 
-    private void add(Task task, ShardRef shard, SharedView view, Freshness freshness, TakenViews taken) {
+    private void add(SearchContext task, ShardRef shard, SharedView view, Freshness freshness, TakenViews taken) {
         try {
             // Read after the view was taken, so that it knows every field in the checkpoint.
             IndexMetadata newest = metadata(shard);
@@ -262,16 +262,16 @@ public final class LocalSearcher implements ShardSearcher {
         return index;
     }
 
-    private CompletableFuture<Findings> find(Task task, TakenViews taken, Share share, int countLimit) {
-        JobKind kind = JobKind.ofSearch(task.wide());
-        Supplier<CompletableFuture<LuceneSearch.Result>> search =
-                () -> submit(kind, task, taken, pulse -> lucene.search(task, taken.open, share, countLimit, pulse));
+    private CompletableFuture<NodeResult> find(SearchContext task, TakenViews taken, Share share, int countLimit) {
+        SearchJobKind kind = SearchJobKind.ofSearch(task.wide());
+        Supplier<CompletableFuture<LuceneSearch.Result>> search = () -> submit(
+                kind, task, taken, cancellation -> lucene.search(task, taken.open, share, countLimit, cancellation));
         if (task.after() != null
                 || task.mixedSort()
                 || !task.body().repeats()
-                || task.body().profiled()) return Cancellable.map(search.get(), LuceneSearch.Result::findings);
-        CompletableFuture<Findings> found = results.get(
-                new Results.Question(task.body(), share, countLimit, taken.named), taken.checkpoints, search);
+                || task.body().profiled()) return Cancellable.map(search.get(), LuceneSearch.Result::nodeResult);
+        CompletableFuture<NodeResult> found = results.get(
+                new ResultCache.Question(task.body(), share, countLimit, taken.named), taken.checkpoints, search);
         // It may yet have to search by itself.
         if (taken.retain()) found.whenComplete((_, _) -> taken.release());
         return found;
@@ -289,10 +289,10 @@ public final class LocalSearcher implements ShardSearcher {
             // It came only to keep its views, and must not add to a queue that may be why its search waits.
             if (fetch.hits().isEmpty()) return CompletableFuture.completedFuture(List.of());
             return submit(
-                    JobKind.FOLLOW_UP,
+                    SearchJobKind.FOLLOW_UP,
                     fetch.task(),
                     taken,
-                    pulse -> lucene.fetch(fetch.task(), taken.open, fetch.hits(), pulse).stream()
+                    cancellation -> lucene.fetch(fetch.task(), taken.open, fetch.hits(), cancellation).stream()
                             .map(Hit::json)
                             .toList());
         } finally {
@@ -301,16 +301,17 @@ public final class LocalSearcher implements ShardSearcher {
     }
 
     /** The work holds the views itself, since it can outlast the caller that started it. */
-    private <T> CompletableFuture<T> submit(JobKind kind, Task task, TakenViews taken, SearchThreads.Work<T> unbilled) {
-        SearchThreads.Work<T> work = billing.of(unbilled, task, taken);
+    private <T> CompletableFuture<T> submit(
+            SearchJobKind kind, SearchContext task, TakenViews taken, SearchThreads.Work<T> unbilled) {
+        SearchThreads.Work<T> work = accounting.of(unbilled, task, taken);
         if (!taken.retain()) return CompletableFuture.failedFuture(new CancellationException());
         return threads.submit(
                 kind,
                 task.caller(),
-                pulse -> {
+                cancellation -> {
                     try {
-                        holdFilters(taken, pulse::beatAndHold);
-                        return RequestWork.reportingTo(pulse::beatAndHold, () -> work.run(pulse));
+                        holdFilters(taken, cancellation::checkAndHold);
+                        return RequestWork.reportingTo(cancellation::checkAndHold, () -> work.run(cancellation));
                     } catch (IndexSearcher.TooManyClauses e) {
                         throw new SluiceException(
                                 400,

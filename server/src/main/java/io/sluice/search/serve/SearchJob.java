@@ -2,11 +2,11 @@ package io.sluice.search.serve;
 
 import io.sluice.error.SluiceException;
 import io.sluice.load.Caller;
-import io.sluice.load.JobKind;
 import io.sluice.load.QueuedJob;
+import io.sluice.load.SearchJobKind;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.search.count.Helpers;
-import io.sluice.search.lucene.Pulse;
+import io.sluice.search.count.IdleThreads;
+import io.sluice.search.lucene.CancellationCheck;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -46,7 +46,7 @@ final class SearchJob<T> extends QueuedJob {
     /** Negative until its thread has begun. */
     private volatile long startCpuNanos = -1;
 
-    SearchJob(SearchThreads threads, JobKind kind, Caller caller, SearchThreads.Work<T> work, Runnable cleanup) {
+    SearchJob(SearchThreads threads, SearchJobKind kind, Caller caller, SearchThreads.Work<T> work, Runnable cleanup) {
         super(kind, caller);
         this.threads = threads;
         this.work = work;
@@ -126,7 +126,7 @@ final class SearchJob<T> extends QueuedJob {
         }
     }
 
-    private final class Try implements Pulse {
+    private final class Try implements CancellationCheck {
         private final Thread owner = Thread.currentThread();
         private final MemoryClaim memory = threads.budget.open();
         private final AtomicLong briefBytes = new AtomicLong();
@@ -150,7 +150,7 @@ final class SearchJob<T> extends QueuedJob {
         }
 
         @Override
-        public void beat() {
+        public void check() {
             if (signal != Signal.GO) obey();
             if (result.isDone()) throw new CancellationException();
         }
@@ -180,7 +180,7 @@ final class SearchJob<T> extends QueuedJob {
         }
 
         @Override
-        public Helpers helpers() {
+        public IdleThreads idleThreads() {
             return threads::lend;
         }
     }

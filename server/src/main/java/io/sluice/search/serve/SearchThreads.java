@@ -2,10 +2,10 @@ package io.sluice.search.serve;
 
 import io.sluice.capacity.LowPriority;
 import io.sluice.load.Caller;
-import io.sluice.load.JobKind;
+import io.sluice.load.SearchJobKind;
 import io.sluice.load.SearchScheduler;
 import io.sluice.memory.MemoryBudget;
-import io.sluice.search.lucene.Pulse;
+import io.sluice.search.lucene.CancellationCheck;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ public final class SearchThreads implements AutoCloseable {
     @FunctionalInterface
     public interface Work<T> {
         /** It may be stopped at a beat, and then run again from its start. */
-        T run(Pulse pulse) throws IOException;
+        T run(CancellationCheck cancellation) throws IOException;
     }
 
     final MemoryBudget budget;
@@ -65,7 +65,7 @@ public final class SearchThreads implements AutoCloseable {
     }
 
     /** Fails with a 429 in an overload. Cancelling the future stops the work. The cleanup runs once in every case. */
-    public <T> CompletableFuture<T> submit(JobKind kind, Caller caller, Work<T> work, Runnable cleanup) {
+    public <T> CompletableFuture<T> submit(SearchJobKind kind, Caller caller, Work<T> work, Runnable cleanup) {
         SearchJob<T> job = new SearchJob<>(this, kind, caller, work, cleanup);
         tell(() -> {
             if (closed) job.onRefused("stopping");

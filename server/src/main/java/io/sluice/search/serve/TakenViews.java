@@ -9,8 +9,8 @@ import io.sluice.index.ShardView;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.message.CallProfile;
 import io.sluice.search.message.NodeAnswer.Served;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import io.sluice.shard.Freshness;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,7 @@ final class TakenViews {
     final List<IndexMetadata> indices = new ArrayList<>();
     final List<OpenShard> open = new ArrayList<>();
     final List<CheckpointId> checkpoints = new ArrayList<>();
-    final List<Results.Shard> named = new ArrayList<>();
+    final List<ResultCache.Shard> named = new ArrayList<>();
     /** Null until they have been searched. */
     volatile @Nullable CallProfile profile;
 
@@ -45,12 +45,12 @@ final class TakenViews {
         indices.add(index);
         open.add(shard);
         checkpoints.add(view.view().checkpoint());
-        named.add(new Results.Shard(shard.index(), ref.number(), ref.rank()));
+        named.add(new ResultCache.Shard(shard.index(), ref.number(), ref.rank()));
         all.add(new Taken(ref, view, index, freshness));
     }
 
     /** @param spentMillis how long the call has been on this node */
-    List<Served> served(Task task, long spentMillis, LocalCopies copies) {
+    List<Served> served(SearchContext task, long spentMillis, LocalCopies copies) {
         List<Served> served = new ArrayList<>(all.size());
         for (Taken shard : all) {
             ShardView view = shard.view.view();
@@ -67,7 +67,7 @@ final class TakenViews {
     }
 
     /** A slow search outlasts the proof that it began with. A later one holds too if the copy is still at that checkpoint. */
-    private static long ageMillis(Taken shard, Task task, LocalCopies copies) {
+    private static long ageMillis(Taken shard, SearchContext task, LocalCopies copies) {
         long ageMillis = shard.freshness.ageMillis();
         LocalCopies.ProvenView latest = ageMillis > task.maxAgeMillis() / 2 ? copies.acquire(shard.ref.id()) : null;
         if (latest == null) return ageMillis;
@@ -78,7 +78,7 @@ final class TakenViews {
         }
     }
 
-    private static List<String> unmapped(Task task, OpenShard shard) {
+    private static List<String> unmapped(SearchContext task, OpenShard shard) {
         if (task.lease() == null || task.after() != null) return List.of();
         return task.body().aggregatedFields().stream()
                 .filter(name -> shard.schema().field(name) == null)

@@ -15,9 +15,9 @@ import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.AnswerStyle;
 import io.sluice.search.answer.Answers;
 import io.sluice.search.gather.Peers;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import io.sluice.search.request.SortTypes;
 import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport;
@@ -73,7 +73,7 @@ public final class FixedViews {
      */
     public record PinnedShards(
             List<ShardRef> shards,
-            Task.Lease lease,
+            SearchContext.Lease lease,
             boolean mixedSort,
             @Nullable OpeningAliases aliases) {}
 
@@ -165,8 +165,8 @@ public final class FixedViews {
     }
 
     /** A lease starts with a page and the keep-alive after it, so it also covers the page's timeout. */
-    static Task.Lease lease(String id, long keepAliveMillis, Duration timeout) {
-        return new Task.Lease(
+    static SearchContext.Lease lease(String id, long keepAliveMillis, Duration timeout) {
+        return new SearchContext.Lease(
                 id, Math.min(timeout.toMillis(), LONGEST_PAGE_MILLIS) + keepAliveMillis + LEASE_MARGIN_MILLIS);
     }
 
@@ -177,7 +177,7 @@ public final class FixedViews {
 
     /** Runs the search, and keeps the views that answered it. */
     public CompletableFuture<Answer> open(
-            Kind kind, String owner, Search search, AnswerStyle style, long keepAliveMillis) {
+            Kind kind, String owner, ResolvedSearch search, AnswerStyle style, long keepAliveMillis) {
         String id = ViewId.random(cluster.localNode()).toString();
         // Before the shards answer, since an alias may move meanwhile.
         OpeningAliases aliases =
@@ -273,7 +273,7 @@ public final class FixedViews {
                     Decoder in = new Decoder(reply);
                     return new PinnedShards(
                             ShardRef.readAll(in),
-                            new Task.Lease(pointInTime, in.number()),
+                            new SearchContext.Lease(pointInTime, in.number()),
                             in.flag(),
                             in.remaining() > 0 ? OpeningAliases.readFrom(in) : null);
                 });
@@ -326,7 +326,7 @@ public final class FixedViews {
             String id, Kind kind, Transport.Action action, Encoder request, Duration timeout) {
         String home = ViewId.parse(id, kind).home();
         requireJoined();
-        if (!cluster.layout().nodes().containsKey(home)) throw Task.Lease.missing(id);
+        if (!cluster.layout().nodes().containsKey(home)) throw SearchContext.Lease.missing(id);
         return transport.call(home, action, request.toBytes(), timeout);
     }
 
@@ -339,7 +339,7 @@ public final class FixedViews {
 
     private OpenView find(String id, Kind kind) {
         OpenView view = open.get(id);
-        if (view == null || view.kind != kind || view.expired()) throw Task.Lease.missing(id);
+        if (view == null || view.kind != kind || view.expired()) throw SearchContext.Lease.missing(id);
         return view;
     }
 

@@ -10,10 +10,10 @@ import io.sluice.search.answer.AnswerStyle;
 import io.sluice.search.answer.Answers;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.Preference;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.hit.Hit;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +32,7 @@ final class OpenView {
 
     private final String id;
     private final String owner;
-    private final Task task;
+    private final SearchContext task;
     private final List<String> filters;
     private final Duration timeout;
     private final AnswerStyle style;
@@ -112,7 +112,7 @@ final class OpenView {
     }
 
     /** A point in time does not expire under a search. Returns the lease for the shards' nodes. */
-    synchronized Task.Lease beginSearch(long newKeepAliveMillis, Duration searchTimeout) {
+    synchronized SearchContext.Lease beginSearch(long newKeepAliveMillis, Duration searchTimeout) {
         long timeOutNanos = System.nanoTime() + searchTimeout.toNanos();
         if (!isSearched()) searches = 0;
         if (searches++ == 0 || timeOutNanos - searchesTimeOutNanos > 0) searchesTimeOutNanos = timeOutNanos;
@@ -126,7 +126,7 @@ final class OpenView {
     }
 
     /** Starts the keep-alive again, with a new length unless that is negative. Returns the lease for the shards' nodes. */
-    private synchronized Task.Lease renew(long newKeepAliveMillis) {
+    private synchronized SearchContext.Lease renew(long newKeepAliveMillis) {
         // Others may share a point in time, so one search cannot shorten its life.
         long least = kind == FixedViews.Kind.POINT_IN_TIME ? keepAliveMillis : 0;
         if (newKeepAliveMillis >= least) keepAliveMillis = newKeepAliveMillis;
@@ -141,7 +141,7 @@ final class OpenView {
     /** The scroll moves on only if the page is made, so a page that fails can be asked for again. */
     CompletableFuture<byte[]> nextPage(
             Answers answers, long after, long newKeepAliveMillis, boolean totalAsInt, MemoryClaim memory) {
-        Search search = new Search(
+        ResolvedSearch search = new ResolvedSearch(
                 startPage(after, newKeepAliveMillis),
                 shards,
                 Preference.DEFAULT,
@@ -156,14 +156,14 @@ final class OpenView {
         return page;
     }
 
-    private synchronized Task startPage(long after, long newKeepAliveMillis) {
+    private synchronized SearchContext startPage(long after, long newKeepAliveMillis) {
         if (paging) throw SluiceException.rejected("the previous page of this scroll is still being made");
         Hit last = position.endOf(after);
         paging = true;
-        return new Task(
+        return new SearchContext(
                 task.body(),
                 task.nowMillis(),
-                Task.ANY_AGE,
+                SearchContext.ANY_AGE,
                 task.wide(),
                 renew(newKeepAliveMillis),
                 last,

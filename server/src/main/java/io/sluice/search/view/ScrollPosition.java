@@ -2,7 +2,7 @@ package io.sluice.search.view;
 
 import io.sluice.error.SluiceException;
 import io.sluice.search.hit.Hit;
-import io.sluice.search.message.Task;
+import io.sluice.search.message.SearchContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,7 @@ final class ScrollPosition {
     private static SluiceException usedUp() {
         return new SluiceException(
                 404,
-                Task.Lease.MISSING,
+                SearchContext.Lease.MISSING,
                 "this scroll id has been used already, and the scroll has moved on. Send the [_scroll_id] of the latest"
                         + " page each time. If that page was lost, start the scroll again.");
     }

@@ -10,7 +10,7 @@ import io.sluice.transport.Transport;
  *
  * @param inDoubt whether an earlier attempt may have arrived somewhere, or may still
  * @param waitedMillis since its first attempt began
- * @param wantedUntilMillis when its sender gives up, on the clock of the call's {@link Postmark}
+ * @param wantedUntilMillis when its sender gives up, on the clock of the call's {@link SendTime}
  */
 public record WriteEnvelope(
         ShardId shard, boolean inDoubt, long waitedMillis, long wantedUntilMillis, ShardRequest request) {

@@ -2,7 +2,7 @@ package io.sluice.write.primary;
 
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.write.Document;
 import io.sluice.write.LeftOut;
 import io.sluice.write.Operation;
@@ -339,36 +339,37 @@ final class Batch {
         IOSupplier<Document> unindexed = latest.get(operation.id());
         Document earlier = unindexed == null ? null : unindexed.get();
         if (isUpdate && earlier != null) loadedBytes.addAndGet(earlier.sourceBytes());
-        if (earlier != null) return decide(operation, orCarriedMarker(operation, Held.unindexed(earlier)));
+        if (earlier != null) return decide(operation, orCarriedMarker(operation, LatestDocument.unindexed(earlier)));
         List<Amendment.Edit> edits = decider.plainEditsOf(operation);
-        Held changed = edits == null ? null : documents.findChangedBy(operation.id(), edits);
+        LatestDocument changed = edits == null ? null : documents.findChangedBy(operation.id(), edits);
         originals.onMet(operation, changed);
         if (edits != null && changed != null && decider.isCurrent(changed))
             return edits.size() <= UNCLAIMED_EDITS
                     ? decider.amend(operation, changed, edits)
                     : memory.decide(operation, null, _ -> decider.amend(operation, changed, edits));
-        Held current = documents.findHeld(operation.id(), decider.wantsSource(operation));
+        LatestDocument current = documents.findHeld(operation.id(), decider.wantsSource(operation));
         originals.onMet(operation, current);
-        if (current == null) current = Held.unindexed(ledger.markers().find(operation.id()));
+        if (current == null) current = LatestDocument.unindexed(ledger.markers().find(operation.id()));
         if (isUpdate && current != null)
             loadedBytes.addAndGet(current.document().sourceBytes());
         return decide(operation, orCarriedMarker(operation, current));
     }
 
-    private @Nullable Held orCarriedMarker(Operation operation, @Nullable Held current) throws IOException {
+    private @Nullable LatestDocument orCarriedMarker(Operation operation, @Nullable LatestDocument current)
+            throws IOException {
         if (decider.copies() != null) return current;
         Document marker = LeftOut.markerAgainst(
                 decider.lineage(), operation, current == null ? null : current.document(), ledger.markers()::find);
-        return marker == null ? current : Held.unindexed(marker);
+        return marker == null ? current : LatestDocument.unindexed(marker);
     }
 
-    private Decision decide(Operation operation, @Nullable Held current) {
+    private Decision decide(Operation operation, @Nullable LatestDocument current) {
         try {
             byte[] old = current == null ? null : current.document().source();
             Decision decision = memory.decide(
                     operation,
                     old,
-                    decider.copies() == null ? Meter.MAX_TIME : TIME_TO_ANALYZE_A_COPY,
+                    decider.copies() == null ? AnalysisMeter.MAX_TIME : TIME_TO_ANALYZE_A_COPY,
                     scripts -> decider.decide(operation, current, scripts));
             if (operation.action() instanceof Operation.Scripted)
                 loadedBytes.addAndGet(Math.max(0, decision.sourceBytes() - (old == null ? 0 : old.length)));

@@ -55,13 +55,13 @@ record Decider(
                 : null;
     }
 
-    boolean isCurrent(Held held) {
+    boolean isCurrent(LatestDocument held) {
         long rules = held.indexedBy().rules();
         return rules == schema.fingerprint() || rules == mappingVersion;
     }
 
     /** Decides an update with {@link #plainEditsOf plain edits} of a {@link #isCurrent current} document. */
-    Decision amend(Operation operation, Held held, List<Edit> edits) {
+    Decision amend(Operation operation, LatestDocument held, List<Edit> edits) {
         WriteCondition condition = operation.condition();
         if (!condition.allows(held.document())) return new Decision.Answer(condition.conflictWith(held.document()));
         try {
@@ -87,7 +87,7 @@ record Decider(
     }
 
     /** Decides a write, given the document, its delete marker, or null if there is neither. A script pays the account. */
-    Decision decide(Operation operation, @Nullable Held held, ScriptAccount account) {
+    Decision decide(Operation operation, @Nullable LatestDocument held, ScriptAccount account) {
         Outcome passedOver = copies == null ? null : copies.answer(operation, documentOf(held), schema);
         if (passedOver != null) return new Decision.Answer(passedOver);
         try {
@@ -103,7 +103,7 @@ record Decider(
         }
     }
 
-    private Decision index(Operation operation, byte[] source, @Nullable Held held) {
+    private Decision index(Operation operation, byte[] source, @Nullable LatestDocument held) {
         Document current = documentOf(held);
         if (!operation.condition().allows(current))
             return new Decision.Answer(operation.condition().conflictWith(current));
@@ -126,7 +126,7 @@ record Decider(
         }
     }
 
-    private Decision update(Operation operation, Operation.Update update, @Nullable Held held) {
+    private Decision update(Operation operation, Operation.Update update, @Nullable LatestDocument held) {
         Document current = documentOf(held);
         byte[] old = current == null ? null : current.source();
         if (current == null || old == null) {
@@ -154,7 +154,7 @@ record Decider(
 
     /** As in OpenSearch, an {@code op} that makes no sense for the document does nothing. */
     private Decision scripted(
-            Operation operation, Operation.Scripted scripted, @Nullable Held held, ScriptAccount account) {
+            Operation operation, Operation.Scripted scripted, @Nullable LatestDocument held, ScriptAccount account) {
         Document current = documentOf(held);
         byte[] old = current == null ? null : current.source();
         if (current == null || old == null) {
@@ -215,7 +215,7 @@ record Decider(
             Operation operation,
             @Nullable String routing,
             byte[] source,
-            @Nullable Held held,
+            @Nullable LatestDocument held,
             @Nullable List<Edit> edits) {
         Operation.requireWithinLimit(operation.id(), source.length);
         Document current = documentOf(held);
@@ -245,7 +245,7 @@ record Decider(
         };
     }
 
-    private static @Nullable Document documentOf(@Nullable Held held) {
+    private static @Nullable Document documentOf(@Nullable LatestDocument held) {
         return held == null ? null : held.document();
     }
 

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.Amendment.Edit;
 import io.sluice.index.document.IndexedBy;
-import io.sluice.index.writer.Place;
+import io.sluice.index.writer.DocLocation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Outcome.Result;
 import java.util.List;
@@ -51,7 +51,8 @@ sealed interface Decision {
      *
      * @param source null if nobody needs it
      */
-    record Amend(@Nullable Place place, long editedSeqNo, long version, byte @Nullable [] source, List<Edit> edits)
+    record Amend(
+            @Nullable DocLocation place, long editedSeqNo, long version, byte @Nullable [] source, List<Edit> edits)
             implements Decision {}
 
     /** A write whose fate the new fields of earlier writes may change. */

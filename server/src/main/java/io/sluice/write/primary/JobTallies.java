@@ -11,9 +11,9 @@ import java.util.TreeMap;
 /** The tallies of the jobs that write to a shard. Not thread-safe. Times are milliseconds on this process's monotonic clock. */
 final class JobTallies {
     /** Far longer than a replaced runner goes on sending, and than what it sends can be on its way. */
-    private static final long KEEP_CLOSED_MILLIS = Receipts.KEEP_SENDER_MILLIS;
+    private static final long KEEP_CLOSED_MILLIS = BatchOutcomes.KEEP_SENDER_MILLIS;
 
-    /** Nobody closes those that a restored shard has from its snapshot. */
+    /** Nobody closes those that a restored shard has from its commit point. */
     private static final long KEEP_OPEN_MILLIS = Duration.ofDays(365).toMillis();
 
     private record Heard(JobTally tally, long atMillis) {}

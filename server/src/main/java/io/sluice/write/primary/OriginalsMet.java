@@ -27,7 +27,7 @@ final class OriginalsMet {
     }
 
     /** The write may yet change nothing. */
-    void onMet(Operation write, @Nullable Held current) {
+    void onMet(Operation write, @Nullable LatestDocument current) {
         if (current == null || current.seqNo() > lastOriginal) return;
         long shortJob = write.condition().kind() == WriteCondition.Kind.SEQ_NO ? ReplacedOriginal.ANY_SHORT_JOB : 0;
         byId.put(write.id(), new ReplacedOriginal(current.seqNo(), step == null ? shortJob : step.job()));

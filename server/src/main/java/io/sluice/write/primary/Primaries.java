@@ -14,11 +14,11 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
-import io.sluice.shard.Snapshot;
 import io.sluice.transport.Transport;
-import io.sluice.write.message.Postmark;
+import io.sluice.write.message.SendTime;
 import io.sluice.write.message.ShardReply;
 import io.sluice.write.message.ShardRequest;
 import io.sluice.write.message.WriteEnvelope;
@@ -43,7 +43,7 @@ public final class Primaries implements AutoCloseable {
     private final ClusterView cluster;
     private final PrimaryMemory memory;
     private final Scheduler scheduler;
-    private final PostmarkClock postmarks;
+    private final SendTimeClock postmarks;
     private final MemoryBudget budget;
     private final WriteCapacity capacity;
     private final HelperPool helpers;
@@ -72,7 +72,7 @@ public final class Primaries implements AutoCloseable {
         this.budget = ledger.requests();
         this.memory = new PrimaryMemory(ledger);
         this.scheduler = scheduler;
-        this.postmarks = new PostmarkClock(scheduler);
+        this.postmarks = new SendTimeClock(scheduler);
         this.capacity = new WriteCapacity(scheduler, scheduler.processors(), budget.limitBytes());
         this.helpers = new HelperPool(scheduler.threads("write-helper"), scheduler.processors());
         this.catalog = catalog;
@@ -102,7 +102,8 @@ public final class Primaries implements AutoCloseable {
     }
 
     /** Opens a primary, as {@link ShardHost#promote} describes. It blocks. */
-    public Primary promote(ShardId shard, LuceneStorage storage, long term, @Nullable Snapshot base, PrimaryLink link)
+    public Primary promote(
+            ShardId shard, LuceneStorage storage, long term, @Nullable CommitPoint base, PrimaryLink link)
             throws IOException {
         Mappings mappings = new Mappings(catalog, schemas, shard.indexUuid());
         PrimaryShard.Host host = new PrimaryShard.Host(
@@ -132,7 +133,7 @@ public final class Primaries implements AutoCloseable {
     private CompletableFuture<byte[]> handleCall(byte[] request) {
         Decoder in = new Decoder(request);
         List<WriteEnvelope> envelopes = in.list(WriteEnvelope::readFrom);
-        if (!Postmark.isCurrent(in.fixedLong(), postmarks.millis()))
+        if (!SendTime.isCurrent(in.fixedLong(), postmarks.millis()))
             return CompletableFuture.completedFuture(
                     encode(Collections.nCopies(envelopes.size(), new ShardReply.NotHere())));
         MemoryClaim claim = budget.open();

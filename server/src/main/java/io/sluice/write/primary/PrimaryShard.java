@@ -13,9 +13,9 @@ import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
-import io.sluice.shard.Snapshot;
 import io.sluice.write.FirstSeqNo;
 import io.sluice.write.JobTally;
 import io.sluice.write.LastCopies;
@@ -41,7 +41,7 @@ import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's primary for one term: it applies batches, logs their results, and captures snapshots between them.
+ * One shard's primary for one term: it applies batches, logs their results, and captures commit points between them.
  *
  * <p>{@link #write}, {@link #expire} and reads run one at a time, in the turns of a {@link ShardQueue}. Only they
  * change the documents and the ledger, so they read both without the lock, and take it just to keep a change apart from
@@ -60,7 +60,7 @@ final class PrimaryShard implements Primary {
     private final Host host;
     private final ShardDocuments documents;
     private final WriteLedger ledger;
-    private final Busyness busyness = new Busyness();
+    private final WriteLoadDetector writeLoad = new WriteLoadDetector();
     private final WriteTimes writeTimes;
     private final HeldChoices choices;
     private final SwitchHold hold;
@@ -110,10 +110,10 @@ final class PrimaryShard implements Primary {
         this.ledger = ledger;
         this.hold = host.mappings().switchHold(host.scheduler());
         this.choices = new HeldChoices(host.budget(), host.scheduler());
-        this.writeTimes = new WriteTimes(host.scheduler().millis(), new PostmarkClock(host.scheduler())::aheadMillis);
+        this.writeTimes = new WriteTimes(host.scheduler().millis(), new SendTimeClock(host.scheduler())::aheadMillis);
     }
 
-    static PrimaryShard open(long term, LuceneStorage storage, @Nullable Snapshot base, PrimaryLink link, Host host)
+    static PrimaryShard open(long term, LuceneStorage storage, @Nullable CommitPoint base, PrimaryLink link, Host host)
             throws IOException {
         Mappings mappings = host.mappings();
         // It is needed for the first write, and is read while the log is replayed.
@@ -230,7 +230,7 @@ final class PrimaryShard implements Primary {
     private Turn writeAdmitted(
             ShardRequest.Writes request, boolean inDoubt, Map<Integer, SluiceException> failed, LogRoom room)
             throws IOException {
-        busyness.onWrites(request.costBytes());
+        writeLoad.onWrites(request.costBytes());
         Catalog catalog = host.mappings().forWrites();
         if (catalog == null) return new Turn.NeedsMapping(Map.of());
         boolean knowsAsMuch = catalog.version() >= request.addressing().catalogVersion();
@@ -385,7 +385,7 @@ final class PrimaryShard implements Primary {
             JobTally tally = tallyAfter(request, batch.outcomes());
             // An earlier attempt still on its way must find a receipt, or a "conflict" could be applied after all.
             if (batch.written().isEmpty() && !inDoubt && tally == null) return link.confirm();
-            byte[] receipt = Receipts.receipt(tally == null ? batch.outcomes() : List.of());
+            byte[] receipt = BatchOutcomes.receipt(tally == null ? batch.outcomes() : List.of());
             LogRecord record = new LogRecord(
                     ledger.lastRecord() + 1, definition, request.stamp(), receipt, batch.written(), tally);
             ledger.record(record, now());
@@ -421,7 +421,7 @@ final class PrimaryShard implements Primary {
         try {
             if (index == null || index.definition().damage() != null || !isActive()) return;
             documents.tick();
-            busyness.tick();
+            writeLoad.tick();
             Catalog catalog = host.mappings().forWrites();
             ledger.markers().hold(catalog == null || catalog.rebuildFrom(index.uuid()) != null);
             boolean isReplaced =
@@ -472,12 +472,12 @@ final class PrimaryShard implements Primary {
 
     @Override
     public boolean isBusy() {
-        return busyness.isBusy();
+        return writeLoad.isBusy();
     }
 
     @Override
     public Capture capture() throws IOException {
-        return isBusy() ? Busyness.yielding(host.scheduler(), this::captureHere) : captureHere();
+        return isBusy() ? WriteLoadDetector.yielding(host.scheduler(), this::captureHere) : captureHere();
     }
 
     /** Writes wait only until the capture's content is settled, and go on while it is flushed. */
@@ -494,7 +494,7 @@ final class PrimaryShard implements Primary {
             long mappingVersion = ledger.mappingVersion();
             ShardWriter.Capture files = writer.markerFiles().alongWith(() -> documents.capture(this::unlockIfHeld));
             return new Capture(
-                    new Snapshot(files.files(), files.readerState(), writerState, lastSeqNo, mappingVersion),
+                    new CommitPoint(files.files(), files.readerState(), writerState, lastSeqNo, mappingVersion),
                     files.release());
         } finally {
             unlockIfHeld();

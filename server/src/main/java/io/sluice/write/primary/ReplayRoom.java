@@ -1,6 +1,6 @@
 package io.sluice.write.primary;
 
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import java.io.IOException;
@@ -39,8 +39,8 @@ final class ReplayRoom {
         /** Runs the work that parses and indexes one document. Requests are refused in place of a large one. */
         void index(int sourceBytes, IORunnable work) throws IOException {
             try (MemoryClaim claim = budget.open()) {
-                Meter meter =
-                        Meter.forAcceptedDocument(new Meter.Shared(TRUSTED_CHARACTERS), made -> cover(made, claim));
+                AnalysisMeter meter = AnalysisMeter.forAcceptedDocument(
+                        new AnalysisMeter.Shared(TRUSTED_CHARACTERS), made -> cover(made, claim));
                 try {
                     cover(sourceBytes, claim);
                     meter.run(() -> {

@@ -3,7 +3,7 @@ package io.sluice.write.primary;
 import io.sluice.index.document.Amendment;
 import io.sluice.index.document.IndexedBy;
 import io.sluice.index.document.StoredDocument;
-import io.sluice.index.writer.Place;
+import io.sluice.index.writer.DocLocation;
 import io.sluice.index.writer.ShardWriter;
 import io.sluice.runtime.HelperPool;
 import io.sluice.write.Document;
@@ -41,14 +41,14 @@ final class ShardDocuments {
     /** Null if there is none. Without {@code withSource}, the source of one that exists may be empty. */
     @Nullable
     Document find(String id, boolean withSource) throws IOException {
-        Held held = findHeld(id, withSource);
+        LatestDocument held = findHeld(id, withSource);
         return held == null ? null : held.document();
     }
 
     @Nullable
-    Held findHeld(String id, boolean withSource) throws IOException {
+    LatestDocument findHeld(String id, boolean withSource) throws IOException {
         Amendment later = unflushed.amendment(id, withSource);
-        Held recent = unflushed.whole(id);
+        LatestDocument recent = unflushed.whole(id);
         if (recent != null && recent.document().deleted()) return null;
         if (recent != null) return (withSource ? recent : recent.withoutSource()).amendedBy(later);
         ShardWriter.Found found = writer.find(id, withSource, List.of());
@@ -60,7 +60,7 @@ final class ShardDocuments {
      * exactly one value in each of the edited fields, and each edit gives it another.
      */
     @Nullable
-    Held findChangedBy(String id, List<Amendment.Edit> edits) throws IOException {
+    LatestDocument findChangedBy(String id, List<Amendment.Edit> edits) throws IOException {
         Amendment later = unflushed.amendment(id, false);
         if (unflushed.whole(id) != null) return null;
         List<String> fields = new ArrayList<>(edits.size());
@@ -74,8 +74,8 @@ final class ShardDocuments {
         return held(found).amendedBy(later);
     }
 
-    private static Held held(ShardWriter.Found found) {
-        return new Held(from(found.document()), found.document().indexedBy(), found.place());
+    private static LatestDocument held(ShardWriter.Found found) {
+        return new LatestDocument(from(found.document()), found.document().indexedBy(), found.place());
     }
 
     static Document from(StoredDocument stored) {
@@ -122,7 +122,7 @@ final class ShardDocuments {
 
     /** The second half, which is called in the order of sequence numbers. */
     void remember(Document document, IndexedBy indexedBy) {
-        unflushed.add(new Held(document, indexedBy, null));
+        unflushed.add(new LatestDocument(document, indexedBy, null));
         if (!document.deleted()) pace.onIndexed(document.sourceBytes());
         applied(document.revision());
     }
@@ -149,7 +149,8 @@ final class ShardDocuments {
     }
 
     /** @param place where it was found, if that is known */
-    void amend(String id, @Nullable Place place, Revision revision, List<Amendment.Edit> edits) throws IOException {
+    void amend(String id, @Nullable DocLocation place, Revision revision, List<Amendment.Edit> edits)
+            throws IOException {
         Amendment amendment = new Amendment(revision.version(), revision.seqNo(), revision.term(), edits);
         writer.amend(id, place, amendment);
         unflushed.add(id, amendment);

@@ -45,7 +45,7 @@ final class ShardQueue {
     private final PrimaryShard primary;
     private final Mappings mappings;
     private final Scheduler scheduler;
-    private final PostmarkClock postmarks;
+    private final SendTimeClock postmarks;
     private final Pools pools;
     private final TurnQueue turns;
     private final TurnQueue merges;
@@ -58,10 +58,10 @@ final class ShardQueue {
     /** The ids of batches whose new fields are on their way. Other writes to them wait, or those could end in a conflict after all. */
     private final Map<String, CompletableFuture<Void>> reserved = new ConcurrentHashMap<>();
 
-    /** Large batches have fewer threads than there are cores. Neither they nor {@link Busyness busy} shards take those of the small ones. */
+    /** Large batches have fewer threads than there are cores. Neither they nor {@link WriteLoadDetector busy} shards take those of the small ones. */
     record Pools(Executor small, Executor large, Executor busy, Executor blocking) {}
 
-    ShardQueue(PrimaryShard primary, Mappings mappings, Scheduler scheduler, PostmarkClock postmarks, Pools pools) {
+    ShardQueue(PrimaryShard primary, Mappings mappings, Scheduler scheduler, SendTimeClock postmarks, Pools pools) {
         this.primary = primary;
         this.mappings = mappings;
         this.scheduler = scheduler;

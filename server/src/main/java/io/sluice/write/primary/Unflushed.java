@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Unflushed {
     private static final long OVERHEAD_BYTES = 200;
 
-    private final Map<String, Held> wholes = new ConcurrentHashMap<>();
+    private final Map<String, LatestDocument> wholes = new ConcurrentHashMap<>();
     private final Map<String, Amended> amendments = new ConcurrentHashMap<>();
     private final AtomicLong bytes = new AtomicLong();
 
@@ -45,15 +45,15 @@ final class Unflushed {
 
     /** It may be a delete. */
     @Nullable
-    Held whole(String id) {
+    LatestDocument whole(String id) {
         return wholes.get(id);
     }
 
-    void add(Held whole) {
+    void add(LatestDocument whole) {
         String id = whole.document().id();
         Amended dropped = amendments.remove(id);
         if (dropped != null) bytes.addAndGet(-heapBytes(id, dropped));
-        Held replaced = wholes.put(id, whole);
+        LatestDocument replaced = wholes.put(id, whole);
         bytes.addAndGet(heapBytes(whole) - (replaced == null ? 0 : heapBytes(replaced)));
     }
 
@@ -81,7 +81,7 @@ final class Unflushed {
         return bytes.get();
     }
 
-    private static long heapBytes(Held whole) {
+    private static long heapBytes(LatestDocument whole) {
         return heapBytes(whole.document().id()) + whole.document().sourceBytes();
     }
 

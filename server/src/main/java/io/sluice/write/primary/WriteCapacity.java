@@ -42,7 +42,7 @@ final class WriteCapacity implements AutoCloseable {
         small = pool(scheduler.threads("write-small"), smallThreads);
         large = pool(scheduler.threads("write-large"), largeThreads);
         // They yield, so they may have every core.
-        busy = pool(Busyness.threads(scheduler, "write-busy"), smallThreads);
+        busy = pool(WriteLoadDetector.threads(scheduler, "write-busy"), smallThreads);
     }
 
     /** Its queue holds at most one task for each shard. What comes after its shutdown still gets an answer. */

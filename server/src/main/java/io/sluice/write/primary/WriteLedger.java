@@ -3,7 +3,7 @@ package io.sluice.write.primary;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import io.sluice.write.Document;
 import io.sluice.write.JobTally;
 import io.sluice.write.message.CopyStep;
@@ -12,7 +12,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a primary knows beside its documents, and hands to the next one as a snapshot's writer state. It changes only by
+ * What a primary knows beside its documents, and hands to the next one as a commit point's writer state. It changes only by
  * log records and by expiry, so replay rebuilds it. Not thread-safe.
  */
 final class WriteLedger {
@@ -21,7 +21,7 @@ final class WriteLedger {
     private static final long WRITES_OF_A_SLOT = 1 << 24;
 
     private final DeleteMarkers markers;
-    private final Receipts receipts = new Receipts();
+    private final BatchOutcomes receipts = new BatchOutcomes();
     private final JobTallies tallies = new JobTallies();
     private long lastRecord;
     private long maxSeqNo = -1;
@@ -30,7 +30,7 @@ final class WriteLedger {
     private boolean gapAllowed;
     private boolean hasGap;
 
-    WriteLedger(@Nullable Snapshot base, long nowMillis) {
+    WriteLedger(@Nullable CommitPoint base, long nowMillis) {
         markers = new DeleteMarkers(nowMillis);
         if (base == null) return;
         maxSeqNo = base.maxSeqNo();
@@ -96,7 +96,7 @@ final class WriteLedger {
         return markers;
     }
 
-    Receipts receipts() {
+    BatchOutcomes receipts() {
         return receipts;
     }
 

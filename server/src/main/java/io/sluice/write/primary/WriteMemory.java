@@ -3,7 +3,7 @@ package io.sluice.write.primary;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.DocumentParser;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
@@ -36,7 +36,7 @@ final class WriteMemory {
     private final BusyTime time;
     private final MemoryClaim memory;
     private final ScriptAccount scripts;
-    private final Meter.Shared shared;
+    private final AnalysisMeter.Shared shared;
     private final AtomicLong steps = new AtomicLong();
     private final AtomicLong unusualBytes = new AtomicLong();
     private volatile long passEndNanos = MAX_NANOS;
@@ -46,7 +46,7 @@ final class WriteMemory {
         time.onStart();
         this.memory = memory;
         this.scripts = new ScriptAccount(memory);
-        this.shared = new Meter.Shared(trustedCharacters);
+        this.shared = new AnalysisMeter.Shared(trustedCharacters);
     }
 
     /**
@@ -55,12 +55,12 @@ final class WriteMemory {
      * @param old the source that it replaces, if that was read
      */
     Decision decide(Operation operation, byte @Nullable [] old, Function<ScriptAccount, Decision> decider) {
-        return decide(operation, old, Meter.MAX_TIME, decider);
+        return decide(operation, old, AnalysisMeter.MAX_TIME, decider);
     }
 
     Decision decide(
             Operation operation, byte @Nullable [] old, Duration toAnalyze, Function<ScriptAccount, Decision> decider) {
-        if (steps.get() > Meter.DOCUMENT_STEPS) {
+        if (steps.get() > AnalysisMeter.DOCUMENT_STEPS) {
             return failed(SluiceException.rejected("analyzing this request's documents has taken the shard too long."
                     + " This item was not applied; send it again"));
         }
@@ -68,7 +68,7 @@ final class WriteMemory {
         if (time.nanos() > passEndNanos || scripts.hasParsedEnough())
             return failed(SluiceException.rejected(TURN_IS_OVER));
         Bill bill = new Bill(operation, old);
-        Meter meter = Meter.forNewDocument(
+        AnalysisMeter meter = AnalysisMeter.forNewDocument(
                 shared,
                 made -> {
                     time.onProgress();
@@ -82,7 +82,7 @@ final class WriteMemory {
             // One that has used up its steps or its time is too costly to try by another mapping.
             if (decision instanceof Decision.Unfit unfit)
                 return bill.cancel(
-                        meter.steps() > Meter.DOCUMENT_STEPS || Meter.ranOutOfTime(unfit.cause())
+                        meter.steps() > AnalysisMeter.DOCUMENT_STEPS || AnalysisMeter.ranOutOfTime(unfit.cause())
                                 ? failed(unfit.cause())
                                 : unfit);
             // A script may have made a source far longer than the one that it was given.
@@ -115,7 +115,7 @@ final class WriteMemory {
     }
 
     boolean isPassOver() {
-        return steps.get() > Meter.DOCUMENT_STEPS || time.nanos() > passEndNanos;
+        return steps.get() > AnalysisMeter.DOCUMENT_STEPS || time.nanos() > passEndNanos;
     }
 
     /** Whether the write was refused only since those before it took so long. */

@@ -15,7 +15,7 @@ final class WriteTimes {
 
     /**
      * Its writes were made no later, and it was published no earlier, than these times. The first is by the monotonic clock, which never makes
-     * an age too large. The second is by the {@link PostmarkClock}, which never makes one too small.
+     * an age too large. The second is by the {@link SendTimeClock}, which never makes one too small.
      */
     private record Checkpoint(long lastSeqNo, long lastWriteMillis, long publishedMillis) {}
 
@@ -47,7 +47,7 @@ final class WriteTimes {
     /**
      * Until it is told more, all that it knows of an earlier primary's writes is that they are over by now. Callers' times are monotonic.
      *
-     * @param aheadMillis as {@link PostmarkClock#aheadMillis}
+     * @param aheadMillis as {@link SendTimeClock#aheadMillis}
      */
     WriteTimes(long nowMillis, LongSupplier aheadMillis) {
         this.aheadMillis = aheadMillis;

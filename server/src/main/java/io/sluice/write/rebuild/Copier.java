@@ -49,7 +49,7 @@ final class Copier {
     /** Whether a marker in the target may be that of another shard of the source. */
     private final boolean mixesMarkers;
 
-    private final Setback setback;
+    private final RetryCause retryCause;
     private final BooleanSupplier wanted;
     private final long catalogVersion;
     private final IndexMetadata target;
@@ -57,20 +57,20 @@ final class Copier {
     /** The target's shards in which this shard's documents can lie. */
     private final int[] reach;
 
-    Copier(Feeds.Means means, long job, int sourceShard, BooleanSupplier wanted, Setback setback) {
+    Copier(Feeds.Means means, long job, int sourceShard, BooleanSupplier wanted, RetryCause retryCause) {
         this.means = means;
         this.job = job;
         this.sourceShard = sourceShard;
         this.wanted = wanted;
-        this.setback = setback;
-        Parties parties = Parties.require(means.catalog().current(), job);
-        catalogVersion = parties.catalogVersion();
-        target = parties.target();
-        sourceSpread = Routing.Spread.of(parties.source());
+        this.retryCause = retryCause;
+        RebuildIndices rebuildIndices = RebuildIndices.require(means.catalog().current(), job);
+        catalogVersion = rebuildIndices.catalogVersion();
+        target = rebuildIndices.target();
+        sourceSpread = Routing.Spread.of(rebuildIndices.source());
         lineage = Lineage.of(target);
-        carriesMarkers = lineage.carriesMarkersOf(parties.source());
-        mixesMarkers = !carriesMarkers && Routing.bringsShardsTogether(parties.source(), target);
-        reach = Routing.shardsSharingKeys(parties.source(), sourceShard, target);
+        carriesMarkers = lineage.carriesMarkersOf(rebuildIndices.source());
+        mixesMarkers = !carriesMarkers && Routing.bringsShardsTogether(rebuildIndices.source(), target);
+        reach = Routing.shardsSharingKeys(rebuildIndices.source(), sourceShard, target);
     }
 
     int sourceShards() {
@@ -195,7 +195,7 @@ final class Copier {
                                 default -> "it has no primary";
                             };
                             if (failure != null)
-                                setback.onFailure("shard " + shard.number() + " of [" + target.name()
+                                retryCause.onFailure("shard " + shard.number() + " of [" + target.name()
                                         + "] takes no copies: " + failure);
                         }
                     });

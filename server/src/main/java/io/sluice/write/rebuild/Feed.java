@@ -47,7 +47,7 @@ final class Feed {
     private final ShardId shard;
     private final ShardChanges changes;
     private final LongSupplier windowBytes;
-    private final Setback setback;
+    private final RetryCause retryCause;
     private final Deque<Flight> flights = new ArrayDeque<>();
     private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
     private volatile FeedState state;
@@ -74,14 +74,14 @@ final class Feed {
             ShardChanges changes,
             ShardRequest.Feed first,
             LongSupplier windowBytes,
-            Setback setback) {
+            RetryCause retryCause) {
         this.means = means;
         this.scheduler = means.scheduler();
         this.job = first.job();
         this.shard = shard;
         this.changes = changes;
         this.windowBytes = windowBytes;
-        this.setback = setback;
+        this.retryCause = retryCause;
         state = first.from();
         sentThrough = first.from().cursor();
         allowedMillis = scheduler.millis();
@@ -102,7 +102,7 @@ final class Feed {
         askedMillis = scheduler.millis();
         if (request.aim() == Aim.GO_ON) {
             rate = request.rate();
-            return CompletableFuture.completedFuture(new ShardReply.Fed(state, false, setback.lasting()));
+            return CompletableFuture.completedFuture(new ShardReply.Fed(state, false, retryCause.lasting()));
         }
 
         return changes.barrier().thenCompose(barrier -> {
@@ -113,7 +113,7 @@ final class Feed {
                     .completeOnTimeout(waiter.reached(), false, CATCH_UP_MILLIS)
                     .thenCombine(
                             barrier.isFinal(),
-                            (reached, isFinal) -> new ShardReply.Fed(state, reached && isFinal, setback.lasting()));
+                            (reached, isFinal) -> new ShardReply.Fed(state, reached && isFinal, retryCause.lasting()));
         });
     }
 
@@ -121,7 +121,7 @@ final class Feed {
     void run() {
         try (changes) {
             changes.open();
-            Copier copier = new Copier(means, job, shard.number(), this::isWanted, setback);
+            Copier copier = new Copier(means, job, shard.number(), this::isWanted, retryCause);
             while (isWanted()) {
                 woken = new CompletableFuture<>();
                 boolean advanced = advance(copier);
@@ -131,7 +131,7 @@ final class Feed {
                     scheduler.completeOnTimeout(woken, false, IDLE_MILLIS).join();
             }
         } catch (IOException | RuntimeException e) {
-            setback.onFailure(Failures.unwrap(e).toString());
+            retryCause.onFailure(Failures.unwrap(e).toString());
             if (isWanted() && !(Failures.unwrap(e) instanceof DeposedException))
                 LOG.warn("{} stopped feeding its rebuild, and will go on: {}", shard, e.toString());
         } finally {
@@ -172,7 +172,7 @@ final class Feed {
             run = changes.publishedAfter(sentThrough, new ChangeRun.Size(allowed, size.bytes()));
             allowance -= run.changes().size();
         } else if (run.changes().isEmpty() && (state.following() || !flights.isEmpty())) {
-            if (flights.isEmpty()) setback.onAdvance();
+            if (flights.isEmpty()) retryCause.onAdvance();
             return false;
         }
         launch(run, copier);
@@ -201,8 +201,8 @@ final class Feed {
         while (!ids.isEmpty()) {
             ChangeRun run = changes.latestOf(ids, sentThrough, runSize());
             ids = ids.subList(run.changes().size(), ids.size());
-            state = Landing.ofRetry(state, run, copier.send(run).join(), copier.sourceShards());
-            setback.onAdvance();
+            state = RunOutcome.ofRetry(state, run, copier.send(run).join(), copier.sourceShards());
+            retryCause.onAdvance();
         }
     }
 
@@ -233,9 +233,9 @@ final class Feed {
 
     private void land(Copier copier) {
         Flight flight = flights.getFirst();
-        state = Landing.of(state, flight.run(), flight.refusals().join(), copier.sourceShards());
+        state = RunOutcome.of(state, flight.run(), flight.refusals().join(), copier.sourceShards());
         flights.removeFirst().memory().close();
-        setback.onAdvance();
+        retryCause.onAdvance();
         if (state.cursor() == flight.run().throughSeqNo()) return;
         // It has no room for more refusals, so all from there on is sent again later.
         for (; !flights.isEmpty(); flights.removeFirst().memory().close())

@@ -25,7 +25,7 @@ public final class Feeds implements Primaries.Feeder {
     private final Map<ShardChanges, Feed> feeds = new LinkedHashMap<>();
 
     /** A feed that fails is started again, and may fail in the same way. */
-    private final Map<Task, Setback> setbacks = new LinkedHashMap<>();
+    private final Map<Task, RetryCause> retryCauses = new LinkedHashMap<>();
 
     private record Task(long job, ShardId shard) {}
 
@@ -47,10 +47,10 @@ public final class Feeds implements Primaries.Feeder {
             ShardId shard, ShardChanges changes, ShardRequest.Feed request) {
         Feed feed = feeds.get(changes);
         if (feed == null) {
-            setbacks.keySet().removeIf(task -> means.catalog().current().rebuild(task.job()) == null);
-            Setback setback = setbacks.computeIfAbsent(
-                    new Task(request.job(), shard), _ -> new Setback(shard, means.scheduler()::millis));
-            Feed started = new Feed(means, shard, changes, request, this::windowBytes, setback);
+            retryCauses.keySet().removeIf(task -> means.catalog().current().rebuild(task.job()) == null);
+            RetryCause retryCause = retryCauses.computeIfAbsent(
+                    new Task(request.job(), shard), _ -> new RetryCause(shard, means.scheduler()::millis));
+            Feed started = new Feed(means, shard, changes, request, this::windowBytes, retryCause);
             if (request.aim() != ShardRequest.Feed.Aim.GO_ON || !started.isWanted())
                 return CompletableFuture.completedFuture(new ShardReply.Fed(request.from(), false, null));
             feeds.put(changes, started);

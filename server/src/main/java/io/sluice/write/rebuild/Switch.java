@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public record Switch(
         Feeds.Means means,
         long job,
-        BiFunction<Catalog, Parties, Catalog> change,
+        BiFunction<Catalog, RebuildIndices, Catalog> change,
         boolean acceptsLoss,
         Duration maxWait) {
     public static final Duration DEFAULT_MAX_WAIT = Duration.ofSeconds(1);
@@ -67,13 +67,13 @@ public record Switch(
 
     /** Throws what the catalog or the change throws. */
     public Attempt attempt() {
-        Parties parties = Parties.of(means.catalog().current(), job);
-        if (parties == null) return new Attempt(Result.ENDED, List.of());
+        RebuildIndices rebuildIndices = RebuildIndices.of(means.catalog().current(), job);
+        if (rebuildIndices == null) return new Attempt(Result.ENDED, List.of());
         // The same steps without the hold show that all can answer, and leave little for the hold.
-        Attempt rehearsal = level(parties, ShardRequest.Feed.Aim.RETRY_REFUSED);
+        Attempt rehearsal = level(rebuildIndices, ShardRequest.Feed.Aim.RETRY_REFUSED);
         if (rehearsal.result() != Result.SWITCHED) return rehearsal;
         try {
-            Parties held = hold();
+            RebuildIndices held = hold();
             if (held == null) return new Attempt(Result.TOO_SLOW, List.of());
             Attempt last = level(held, ShardRequest.Feed.Aim.CATCH_UP);
             return last.result() == Result.SWITCHED && commit(held.rebuild(), last.copies())
@@ -85,21 +85,21 @@ public record Switch(
     }
 
     /** Has the target show what the source has now. The result is {@code SWITCHED} if nothing stands in the way. */
-    private Attempt level(Parties parties, ShardRequest.Feed.Aim aim) {
-        var request = new ShardRequest.Feed(job, parties.catalogVersion(), aim, FeedState.START, 0);
+    private Attempt level(RebuildIndices rebuildIndices, ShardRequest.Feed.Aim aim) {
+        var request = new ShardRequest.Feed(job, rebuildIndices.catalogVersion(), aim, FeedState.START, 0);
         Collection<ShardReply.Fed> answers =
-                parties.ask(means.router(), _ -> request).values();
+                rebuildIndices.ask(means.router(), _ -> request).values();
         List<FeedState.Refusal> refused =
                 answers.stream().flatMap(fed -> fed.state().refused().stream()).toList();
         if (answers.stream().filter(ShardReply.Fed::caughtUp).count()
-                < parties.source().shards()) return new Attempt(Result.BEHIND, refused);
+                < rebuildIndices.source().shards()) return new Attempt(Result.BEHIND, refused);
         // Only now that every feed has caught up is it certain which namesakes stay.
         if (aim == ShardRequest.Feed.Aim.CATCH_UP && refused.stream().anyMatch(FeedState.Refusal::collides))
-            return level(parties, ShardRequest.Feed.Aim.RETRY_COLLISIONS);
+            return level(rebuildIndices, ShardRequest.Feed.Aim.RETRY_COLLISIONS);
         if (!refused.isEmpty() && !acceptsLoss) return new Attempt(Result.REFUSED_DOCUMENTS, refused);
         Attempt tooSlow = new Attempt(Result.TOO_SLOW, refused);
         List<Long> fedUpTo = answers.stream().map(fed -> fed.state().cursor()).toList();
-        CompletableFuture<Attempt> shown = show(parties.target(), fedUpTo)
+        CompletableFuture<Attempt> shown = show(rebuildIndices.target(), fedUpTo)
                 .handle((copies, failure) -> failure == null ? new Attempt(Result.SWITCHED, refused, copies) : tooSlow);
         return means.scheduler()
                 .completeOnTimeout(shown, tooSlow, Math.max(REFRESH_MILLIS, maxWait.toMillis()))
@@ -122,7 +122,7 @@ public record Switch(
     }
 
     /** Null if the hold is over already. */
-    private @Nullable Parties hold() {
+    private @Nullable RebuildIndices hold() {
         store(
                 catalog -> {
                     Rebuild rebuild = catalog.rebuild(job);
@@ -134,9 +134,11 @@ public record Switch(
         return holding();
     }
 
-    private @Nullable Parties holding() {
-        Parties parties = Parties.of(means.catalog().current(), job);
-        return parties != null && parties.rebuild().stage() == Rebuild.Stage.HOLDING ? parties : null;
+    private @Nullable RebuildIndices holding() {
+        RebuildIndices rebuildIndices = RebuildIndices.of(means.catalog().current(), job);
+        return rebuildIndices != null && rebuildIndices.rebuild().stage() == Rebuild.Stage.HOLDING
+                ? rebuildIndices
+                : null;
     }
 
     /** Under a later hold than that one, the source may have taken more writes. */
@@ -151,10 +153,10 @@ public record Switch(
                             if (!applied.get()) return catalog;
                             Catalog noted = Formats.atLevelTwo()
                                     ? catalog.with(copies.after(catalog)
-                                            .notedIn(Parties.require(catalog, job)
+                                            .notedIn(RebuildIndices.require(catalog, job)
                                                     .target()))
                                     : catalog;
-                            return change.apply(noted.with(switched), Parties.require(noted, job));
+                            return change.apply(noted.with(switched), RebuildIndices.require(noted, job));
                         },
                         isStored)
                 || applied.get();

@@ -47,7 +47,7 @@ final class Delivery {
     private final ShardRequest request;
     private final Patience patience;
     private final Moment created;
-    private final Age ageAtCreation;
+    private final RequestAge ageAtCreation;
     private final CompletableFuture<ShardReply> reply = new CompletableFuture<>();
 
     private final Set<String> lostBy = new LinkedHashSet<>();
@@ -79,7 +79,7 @@ final class Delivery {
             return new Patience(Moment.now(clock), hold, limit, Deadline.NONE);
         }
 
-        static Patience of(Clock clock, Hold hold) {
+        static Patience of(Clock clock, HoldLimit hold) {
             return new Patience(Moment.now(clock), hold.time(), WriteRouter.MAX_WAIT, hold.deadline());
         }
 
@@ -92,11 +92,11 @@ final class Delivery {
     record Attempt(Delivery delivery, int number, @Nullable String node, WriteEnvelope envelope) {}
 
     Delivery(String index, ShardId shard, ShardRequest request, Patience patience) {
-        this(index, shard, request, patience, Age.NONE);
+        this(index, shard, request, patience, RequestAge.NONE);
     }
 
     /** For a request that has an age already. */
-    Delivery(String index, ShardId shard, ShardRequest request, Patience patience, Age age) {
+    Delivery(String index, ShardId shard, ShardRequest request, Patience patience, RequestAge age) {
         this.index = index;
         this.shard = shard;
         this.request = request;
@@ -183,7 +183,7 @@ final class Delivery {
         return new WriteEnvelope(shard, inDoubt, age().leastMillis(), request);
     }
 
-    private Age age() {
+    private RequestAge age() {
         return ageAtCreation.plusTimeSince(created);
     }
 

@@ -3,7 +3,7 @@ package io.sluice.write.route;
 import io.sluice.mapping.DocumentParser;
 import io.sluice.mapping.ParsedDocument;
 import io.sluice.mapping.Schemas;
-import io.sluice.mapping.analysis.Meter;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import java.util.stream.Stream;
@@ -36,7 +36,7 @@ record DoubtfulRefusals(Schemas schemas) {
                                 schemas.of(item.index()), item.operation().id(), source)
                         instanceof ParsedDocument.NeedsMapping;
             } catch (RuntimeException e) {
-                return Meter.ranOutOfTime(e);
+                return AnalysisMeter.ranOutOfTime(e);
             }
         });
     }

@@ -46,12 +46,12 @@ public final class WriteRouter implements AutoCloseable {
     private static final Duration MAX_MERGE_WAIT = Duration.ofDays(1);
     private static final Duration MAX_STATS_WAIT = Duration.ofSeconds(3);
 
-    private final Courier courier;
-    private final Share.Services services;
+    private final PrimaryDispatcher dispatcher;
+    private final ShardShare.Services services;
 
     private final LongAdder rejected = new LongAdder();
     private final Clock clock;
-    private final Stamps stamps;
+    private final BatchStamps stamps;
     private final MemoryBudget budget;
 
     /** When to answer a write. */
@@ -92,16 +92,17 @@ public final class WriteRouter implements AutoCloseable {
             MemoryBudget budget) {
         this.budget = budget;
         clock = scheduler;
-        stamps = new Stamps(scheduler.uniqueNumber());
-        courier = new Courier(catalog, cluster, transport, scheduler);
+        stamps = new BatchStamps(scheduler.uniqueNumber());
+        dispatcher = new PrimaryDispatcher(catalog, cluster, transport, scheduler);
 
         catalog.onChange(next -> stamps.forget(shard -> next.byUuid(shard.indexUuid()) == null));
-        services = new Share.Services(catalog, courier, stamps, new DoubtfulRefusals(new Schemas(catalog)), clock);
+        services =
+                new ShardShare.Services(catalog, dispatcher, stamps, new DoubtfulRefusals(new Schemas(catalog)), clock);
     }
 
     /** As below, for a request that arrives now and has not counted the items' memory. It fails, with a 429, only if none was sent. */
     public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, Duration hold) {
-        return execute(items, List.of(), refresh, new Hold(hold, Deadline.after(Moment.now(clock), MAX_WAIT)));
+        return execute(items, List.of(), refresh, new HoldLimit(hold, Deadline.after(Moment.now(clock), MAX_WAIT)));
     }
 
     /** What they take on their way. A job's script counts once for each shard. */
@@ -114,7 +115,7 @@ public final class WriteRouter implements AutoCloseable {
 
     /** For writes to documents of one index that were chosen through its aliases. They are misdirected once one has changed. */
     public CompletableFuture<Results> execute(
-            List<Item> items, List<Addressing.View> views, Refresh refresh, Hold hold) {
+            List<Item> items, List<Addressing.View> views, Refresh refresh, HoldLimit hold) {
         try (MemoryClaim memory = budget.open()) {
             if (memory.tryAdd(costBytes(items))) return execute(items, views, refresh, hold, memory);
             rejected.add(items.size());
@@ -128,16 +129,17 @@ public final class WriteRouter implements AutoCloseable {
      *
      * @param memory counts the items already, and is given their outcomes. Items for which it has no room get a 429.
      */
-    public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, Hold hold, MemoryClaim memory) {
+    public CompletableFuture<Results> execute(List<Item> items, Refresh refresh, HoldLimit hold, MemoryClaim memory) {
         return execute(items, List.of(), refresh, hold, memory);
     }
 
     private CompletableFuture<Results> execute(
-            List<Item> items, List<Addressing.View> views, Refresh refresh, Hold hold, MemoryClaim memory) {
+            List<Item> items, List<Addressing.View> views, Refresh refresh, HoldLimit hold, MemoryClaim memory) {
         Outcome[] outcomes = new Outcome[items.size()];
-        Map<ShardId, Share> shares = new LinkedHashMap<>();
+        Map<ShardId, ShardShare> shares = new LinkedHashMap<>();
         for (int i = 0; i < items.size(); i++) {
-            shares.computeIfAbsent(items.get(i).shard(), _ -> new Share(services, items, views, outcomes, hold, memory))
+            shares.computeIfAbsent(
+                            items.get(i).shard(), _ -> new ShardShare(services, items, views, outcomes, hold, memory))
                     .add(i);
         }
         List<Delivery> first = new ArrayList<>(shares.size());
@@ -146,13 +148,13 @@ public final class WriteRouter implements AutoCloseable {
                 .toArray(CompletableFuture[]::new);
         CompletableFuture<Void> all = CompletableFuture.allOf(done);
         memory.holdUntil(all);
-        courier.deliver(first);
+        dispatcher.deliver(first);
         if (refresh != Refresh.NO) startSpreadingNames(shares.keySet());
         CompletableFuture<Void> visible = refresh == Refresh.NO ? all : all.thenCompose(_ -> awaitNames(shares, hold));
         return visible.thenApply(_ -> {
             SortedMap<ShardId, Long> seqNos = new TreeMap<>();
             shares.forEach((shard, share) -> seqNos.put(shard, share.maxSeqNo()));
-            shares.values().forEach(Share::spareRoomForAnswer);
+            shares.values().forEach(ShardShare::spareRoomForAnswer);
             for (Outcome outcome : outcomes) {
                 if (outcome.isRefusal() && !isMisdirected(outcome)) rejected.increment();
             }
@@ -163,7 +165,7 @@ public final class WriteRouter implements AutoCloseable {
     }
 
     /** A copy that shows a write is of no use to a node whose names do not lead there. */
-    private CompletableFuture<Void> awaitNames(Map<ShardId, Share> shares, Hold hold) {
+    private CompletableFuture<Void> awaitNames(Map<ShardId, ShardShare> shares, HoldLimit hold) {
         CompletableFuture<Void> spread = spreadNamesOf(shares.keySet());
         return spread.runAfterEither(hold.lastCall(), () -> {
             if (!spread.isDone()) shares.values().forEach(share -> share.failAsUnseen(Delivery.STOPPING));
@@ -248,7 +250,8 @@ public final class WriteRouter implements AutoCloseable {
      *
      * @param age of the client's request
      */
-    public CompletableFuture<ShardReply> find(IndexMetadata index, ShardId shard, PublishedMatches matches, Age age) {
+    public CompletableFuture<ShardReply> find(
+            IndexMetadata index, ShardId shard, PublishedMatches matches, RequestAge age) {
         ShardRequest request = new ShardRequest.Find(index.mappingVersion(), matches);
         Delivery delivery =
                 new Delivery(index.name(), shard, request, Delivery.Patience.from(clock, MAX_WAIT, MAX_WAIT), age);
@@ -261,7 +264,7 @@ public final class WriteRouter implements AutoCloseable {
      * forbids the step. The caller has counted their memory.
      */
     public Map<ShardId, List<CompletableFuture<ShardReply>>> advance(
-            Map<ShardId, List<ShardRequest.Writes>> steps, Hold hold) {
+            Map<ShardId, List<ShardRequest.Writes>> steps, HoldLimit hold) {
         Delivery.Patience patience = Delivery.Patience.of(clock, hold);
         List<Delivery> deliveries = new ArrayList<>();
         steps.forEach((shard, own) -> own.forEach(writes -> deliveries.add(
@@ -280,7 +283,7 @@ public final class WriteRouter implements AutoCloseable {
     }
 
     private Map<ShardId, List<CompletableFuture<ShardReply>>> repliesTo(List<Delivery> deliveries) {
-        courier.deliver(deliveries);
+        dispatcher.deliver(deliveries);
         return deliveries.stream()
                 .collect(Collectors.groupingBy(
                         Delivery::shard, Collectors.mapping(Delivery::reply, Collectors.toList())));
@@ -316,7 +319,7 @@ public final class WriteRouter implements AutoCloseable {
 
     @Override
     public void close() {
-        courier.close();
+        dispatcher.close();
     }
 
     private List<Delivery> ask(Map<ShardId, String> indexNames, ShardRequest request, Duration limit) {
@@ -334,7 +337,7 @@ public final class WriteRouter implements AutoCloseable {
         MemoryClaim memory = budget.open();
         if (memory.tryAdd(cost)) {
             var _ = memory.closeAfter(Delivery.all(deliveries));
-            courier.deliver(deliveries);
+            dispatcher.deliver(deliveries);
         } else {
             SluiceException refusal = memory.refusal();
             deliveries.forEach(delivery -> delivery.reply().completeExceptionally(refusal));

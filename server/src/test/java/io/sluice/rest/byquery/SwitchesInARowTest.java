@@ -50,11 +50,11 @@ final class SwitchesInARowTest {
         return progress;
     }
 
-    private static Whereabouts jobOnAPattern(Map<String, String> heirs) {
+    private static MatchIndices jobOnAPattern(Map<String, String> heirs) {
         return jobOn("items*", heirs);
     }
 
-    private static Whereabouts jobOn(String pattern, Map<String, String> heirs) {
+    private static MatchIndices jobOn(String pattern, Map<String, String> heirs) {
         var order = new QueryOrder(
                 QueryOrder.Verb.DELETE,
                 IndexExpression.of(List.of(pattern)),
@@ -69,13 +69,13 @@ final class SwitchesInARowTest {
                 0,
                 null);
         var source = new MatchSource("items-1", index("items-1").shard(0), null, List.of(), null);
-        return new Whereabouts(order, List.of(source), heirs);
+        return new MatchIndices(order, List.of(source), heirs);
     }
 
     @Test
     void aJobOnAPatternStopsIfItsAliasIsMovedBack() {
         switchTwice();
-        Whereabouts places = jobOnAPattern(Map.of("items-1", "items-3"));
+        MatchIndices places = jobOnAPattern(Map.of("items-1", "items-3"));
         assertThat(places.targetsIn(catalog)).hasSize(3);
         for (String earlier : List.of("items-2", "items-1")) {
             moveAliasTo(earlier);
@@ -97,7 +97,7 @@ final class SwitchesInARowTest {
         var aliases = Json.object();
         aliases.withObject("/items/filter/match_all");
         catalog = catalog.with(catalog.byUuid("other").withAliases(aliases));
-        Whereabouts places = jobOnAPattern(jobOnAPattern(Map.of()).newHeirsIn(catalog));
+        MatchIndices places = jobOnAPattern(jobOnAPattern(Map.of()).newSuccessorsIn(catalog));
         assertThat(places.among(places.targetsIn(catalog), places.sources().getFirst())
                         .index()
                         .name())
@@ -106,9 +106,9 @@ final class SwitchesInARowTest {
 
     @Test
     void aJobOnAPatternGoesToTheLastTarget() {
-        Whereabouts places = jobOnAPattern(Map.of());
+        MatchIndices places = jobOnAPattern(Map.of());
         switchTwice();
-        assertThat(places.newHeirsIn(catalog)).isEqualTo(Map.of("items-1", "items-3"));
+        assertThat(places.newSuccessorsIn(catalog)).isEqualTo(Map.of("items-1", "items-3"));
         assertThat(places.neededIn(catalog)).containsExactly("items-2", "items-1");
     }
 
@@ -119,18 +119,18 @@ final class SwitchesInARowTest {
                 .with(new LastCopies(List.of(0L), List.of(0L), 9).notedIn(catalog.byUuid("items-3")));
         for (String target : List.of("items-2", "items-3")) {
             moveAliasTo(target);
-            assertThat(storedJobBegunIn(5).newHeirsIn(catalog)).isEqualTo(Map.of("items-1", target));
-            Whereabouts later = storedJobBegunIn(7);
-            assertThat(later.newHeirsIn(catalog)).isEmpty();
+            assertThat(storedJobBegunIn(5).newSuccessorsIn(catalog)).isEqualTo(Map.of("items-1", target));
+            MatchIndices later = storedJobBegunIn(7);
+            assertThat(later.newSuccessorsIn(catalog)).isEmpty();
             assertThatThrownBy(() -> later.targetsIn(catalog)).hasMessageContaining("no longer stands for");
         }
     }
 
-    private static Whereabouts storedJobBegunIn(long catalogVersion) {
-        Whereabouts job = jobOnAPattern(Map.of());
+    private static MatchIndices storedJobBegunIn(long catalogVersion) {
+        MatchIndices job = jobOnAPattern(Map.of());
         Decoder in = new Decoder(
                 JobRoom.stored(job.order(), List.of(job.sources().getFirst().reachedIn(catalogVersion))));
-        return new Whereabouts(QueryOrder.readFrom(in), MatchSource.readAll(in), Map.of());
+        return new MatchIndices(QueryOrder.readFrom(in), MatchSource.readAll(in), Map.of());
     }
 
     @Test
@@ -163,7 +163,7 @@ final class SwitchesInARowTest {
 
     @Test
     void aJobThatMatchesNoAliasStopsOnlyForATargetThatItsNamesReach() {
-        Whereabouts places = jobOn("items-*", Map.of());
+        MatchIndices places = jobOn("items-*", Map.of());
         catalog = catalog.with(index("offers"))
                 .with(index("items-empty"))
                 .with(Lineage.branch(catalog.byUuid("items-1"), index("items-split")));

@@ -12,8 +12,8 @@ import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchBody;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import io.sluice.shard.Freshness;
 import java.time.Duration;
 import java.util.Collections;
@@ -148,9 +148,10 @@ class CopyChooserTest implements LocalCopies {
         return new CopyChooser(view, this, peers, () -> seed).choose(target, search(preference), seed, now, _ -> 0);
     }
 
-    private Search search(String preference) {
-        Task task = new Task(new SearchBody(new byte[0]), 0, Freshness.LIMIT_MILLIS, wide, null, null);
-        return new Search(
+    private ResolvedSearch search(String preference) {
+        SearchContext task =
+                new SearchContext(new SearchBody(new byte[0]), 0, Freshness.LIMIT_MILLIS, wide, null, null);
+        return new ResolvedSearch(
                 task,
                 List.of(shard),
                 Preference.parse(preference),

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.load.Caller;
 import io.sluice.search.message.SearchBody;
-import io.sluice.search.message.Task;
+import io.sluice.search.message.SearchContext;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 class CostRankingTest {
     private static final long MILLI = 1_000_000;
 
-    static Task task(Caller caller, String body) {
-        return new Task(
+    static SearchContext task(Caller caller, String body) {
+        return new SearchContext(
                 new SearchBody(body.replace('\'', '"').getBytes(StandardCharsets.UTF_8)),
                 0,
                 0,
@@ -30,8 +30,8 @@ class CostRankingTest {
     void manyCheapCallsAndAFewCostlyOnesAreEachCountedAtTheirCostAndShownOnlyToTheirUser() {
         CostRanking ranking = new CostRanking();
         Random random = new Random(1);
-        Task cheap = task(new Caller("shop", "a", ""), "{'query':{'match':{'title':'red'}}}");
-        Task costly = task(new Caller("lab", "b", "ranking"), "{'query':{'wildcard':{'title':'*a*'}}}");
+        SearchContext cheap = task(new Caller("shop", "a", ""), "{'query':{'match':{'title':'red'}}}");
+        SearchContext costly = task(new Caller("lab", "b", "ranking"), "{'query':{'wildcard':{'title':'*a*'}}}");
         long now = 0;
         for (int i = 0; i < 200_000; i++, now += MILLI / 5) {
             ranking.onEnded(cheap, MILLI / 5, now, random.nextDouble());
@@ -53,7 +53,7 @@ class CostRankingTest {
 
     @Test
     void aShapeKeepsFieldsAndDropsValuesAndRepeats() {
-        Task task = task(
+        SearchContext task = task(
                 Caller.NONE,
                 "{'sort':['price'],'query':{'bool':{'should':[{'term':{'tag':'x'}},{'term':{'tag':'y'}}]}}}");
         assertThat(QueryShape.of(task.body().bytes())).isEqualTo("query(bool(should(term(tag)))), sort(price)");

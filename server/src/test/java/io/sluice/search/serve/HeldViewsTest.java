@@ -15,8 +15,8 @@ import io.sluice.memory.MemoryLedger;
 import io.sluice.search.RigShard;
 import io.sluice.search.lucene.OpenShard;
 import io.sluice.search.message.IndexRef;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import io.sluice.write.FakeCatalog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -121,7 +121,7 @@ final class HeldViewsTest {
     private boolean tryHold(RigShard shard, String lease) {
         SharedView view = new SharedView(shard.acquire());
         try {
-            held.hold(new Task.Lease(lease, 600_000), SHARD, view, INDEX);
+            held.hold(new SearchContext.Lease(lease, 600_000), SHARD, view, INDEX);
             return true;
         } catch (SluiceException refused) {
             assertThat(refused.status()).isEqualTo(429);

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.error.SluiceException;
 import io.sluice.load.Caller;
-import io.sluice.load.JobKind;
+import io.sluice.load.SearchJobKind;
 import io.sluice.memory.MemoryBudget;
-import io.sluice.search.lucene.Pulse;
+import io.sluice.search.lucene.CancellationCheck;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ class SearchThreadsTest {
     private final AtomicInteger cleanups = new AtomicInteger();
 
     private <T> CompletableFuture<T> submit(SearchThreads threads, SearchThreads.Work<T> work) {
-        return threads.submit(JobKind.ROUTED, Caller.NONE, work, cleanups::incrementAndGet);
+        return threads.submit(SearchJobKind.ROUTED, Caller.NONE, work, cleanups::incrementAndGet);
     }
 
     private static boolean step() {
@@ -32,15 +32,16 @@ class SearchThreadsTest {
         return true;
     }
 
-    private static String beatUntil(Pulse pulse, CompletableFuture<?> end) {
-        while (!end.isDone() && step()) pulse.beat();
+    private static String beatUntil(CancellationCheck cancellation, CompletableFuture<?> end) {
+        while (!end.isDone() && step()) cancellation.check();
         return "done";
     }
 
     @Test
     void longJobsHoldUpNoOtherAndStopWhenCancelledEvenWhilePaused() {
         try (SearchThreads threads = new SearchThreads(1, MemoryBudget.UNLIMITED)) {
-            var endless = Stream.generate(() -> submit(threads, pulse -> beatUntil(pulse, new CompletableFuture<>())))
+            var endless = Stream.generate(
+                            () -> submit(threads, cancellation -> beatUntil(cancellation, new CompletableFuture<>())))
                     .limit(3)
                     .toList();
             assertThat(submit(threads, _ -> "done")).succeedsWithin(PATIENCE);
@@ -55,11 +56,11 @@ class SearchThreadsTest {
         CompletableFuture<Void> secondBegan = new CompletableFuture<>();
         CompletableFuture<Void> locked = new CompletableFuture<>();
         try (SearchThreads threads = new SearchThreads(1, MemoryBudget.UNLIMITED)) {
-            submit(threads, pulse -> {
+            submit(threads, cancellation -> {
                 synchronized (lock) {
                     locked.complete(null);
                     secondBegan.join();
-                    pulse.beat();
+                    cancellation.check();
                     return "done";
                 }
             });
@@ -80,10 +81,10 @@ class SearchThreadsTest {
         CompletableFuture<Void> end = new CompletableFuture<>();
         AtomicInteger tries = new AtomicInteger();
         try (SearchThreads threads = new SearchThreads(1, budget)) {
-            SearchThreads.Work<String> work = pulse -> {
-                pulse.hold(200_000);
+            SearchThreads.Work<String> work = cancellation -> {
+                cancellation.hold(200_000);
                 tries.incrementAndGet();
-                return beatUntil(pulse, end);
+                return beatUntil(cancellation, end);
             };
             CompletableFuture<String> first = submit(threads, work);
             eventually(() -> assertThat(tries).hasValue(1));
@@ -103,8 +104,8 @@ class SearchThreadsTest {
         MemoryBudget budget = new MemoryBudget(1 << 20);
         try (SearchThreads threads = new SearchThreads(1, budget)) {
             CompletableFuture<Void> watched = new CompletableFuture<>();
-            CompletableFuture<Long> used = submit(threads, pulse -> {
-                        pulse.hold(1_000);
+            CompletableFuture<Long> used = submit(threads, cancellation -> {
+                        cancellation.hold(1_000);
                         watched.join();
                         return "done";
                     })
@@ -119,7 +120,7 @@ class SearchThreadsTest {
         CompletableFuture<Void> end = new CompletableFuture<>();
         try (SearchThreads threads = new SearchThreads(1, MemoryBudget.UNLIMITED)) {
             List<CompletableFuture<String>> jobs = new ArrayList<>();
-            do jobs.add(submit(threads, pulse -> beatUntil(pulse, end)));
+            do jobs.add(submit(threads, cancellation -> beatUntil(cancellation, end)));
             while (!jobs.getLast().isDone());
             assertThatThrownBy(jobs.getLast()::join)
                     .cause()
@@ -141,7 +142,7 @@ class SearchThreadsTest {
                 assertThat(threads.lend(SearchThreadsTest::step)).isTrue();
             assertThat(threads.lend(() -> false)).isFalse();
             CompletableFuture<Void> end = new CompletableFuture<>();
-            for (int i = 0; i < 3; i++) submit(threads, pulse -> beatUntil(pulse, end));
+            for (int i = 0; i < 3; i++) submit(threads, cancellation -> beatUntil(cancellation, end));
             eventually(() -> assertThat(threads.helping()).isZero());
             assertThat(threads.lend(() -> false)).isFalse();
             end.complete(null);

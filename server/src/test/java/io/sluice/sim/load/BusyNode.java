@@ -7,17 +7,17 @@ import io.sluice.load.Duty;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.runtime.Moment;
+import io.sluice.search.gather.CallReceiver;
 import io.sluice.search.gather.CopyChooser;
 import io.sluice.search.gather.Gatherer;
 import io.sluice.search.gather.Peers;
 import io.sluice.search.gather.Preference;
-import io.sluice.search.gather.Reception;
 import io.sluice.search.gather.Relay;
 import io.sluice.search.gather.RemoteSearcher;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.laggard.LagWatch;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
-import io.sluice.search.message.Task;
 import io.sluice.sim.World;
 import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
@@ -71,11 +71,11 @@ final class BusyNode implements Transport {
         this.network = new Pool(world, processors, () -> cores / 2, Processors.USUAL_WEIGHT);
         this.writers = new Pool(world, processors, () -> cores, Processors.USUAL_WEIGHT);
         this.copies = new Copies(world, cluster.workload, processors, speed);
-        Reception reception = new Reception(copies, copies.load());
+        CallReceiver callReceiver = new CallReceiver(copies, copies.load());
         Peers peers = new Peers(
                 view,
                 this,
-                reception,
+                callReceiver,
                 chore -> world.after(Peers.TICK.toNanos() / 1_000, chore),
                 () -> world.now() * 1_000,
                 cluster,
@@ -83,7 +83,7 @@ final class BusyNode implements Transport {
         CopyChooser chooser = new CopyChooser(view, copies, peers, world.random()::nextLong);
         this.gatherer = new Gatherer(chooser, peers, cluster.catalog);
         new Relay(chooser, peers, cluster.workload.parser, MemoryBudget.UNLIMITED).offer(this);
-        RemoteSearcher.offer(reception, this, cluster.workload.parser);
+        RemoteSearcher.offer(callReceiver, this, cluster.workload.parser);
         world.every(250_000, peers::pingSilentNodes);
         view.onChange(this::follow);
         this.lag = new LagWatch(
@@ -118,13 +118,14 @@ final class BusyNode implements Transport {
     /** A client's search. The consumer is told whether it was answered. */
     void search(List<ShardRef> shards, Preference preference, Consumer<Boolean> ended) {
         work(Workload.CLIENT_REQUEST, () -> {
-            boolean wide = shards.size() > Search.MAX_NARROW_SHARDS;
+            boolean wide = shards.size() > ResolvedSearch.MAX_NARROW_SHARDS;
             if (!copies.admits(wide)) {
                 ended.accept(false);
                 return;
             }
-            Task task = new Task(cluster.workload.anyBody(world.random()), 0, ANY_AGE_MILLIS, wide, null, null);
-            var _ = gatherer.gather(new Search(
+            SearchContext task =
+                    new SearchContext(cluster.workload.anyBody(world.random()), 0, ANY_AGE_MILLIS, wide, null, null);
+            var _ = gatherer.gather(new ResolvedSearch(
                             task, shards, preference, false, TIMEOUT, Moment.now(cluster), MemoryClaim.uncounted()))
                     .whenComplete((_, failure) -> world.after(2 * linkMicros, () -> ended.accept(failure == null)));
         });

@@ -5,16 +5,16 @@ import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
 import io.sluice.load.Caller;
-import io.sluice.load.JobKind;
 import io.sluice.load.LoadMeter;
 import io.sluice.load.QueuedJob;
+import io.sluice.load.SearchJobKind;
 import io.sluice.load.SearchScheduler;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
-import io.sluice.search.message.Findings;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.NodeFetch;
 import io.sluice.search.message.NodeQuery;
+import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.ShardSearcher;
 import io.sluice.shard.Freshness;
@@ -47,7 +47,7 @@ final class Copies implements ShardSearcher, LocalCopies {
     }
 
     boolean admits(boolean wide) {
-        return !scheduler.sheds() || scheduler.admits(JobKind.ofSearch(wide), Caller.NONE);
+        return !scheduler.sheds() || scheduler.admits(SearchJobKind.ofSearch(wide), Caller.NONE);
     }
 
     LoadMeter load() {
@@ -60,7 +60,7 @@ final class Copies implements ShardSearcher, LocalCopies {
         double micros = 0;
         for (ShardRef shard : query.shards())
             micros += workload.searchMicros(query.task().body(), wide, shard.number());
-        return submit(JobKind.ofSearch(wide), micros, () -> answer(query));
+        return submit(SearchJobKind.ofSearch(wide), micros, () -> answer(query));
     }
 
     private NodeAnswer answer(NodeQuery query) {
@@ -69,14 +69,14 @@ final class Copies implements ShardSearcher, LocalCopies {
                 .toList();
         byte[] json = query.share() == NodeQuery.Share.FETCH_LATER ? Hit.NOT_FETCHED : SOURCE;
         Hit best = new Hit(served.getFirst().rank(), 0, world.random().nextFloat(), List.of(), null, json);
-        return new NodeAnswer(served, List.of(), new Findings(new Matches(1, 1, List.of(best)), new byte[0]));
+        return new NodeAnswer(served, List.of(), new NodeResult(new Matches(1, 1, List.of(best)), new byte[0]));
     }
 
     @Override
     public CompletableFuture<List<byte[]>> fetch(NodeFetch fetch) {
         if (fetch.hits().isEmpty()) return CompletableFuture.completedFuture(List.of());
         return submit(
-                JobKind.FOLLOW_UP,
+                SearchJobKind.FOLLOW_UP,
                 Workload.FETCH,
                 () -> fetch.hits().stream().map(_ -> SOURCE).toList());
     }
@@ -99,7 +99,7 @@ final class Copies implements ShardSearcher, LocalCopies {
         throw new AssertionError("a simulated search has no token");
     }
 
-    private <T> CompletableFuture<T> submit(JobKind kind, double micros, Supplier<T> answer) {
+    private <T> CompletableFuture<T> submit(SearchJobKind kind, double micros, Supplier<T> answer) {
         Job<T> job = new Job<>(kind, micros / speed, answer);
         scheduler.add(job);
         if (!ticking) tickIf(scheduler.hasWaiting());
@@ -123,7 +123,7 @@ final class Copies implements ShardSearcher, LocalCopies {
         private boolean working;
         private boolean started;
 
-        Job(JobKind kind, double micros, Supplier<T> answer) {
+        Job(SearchJobKind kind, double micros, Supplier<T> answer) {
             super(kind, Caller.NONE);
             this.micros = micros;
             this.answer = answer;

@@ -1,8 +1,8 @@
 package io.sluice.sim.scale;
 
 import io.sluice.cluster.Layout;
+import io.sluice.cluster.LayoutVersion;
 import io.sluice.cluster.Registration;
-import io.sluice.cluster.Stamp;
 import io.sluice.format.Keys;
 import io.sluice.format.Roll;
 import io.sluice.id.ShardId;
@@ -78,8 +78,8 @@ final class ElectedCluster implements Placed {
                 settings,
                 disks.computeIfAbsent(address, _ -> new TreeMap<>()),
                 shard -> onServe.accept(shard));
-        node.participant.onChange(layout -> {
-            if (Stamp.of(layout).isAfter(Stamp.of(newest))) newest = layout;
+        node.member.onChange(layout -> {
+            if (LayoutVersion.of(layout).isAfter(LayoutVersion.of(newest))) newest = layout;
         });
         running.put(address, node);
         node.start(sellers::isWriting);
@@ -165,7 +165,7 @@ final class ElectedCluster implements Placed {
     boolean takesWrites(List<ElectedNode> routers, Collection<ElectedNode> lost) {
         Set<String> names = lost.stream().map(ElectedNode::name).collect(Collectors.toSet());
         return routers.stream()
-                .map(router -> router.participant.layout())
+                .map(router -> router.member.layout())
                 .allMatch(layout -> layout.shards().entrySet().stream()
                         .allMatch(shard -> !names.contains(shard.getValue().primary())
                                 && primaryIn(layout, shard.getKey()) != null));

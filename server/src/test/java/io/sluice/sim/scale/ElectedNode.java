@@ -7,10 +7,10 @@ import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.id.ShardId;
+import io.sluice.membership.ClusterMember;
 import io.sluice.membership.Leases;
+import io.sluice.membership.MemberHost;
 import io.sluice.membership.MemberSettings;
-import io.sluice.membership.Participant;
-import io.sluice.membership.Surroundings;
 import io.sluice.probe.SameBucket;
 import io.sluice.runtime.Fibers;
 import io.sluice.sim.SimFibers;
@@ -25,13 +25,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link SizedNode} with the production membership and the catalog that stands on it, wired as a real node should be. */
-final class ElectedNode implements Surroundings {
+final class ElectedNode implements MemberHost {
     private static final int REPLICAS = 3;
     private static final long REQUEST_EVERY_MILLIS = 250;
 
     final MemberSettings settings;
     final SizedNode sized;
-    final Participant participant;
+    final ClusterMember member;
     Wires.Plug plug;
 
     @Nullable
@@ -50,15 +50,15 @@ final class ElectedNode implements Surroundings {
             Consumer<ShardId> onServe) {
         this.site = site;
         this.settings = settings;
-        sized = new SizedNode(site, name(), disk, onServe, _ -> participant().statusChanged(), fibers -> {
+        sized = new SizedNode(site, name(), disk, onServe, _ -> member().statusChanged(), fibers -> {
             plug = wires.new Plug(name(), address(), fibers);
             return plug;
         });
         Bucket bucket = sized.context.bucket();
         plug.vetting = new SameBucket(sized.fibers, bucket);
-        participant = new Participant(settings, sized.fibers, bucket, plug, plug.addresses, this);
-        sized.view.setPresentFor(participant::presentForMillis);
-        participant.onChange(sized.view::accept);
+        member = new ClusterMember(settings, sized.fibers, bucket, plug, plug.addresses, this);
+        sized.view.setPresentFor(member::presentForMillis);
+        member.onChange(sized.view::accept);
     }
 
     /** While {@code searched} holds, it reads the catalog as searches would make it. */
@@ -67,11 +67,11 @@ final class ElectedNode implements Surroundings {
             catalog = new SharedCatalog(sized.fibers, stored, plug, this::audience, _ -> {});
             catalog.standOn(leases());
             catalog.suspectTwinWhile(leases()::mayHaveStrays);
-            participant.start();
+            member.start();
             sized.fibers.start(() -> {
                 while (true) {
                     sized.fibers.sleep(REQUEST_EVERY_MILLIS);
-                    if (searched.getAsBoolean() && participant.isMember() && !trustsCatalog())
+                    if (searched.getAsBoolean() && member.isMember() && !trustsCatalog())
                         sized.fibers.waitFor(catalog.refresh(), Fibers.FOREVER);
                 }
             });
@@ -87,7 +87,7 @@ final class ElectedNode implements Surroundings {
     }
 
     Leases leases() {
-        return participant.leases();
+        return member.leases();
     }
 
     /** Whether a search would go by the catalog that it has. */
@@ -161,12 +161,12 @@ final class ElectedNode implements Surroundings {
         plug.kill();
     }
 
-    private Participant participant() {
-        return participant;
+    private ClusterMember member() {
+        return member;
     }
 
     private SharedCatalog.Audience audience() {
-        Layout layout = participant.layout();
+        Layout layout = member.layout();
         Map<Boolean, List<String>> byAlive =
                 layout.nodes().keySet().stream().collect(Collectors.partitioningBy(layout::isAlive));
         return new SharedCatalog.Audience(byAlive.get(true), byAlive.get(false));

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.format.Keys;
 import io.sluice.format.Roll;
-import io.sluice.membership.Directive;
+import io.sluice.membership.OperatorOrder;
 import io.sluice.sim.SimStore;
 import java.time.Duration;
 import java.util.List;
@@ -101,7 +101,7 @@ final class ElectionFaultsTest {
         assertThat(cluster.takesWrites(cluster.nodes(), List.of(passedOver))).isTrue();
 
         for (ElectedNode node : cluster.nodes()) {
-            var _ = node.participant.order(new Directive.Drain(node.name(), !node.equals(passedOver)), () -> true);
+            var _ = node.member.order(new OperatorOrder.Drain(node.name(), !node.equals(passedOver)), () -> true);
         }
         assertThat(cluster.await("it has its primaries back", 60_000, () -> passedOver.equals(cluster.writer())))
                 .as("an expected failure. If it is fixed, require a few seconds and take it off the known issues")
@@ -146,8 +146,8 @@ final class ElectionFaultsTest {
         drained = null;
         dropped = false;
         var _ = anyNode()
-                .participant
-                .order(new Directive.Drain(subject, draining), () -> orders == number)
+                .member
+                .order(new OperatorOrder.Drain(subject, draining), () -> orders == number)
                 .thenRun(() -> {
                     if (orders == number) drained = draining;
                 });
@@ -202,7 +202,7 @@ final class ElectionFaultsTest {
     private void inflict() {
         if (cluster.nodes().isEmpty()) cluster.startAll();
         ElectedNode node = cluster.nodes().stream()
-                .filter(it -> it.participant.isController() && random.nextBoolean())
+                .filter(it -> it.member.isController() && random.nextBoolean())
                 .findFirst()
                 .orElseGet(this::anyNode);
         SimStore.Faults faults = node.sized.storeFaults;

@@ -7,8 +7,8 @@ import io.sluice.cluster.Layout;
 import io.sluice.format.Keys;
 import io.sluice.format.Roll;
 import io.sluice.id.ShardId;
-import io.sluice.membership.Directive;
-import io.sluice.membership.Participant;
+import io.sluice.membership.ClusterMember;
+import io.sluice.membership.OperatorOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The election, membership and orders of {@link Participant}, with the real planner and replication. */
+/** The election, membership and orders of {@link ClusterMember}, with the real planner and replication. */
 final class ElectionTest {
     private static final String FIRST = ElectedCluster.name(0);
 
@@ -41,13 +41,13 @@ final class ElectionTest {
 
     private ElectedNode bystander() {
         return cluster.nodes().stream()
-                .filter(node -> !node.participant.isController() && !node.equals(cluster.writer()))
+                .filter(node -> !node.member.isController() && !node.equals(cluster.writer()))
                 .toList()
                 .getLast();
     }
 
-    private CompletableFuture<Void> order(Directive order) {
-        CompletableFuture<Void> given = bystander().participant.order(order, () -> true);
+    private CompletableFuture<Void> order(OperatorOrder order) {
+        CompletableFuture<Void> given = bystander().member.order(order, () -> true);
         cluster.await("the order is answered", 30_000, given::isDone);
         return given;
     }
@@ -134,7 +134,7 @@ final class ElectionTest {
         start(6, parted);
         long epoch = epoch();
         List<ElectedNode> side = cluster.nodes().stream()
-                .filter(node -> !node.participant.isController())
+                .filter(node -> !node.member.isController())
                 .limit(parted)
                 .toList();
         cluster.isolate(side, fault);
@@ -155,7 +155,7 @@ final class ElectionTest {
         start(4, 1);
         ElectedNode stuck = cluster.controller();
         stuck.sized.storeFaults.unwritable = Keys.ROLL::contains;
-        assertThat(order(new Directive.Drain(FIRST, true))).isCompleted();
+        assertThat(order(new OperatorOrder.Drain(FIRST, true))).isCompleted();
         assertThat(cluster.controller()).isNotSameAs(stuck);
     }
 
@@ -163,7 +163,7 @@ final class ElectionTest {
     void aControllerThatStopsLeavesNoGap() {
         start(4, 1);
         ElectedNode leaving = cluster.controller();
-        CompletableFuture<Void> left = leaving.participant.leave();
+        CompletableFuture<Void> left = leaving.member.leave();
         cluster.await("it has left", 2_000, left::isDone);
         cluster.kill(leaving);
         assertThat(cluster.allAreVouchedFor()).isTrue();
@@ -200,7 +200,7 @@ final class ElectionTest {
 
     /** Every member answers the heir at once, but the process that has lost its name is no member. */
     @Test
-    void anHeirWaitsOutTheWordGivenToAProcessThatHasJustBeenReplaced() {
+    void aSuccessorWaitsOutTheWordGivenToAProcessThatHasJustBeenReplaced() {
         List<Boolean> wordOutlastedController = new ArrayList<>();
         for (int seed = 1; seed <= 4; seed++) wordOutlastedController.add(handOverJustAfterReplacing(seed));
         assertThat(wordOutlastedController).contains(true);
@@ -214,9 +214,9 @@ final class ElectionTest {
         cluster.isolate(List.of(replaced), Wires.Fault.REFUSED);
         cluster.await("it is counted out", 500, () -> !cluster.layout().isAlive(replaced.name()));
         ElectedNode successor = cluster.start(replaced.name(), "elsewhere");
-        cluster.await("its name is taken", 1_000, successor.participant::isMember);
-        var _ = controller.participant.leave();
-        cluster.await("an heir has the office", 1_000, () -> !controller.participant.isController());
+        cluster.await("its name is taken", 1_000, successor.member::isMember);
+        var _ = controller.member.leave();
+        cluster.await("an heir has the office", 1_000, () -> !controller.member.isController());
         boolean stillReliesOnIt = replaced.leases().knowsMembers();
         run(5);
         return stillReliesOnIt;
@@ -242,9 +242,7 @@ final class ElectionTest {
             cluster.start(ElectedCluster.name(number), ElectedCluster.name(number));
         long epoch = epoch();
         cluster.await(
-                "they are members",
-                15_000,
-                () -> cluster.nodes().stream().allMatch(node -> node.participant.isMember()));
+                "they are members", 15_000, () -> cluster.nodes().stream().allMatch(node -> node.member.isMember()));
         assertThat(epoch()).isEqualTo(epoch + 1);
         cluster.await("all are vouched for", 15_000, cluster::allAreVouchedFor);
         run(75);
@@ -256,11 +254,11 @@ final class ElectionTest {
         start(4, 1);
         boolean[] waits = {true};
         cluster.wires.delay = action -> action.name().equals("members/order") ? 5_000 : 0;
-        CompletableFuture<Void> held = bystander().participant.order(new Directive.Drain(FIRST, true), () -> waits[0]);
+        CompletableFuture<Void> held = bystander().member.order(new OperatorOrder.Drain(FIRST, true), () -> waits[0]);
         run(1);
         waits[0] = false;
         cluster.wires.delay = _ -> 0;
-        assertThat(order(new Directive.Drain(FIRST, false))).isCompleted();
+        assertThat(order(new OperatorOrder.Drain(FIRST, false))).isCompleted();
         run(10);
         assertThat(held).isCompletedExceptionally();
         assertThat(cluster.layout().nodes().get(FIRST).draining()).isFalse();
@@ -274,7 +272,7 @@ final class ElectionTest {
         ElectedNode asked = bystander();
         cluster.cutPower(cluster.controller());
         CompletableFuture<Void> given =
-                asked.participant.order(new Directive.Drain(asked.name(), true), () -> cluster.world.now() < leavesAt);
+                asked.member.order(new OperatorOrder.Drain(asked.name(), true), () -> cluster.world.now() < leavesAt);
         run(20);
         assertThat(given).isCompletedExceptionally();
         assertThat(cluster.layout().nodes().get(asked.name()).draining()).isFalse();
@@ -286,10 +284,10 @@ final class ElectionTest {
         start(4, 1);
         ShardId shard = cluster.site.shape().shardIds().getFirst();
         String from = cluster.layout().shards().get(shard).primary();
-        Directive move = new Directive.MoveCopies(
+        OperatorOrder move = new OperatorOrder.MoveCopies(
                 List.of(new ClusterAdmin.Move(shard, from, bystander().name())));
         cluster.nodes().forEach(node -> node.sized.storeFaults.unwritable = Keys.ROLL::contains);
-        var _ = bystander().participant.order(drain ? new Directive.Drain(from, true) : move, () -> true);
+        var _ = bystander().member.order(drain ? new OperatorOrder.Drain(from, true) : move, () -> true);
         run(3);
         assertThat(cluster.layout().shards().get(shard).primary()).isEqualTo(from);
 
@@ -328,10 +326,10 @@ final class ElectionTest {
                 .findFirst()
                 .orElseThrow();
         cluster.isolate(List.of(controller), Wires.Fault.SILENT);
-        for (Directive order : List.of(
-                new Directive.MoveCopies(List.of(new ClusterAdmin.Move(shard, placed.primary(), target))),
-                new Directive.Drain(drained, true))) {
-            CompletableFuture<Void> given = controller.participant.order(order, () -> true);
+        for (OperatorOrder order : List.of(
+                new OperatorOrder.MoveCopies(List.of(new ClusterAdmin.Move(shard, placed.primary(), target))),
+                new OperatorOrder.Drain(drained, true))) {
+            CompletableFuture<Void> given = controller.member.order(order, () -> true);
             cluster.await("the order is stored", 900, given::isDone);
             assertThat(given).isCompleted();
         }
@@ -340,10 +338,8 @@ final class ElectionTest {
         for (int round = 0; round < 2; round++) {
             run(40);
             for (ElectedNode node : cluster.nodes()) {
-                assertThat(node.participant.layout().shards().get(shard).primary())
-                        .isEqualTo(target);
-                assertThat(node.participant.layout().nodes().get(drained).draining())
-                        .isTrue();
+                assertThat(node.member.layout().shards().get(shard).primary()).isEqualTo(target);
+                assertThat(node.member.layout().nodes().get(drained).draining()).isTrue();
             }
             cluster.nodes().forEach(cluster::kill);
             cluster.startAll();
@@ -357,9 +353,9 @@ final class ElectionTest {
             cluster.highestLevel = level;
             for (ElectedNode node : cluster.nodes()) {
                 if (cluster.nodes().stream().anyMatch(it -> it.settings.highestLevel() == 1))
-                    assertThat(order(new Directive.RaiseLevel(2)).exceptionNow())
+                    assertThat(order(new OperatorOrder.RaiseLevel(2)).exceptionNow())
                             .hasMessageContaining("without feature level 2");
-                CompletableFuture<Void> left = node.participant.leave();
+                CompletableFuture<Void> left = node.member.leave();
                 cluster.await("it has left", 20_000, left::isDone);
                 cluster.kill(node);
                 assertThat(cluster.takesWrites(cluster.nodes(), List.of(node))).isTrue();
@@ -367,8 +363,8 @@ final class ElectionTest {
                 assertThat(cluster.nodes()).allMatch(it -> it.leases().level() == 1);
             }
         }
-        assertThat(order(new Directive.RaiseLevel(2))).isCompleted();
-        assertThat(order(new Directive.RaiseLevel(1)).exceptionNow()).hasMessageContaining("cannot be lowered");
+        assertThat(order(new OperatorOrder.RaiseLevel(2))).isCompleted();
+        assertThat(order(new OperatorOrder.RaiseLevel(1)).exceptionNow()).hasMessageContaining("cannot be lowered");
         restartAll();
         assertThat(cluster.nodes()).allMatch(it -> it.leases().level() == 2);
 
@@ -387,7 +383,7 @@ final class ElectionTest {
         long epoch = epoch();
         cluster.site.bucket().objects().keySet().removeAll(Keys.ROLL);
         cluster.kill(cluster.nodes().stream()
-                .filter(node -> node.participant.isController())
+                .filter(node -> node.member.isController())
                 .findFirst()
                 .orElseThrow());
         cluster.world.every(

@@ -3,7 +3,7 @@ package io.sluice.sim.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.format.Keys;
-import io.sluice.membership.Directive;
+import io.sluice.membership.OperatorOrder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -26,7 +26,7 @@ final class FailingRollKeysTest {
         cluster.world.every(20, () -> assertThat(cluster.nodes()).allMatch(FailingRollKeysTest::serves));
         cluster.world.runFor(100_000);
         CompletableFuture<Void> order =
-                controller.participant.order(new Directive.Drain(controller.name(), true), () -> true);
+                controller.member.order(new OperatorOrder.Drain(controller.name(), true), () -> true);
         cluster.await("an order is answered", 5_000, order::isDone);
         assertThat(order).isCompleted();
         awaitAChangeOfTheCatalog();
@@ -87,7 +87,7 @@ final class FailingRollKeysTest {
         fail(_ -> false, allBut(0));
         cluster.kill(controller);
         cluster.world.runFor(30_000);
-        assertThat(others).allMatch(node -> serves(node) && !node.participant.isController());
+        assertThat(others).allMatch(node -> serves(node) && !node.member.isController());
         fail(_ -> false, _ -> false);
         cluster.await("all are vouched for", 30_000, cluster::allAreVouchedFor);
     }

@@ -32,7 +32,7 @@ final class MembershipPromises {
         List<ElectedNode> nodes = cluster.nodes();
         long[] epochs = nodes.stream()
                 .filter(node -> node.leases().knowsMembers())
-                .mapToLong(node -> node.participant.layout().epoch())
+                .mapToLong(node -> node.member.layout().epoch())
                 .distinct()
                 .toArray();
         require(epochs.length <= 1, "two controllers vouch at once");

@@ -61,7 +61,7 @@ public final class MembershipReport {
             cluster.await(
                     "all have joined",
                     120_000,
-                    () -> cluster.nodes().stream().allMatch(node -> node.participant.isMember()));
+                    () -> cluster.nodes().stream().allMatch(node -> node.member.isMember()));
             cluster.await(
                     "writes resume",
                     120_000,

@@ -18,7 +18,7 @@ final class OverloadedControllerTest {
     OverloadedControllerTest() {
         cluster.settled();
         for (ElectedNode node : cluster.nodes()) {
-            node.participant.onChange(layout -> layout.nodes().values().stream()
+            node.member.onChange(layout -> layout.nodes().values().stream()
                     .filter(member -> !member.alive())
                     .map(Layout.Member::name)
                     .forEach(convicted::add));
@@ -45,7 +45,7 @@ final class OverloadedControllerTest {
     @Test
     void aKilledNodeIsGoneAtOnceAndAPausedOneSoon() {
         List<ElectedNode> others = cluster.nodes().stream()
-                .filter(node -> !node.participant.isController())
+                .filter(node -> !node.member.isController())
                 .toList();
         ElectedNode killed = others.get(100);
         ElectedNode paused = others.get(101);

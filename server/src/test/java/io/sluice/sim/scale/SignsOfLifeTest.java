@@ -90,10 +90,9 @@ final class SignsOfLifeTest {
         ElectedNode deaf = cluster.controller();
         cluster.wires.losesCall = (_, to) -> to.equals(deaf.address());
         ElectedNode newcomer = cluster.start(ElectedCluster.name(9), ElectedCluster.name(9));
-        cluster.await("a new node has joined", 15_000, newcomer.participant::isMember);
+        cluster.await("a new node has joined", 15_000, newcomer.member::isMember);
         cluster.world.runFor(4_000);
-        cluster.world.every(
-                100, () -> assertThat(deaf.participant.isController()).isFalse());
+        cluster.world.every(100, () -> assertThat(deaf.member.isController()).isFalse());
         assertStayInService(others(deaf));
     }
 
@@ -110,7 +109,7 @@ final class SignsOfLifeTest {
                 .toList();
         cluster.wires.losesCall = (from, to) -> pair.contains(from) && !pair.contains(to);
         cluster.world.every(
-                100, () -> assertThat(controller.participant.isController()).isTrue());
+                100, () -> assertThat(controller.member.isController()).isTrue());
         cluster.world.runFor(30_000);
     }
 
@@ -134,12 +133,12 @@ final class SignsOfLifeTest {
         ElectedNode away = others(cluster.controller()).getLast();
         cluster.isolate(List.of(away), Wires.Fault.REFUSED);
         cluster.world.runFor(10_000);
-        assertThat(cluster.controller().participant.presentForMillis()).isGreaterThanOrEqualTo(10_000);
+        assertThat(cluster.controller().member.presentForMillis()).isGreaterThanOrEqualTo(10_000);
         long lastAwayAt = cluster.world.now();
         others(away).forEach(cluster::kill);
-        cluster.await("it takes office", 30_000, away.participant::isController);
+        cluster.await("it takes office", 30_000, away.member::isController);
         cluster.world.runFor(5_000);
-        assertThat(away.participant.presentForMillis()).isBetween(0L, cluster.world.now() - lastAwayAt);
+        assertThat(away.member.presentForMillis()).isBetween(0L, cluster.world.now() - lastAwayAt);
     }
 
     /** It would count the others out, until they had replaced it. */
@@ -150,11 +149,10 @@ final class SignsOfLifeTest {
         ElectedNode leaving = cluster.controller();
         ElectedNode mute = others(leaving).get(seed % 3);
         cluster.wires.losesCall = (from, _) -> from.equals(mute.address());
-        var _ = leaving.participant.leave();
-        cluster.world.every(
-                10, () -> assertThat(mute.participant.isController()).isFalse());
+        var _ = leaving.member.leave();
+        cluster.world.every(10, () -> assertThat(mute.member.isController()).isFalse());
         assertStayInService(others(leaving));
-        assertThat(leaving.participant.isController()).isFalse();
+        assertThat(leaving.member.isController()).isFalse();
     }
 
     /** A known issue. The two cases are one cut with the office at either end, so passing it on would only turn each into the other. */
@@ -165,7 +163,7 @@ final class SignsOfLifeTest {
         ElectedNode controller = cluster.controller();
         cluster.wires.losesCall = (from, to) -> controller.address().equals(mute ? from : to);
         cluster.world.runFor(30_000);
-        assertThat(controller.participant.isController()).isTrue();
+        assertThat(controller.member.isController()).isTrue();
         assertThat(controller.leases().isLiveMember()).isTrue();
         assertThat(cluster.takesWrites(List.of(controller), List.of())).isTrue();
     }
@@ -188,7 +186,7 @@ final class SignsOfLifeTest {
     }
 
     private void assertStayInService(List<ElectedNode> nodes) {
-        cluster.world.every(100, () -> assertThat(nodes).allMatch(node -> node.participant.isMember()));
+        cluster.world.every(100, () -> assertThat(nodes).allMatch(node -> node.member.isMember()));
         cluster.await("they take writes", 5_000, () -> cluster.takesWrites(nodes, List.of()));
         cluster.world.runFor(40_000);
     }

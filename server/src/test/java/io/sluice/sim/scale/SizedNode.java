@@ -11,11 +11,11 @@ import io.sluice.memory.MemoryBudget;
 import io.sluice.replication.Replication;
 import io.sluice.replication.cleanup.Janitor;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
 import io.sluice.shard.ShardHost;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
 import io.sluice.sim.SimFibers;
 import io.sluice.sim.SimStore;
 import io.sluice.transport.Transport;
@@ -123,7 +123,7 @@ final class SizedNode implements ShardHost {
     public void requireMapping(ShardId shard, long mappingVersion) {}
 
     @Override
-    public Primary promote(ShardId shard, long term, @Nullable Snapshot base, PrimaryLink link) {
+    public Primary promote(ShardId shard, long term, @Nullable CommitPoint base, PrimaryLink link) {
         var primary = new SizedPrimary(fibers.random(), storages.get(shard), term, base, link);
         primaries.put(shard, primary);
         return primary;

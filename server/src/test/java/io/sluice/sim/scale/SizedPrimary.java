@@ -3,10 +3,10 @@ package io.sluice.sim.scale;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.shard.Admission;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.Primary;
 import io.sluice.shard.PrimaryLink;
-import io.sluice.shard.Snapshot;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,7 +39,8 @@ final class SizedPrimary implements Primary {
     private boolean changed = true;
     private boolean serving;
 
-    SizedPrimary(RandomGenerator random, SizedStorage storage, long term, @Nullable Snapshot base, PrimaryLink link) {
+    SizedPrimary(
+            RandomGenerator random, SizedStorage storage, long term, @Nullable CommitPoint base, PrimaryLink link) {
 
         this.random = random;
         this.storage = storage;
@@ -95,10 +96,10 @@ final class SizedPrimary implements Primary {
         if (unflushedBytes > 0) segments.add(writeFile(unflushedBytes));
         unflushedBytes = 0;
         changed = false;
-        Snapshot snapshot = new Snapshot(segments, new byte[0], new byte[0], seqNo, 0);
+        CommitPoint commitPoint = new CommitPoint(segments, new byte[0], new byte[0], seqNo, 0);
         mergeIfEnough(0, TAIL_BYTES, random.nextInt(FEWEST_SOURCES, MOST_SOURCES + 1));
         mergeIfEnough(TAIL_BYTES, TAIL_BYTES * TAILS_PER_MERGE, TAILS_PER_MERGE);
-        return new Capture(snapshot, () -> {});
+        return new Capture(commitPoint, () -> {});
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.sluice.sim.scale;
 
 import io.sluice.id.CheckpointId;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.ShardStorage;
-import io.sluice.shard.Snapshot;
 import java.io.InputStream;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +21,7 @@ final class SizedStorage implements ShardStorage {
     private final Map<String, List<Range>> partial = new HashMap<>();
     private final Set<String> ofPrimary = new HashSet<>();
     private CheckpointId served = CheckpointId.NONE;
-    private @Nullable Snapshot snapshot;
+    private @Nullable CommitPoint commitPoint;
 
     private static final class Range implements Stripe {
         private final long end;
@@ -61,11 +61,11 @@ final class SizedStorage implements ShardStorage {
     }
 
     long servedSeqNo() {
-        return snapshot == null ? -1 : snapshot.maxSeqNo();
+        return commitPoint == null ? -1 : commitPoint.maxSeqNo();
     }
 
     boolean servesFileOf(long bytes) {
-        return snapshot != null && snapshot.files().stream().anyMatch(file -> file.length() == bytes);
+        return commitPoint != null && commitPoint.files().stream().anyMatch(file -> file.length() == bytes);
     }
 
     @Override
@@ -108,13 +108,13 @@ final class SizedStorage implements ShardStorage {
     public void warm(List<IndexFile> segment) {}
 
     @Override
-    public void serve(CheckpointId id, Snapshot next) {
+    public void serve(CheckpointId id, CommitPoint next) {
         for (IndexFile file : next.files()) {
             if (!has(file)) throw new IllegalStateException(id + " is served without " + file);
             folder.add(file.name());
         }
         served = id;
-        snapshot = next;
+        commitPoint = next;
         onServe.run();
     }
 

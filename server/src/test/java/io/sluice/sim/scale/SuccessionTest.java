@@ -6,7 +6,7 @@ import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.Layout;
 import io.sluice.format.Keys;
 import io.sluice.id.ShardId;
-import io.sluice.membership.Directive;
+import io.sluice.membership.OperatorOrder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,8 +34,7 @@ final class SuccessionTest {
     @Test
     void aNodeThatIsCountedOutForAnInstantReadsTheChangeThatPassedItBy() {
         cluster.isolate(List.of(subject), Wires.Fault.REFUSED);
-        cluster.await(
-                "it is counted out", 500, () -> !asked.participant.layout().isAlive(subject.name()));
+        cluster.await("it is counted out", 500, () -> !asked.member.layout().isAlive(subject.name()));
         long before = asked.catalog.current().version();
         promises.changeCatalogThrough(asked);
         cluster.await("the change is made", 500, () -> asked.catalog.current().version() > before);
@@ -74,7 +73,7 @@ final class SuccessionTest {
     void aControllerThatLeavesItsOwnLayoutIsAStrayFromThatInstant() {
         cluster.wires.delayBetween = (from, to) -> from.equals(to) && to.equals(controller.address()) ? 200_000 : 0;
         for (ElectedNode node : others) {
-            node.participant.onChange(layout -> {
+            node.member.onChange(layout -> {
                 if (!layout.nodes().containsKey(controller.name()))
                     cluster.world.after(
                             0, () -> assertThat(node.leases().mayHaveStrays()).isTrue());
@@ -83,7 +82,7 @@ final class SuccessionTest {
         cluster.await(
                 "it has given itself up",
                 90_000,
-                () -> !asked.participant.layout().nodes().containsKey(controller.name()));
+                () -> !asked.member.layout().nodes().containsKey(controller.name()));
         assertThat(controller.leases().isKnown()).isTrue();
         cluster.world.runFor(100);
     }
@@ -92,7 +91,7 @@ final class SuccessionTest {
     void aNodeThatIsStillJoiningAcknowledgesOnlyWhatAllHave() {
         ElectedNode added = cluster.start(ElectedCluster.name(9), ElectedCluster.name(9));
         cluster.await("it has read the catalog", 2_000, () -> added.catalog != null);
-        assertThat(added.participant.isMember()).isFalse();
+        assertThat(added.member.isMember()).isFalse();
         CompletableFuture<Long> change = added.changeCatalog();
         cluster.await("it is acknowledged", 10_000, change::isDone);
         assertThat(cluster.nodes()).allMatch(node -> node.catalog.current().version() >= change.join());
@@ -110,7 +109,7 @@ final class SuccessionTest {
         cluster.world.runFor(90_000);
         assertThat(change).isNotDone();
         assertThat(alone.leases().isLiveMember()).isFalse();
-        assertThat(alone.participant.isMember()).as("which /_ready asks").isFalse();
+        assertThat(alone.member.isMember()).as("which /_ready asks").isFalse();
         assertThat(cluster.layout().epoch()).isEqualTo(epoch);
         cluster.heal();
         cluster.await("it is back", 15_000, () -> alone.leases().isLiveMember());
@@ -184,7 +183,7 @@ final class SuccessionTest {
         // Only one other node hears of its return.
         List<String> told = List.of(again.address(), asked.address());
         cluster.wires.losesCall = (from, to) -> from.equals(controller.address()) && !told.contains(to);
-        cluster.await("it is back", 1_500, () -> asked.participant.layout().isAlive(again.name()));
+        cluster.await("it is back", 1_500, () -> asked.member.layout().isAlive(again.name()));
         cluster.kill(controller);
         if (killed) cluster.kill(again);
         else cluster.cutPower(again);
@@ -192,7 +191,7 @@ final class SuccessionTest {
         cluster.await(
                 "it is counted out again",
                 killed ? 300 : 3_100,
-                () -> !asked.participant.layout().isAlive(again.name()));
+                () -> !asked.member.layout().isAlive(again.name()));
     }
 
     @ParameterizedTest
@@ -210,9 +209,8 @@ final class SuccessionTest {
     void aDrainAndItsEndEachOutlastAHandOver() {
         for (boolean draining : List.of(true, false)) {
             ElectedNode leaving = cluster.controller();
-            CompletableFuture<Void> left = leaving.participant
-                    .order(drain(draining), () -> true)
-                    .thenCompose(_ -> leaving.participant.leave());
+            CompletableFuture<Void> left =
+                    leaving.member.order(drain(draining), () -> true).thenCompose(_ -> leaving.member.leave());
             cluster.await("it has left", 20_000, left::isDone);
             assertThat(left).isCompleted();
             cluster.kill(leaving);
@@ -240,7 +238,7 @@ final class SuccessionTest {
     @Test
     void aMoveThatWasHeldUpForAWholeTermIsNotMade() {
         AtomicBoolean waits = new AtomicBoolean(true);
-        var _ = holdUp(new Directive.MoveCopies(List.of(swap())), 200_000, waits);
+        var _ = holdUp(new OperatorOrder.MoveCopies(List.of(swap())), 200_000, waits);
         waits.set(false);
         cluster.isolate(List.of(controller), Wires.Fault.SILENT);
         awaitASuccessor();
@@ -249,17 +247,17 @@ final class SuccessionTest {
         // The office can then go only to the node that the order is on its way to.
         others.forEach(node -> node.sized.storeFaults.unwritable = Keys.ROLL::contains);
         cluster.kill(cluster.controller());
-        cluster.await("the first is in office again", 30_000, controller.participant::isController);
+        cluster.await("the first is in office again", 30_000, controller.member::isController);
         cluster.world.every(100, () -> assertThat(placed().goal().pin()).isEqualTo(Layout.Pin.NONE));
         cluster.world.runFor(210_000);
-        assertThat(controller.participant.isController()).isTrue();
+        assertThat(controller.member.isController()).isTrue();
     }
 
     @Test
     void ifOneMoveIsRefusedNoneStarts() {
         Layout.Assignment before = placed();
-        CompletableFuture<Void> given = asked.participant.order(
-                new Directive.MoveCopies(List.of(swap(), new ClusterAdmin.Move(shard, "nowhere", subject.name()))),
+        CompletableFuture<Void> given = asked.member.order(
+                new OperatorOrder.MoveCopies(List.of(swap(), new ClusterAdmin.Move(shard, "nowhere", subject.name()))),
                 () -> true);
         cluster.world.runFor(20_000);
         assertThat(given.exceptionNow()).hasMessageContaining("nowhere");
@@ -268,7 +266,7 @@ final class SuccessionTest {
 
     private void forbidVerdicts() {
         for (ElectedNode watcher : cluster.nodes()) {
-            watcher.participant.onChange(layout ->
+            watcher.member.onChange(layout ->
                     cluster.world.after(0, () -> assertThat(others).allMatch(node -> layout.isAlive(node.name()))));
         }
     }
@@ -278,22 +276,22 @@ final class SuccessionTest {
                 "there is a new controller", 10_000, () -> cluster.layout().epoch() > epoch);
     }
 
-    private void order(Directive order, long withinMillis) {
-        CompletableFuture<Void> given = asked.participant.order(order, () -> true);
+    private void order(OperatorOrder order, long withinMillis) {
+        CompletableFuture<Void> given = asked.member.order(order, () -> true);
         cluster.await("the order is answered", withinMillis, given::isDone);
         assertThat(given).isCompleted();
     }
 
-    private CompletableFuture<Void> holdUp(Directive order, long millis, AtomicBoolean clientWaits) {
+    private CompletableFuture<Void> holdUp(OperatorOrder order, long millis, AtomicBoolean clientWaits) {
         cluster.wires.delay = action -> action.name().equals("members/order") ? millis : 0;
-        CompletableFuture<Void> held = asked.participant.order(order, clientWaits::get);
+        CompletableFuture<Void> held = asked.member.order(order, clientWaits::get);
         cluster.world.runFor(500);
         cluster.wires.delay = _ -> 0;
         return held;
     }
 
-    private Directive drain(boolean draining) {
-        return new Directive.Drain(subject.name(), draining);
+    private OperatorOrder drain(boolean draining) {
+        return new OperatorOrder.Drain(subject.name(), draining);
     }
 
     private boolean isDraining() {

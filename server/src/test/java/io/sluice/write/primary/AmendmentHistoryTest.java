@@ -13,8 +13,8 @@ import io.sluice.index.reader.LiveSegment;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.query.QueryCompiler;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.IndexFile;
-import io.sluice.shard.Snapshot;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.WriteCondition;
@@ -179,10 +179,10 @@ class AmendmentHistoryTest {
     }
 
     private void publish(boolean followed) throws IOException {
-        Snapshot snapshot = rig.publish();
+        CommitPoint commitPoint = rig.publish();
         if (followed) {
-            for (IndexFile file : snapshot.files()) bucket.upload(rig.storage, file);
-            bucket.follow(replica, new CheckpointId(rig.term, ++checkpoint), snapshot);
+            for (IndexFile file : commitPoint.files()) bucket.upload(rig.storage, file);
+            bucket.follow(replica, new CheckpointId(rig.term, ++checkpoint), commitPoint);
             close(new Moment(Objects.requireNonNull(replica.acquire()), oracle.open(), schema()));
         }
         if (random.nextInt(5) > 0) return;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.catalog.Rebuild;
 import io.sluice.index.folder.SegmentFiles;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import io.sluice.write.Operation;
 import io.sluice.write.WriteCondition;
 import java.io.IOException;
@@ -56,7 +56,7 @@ class DeleteMarkersTest {
         rig.publish();
         rig.failOver();
         assertThat(each(count, i -> index("item-" + i, "{}", external(5)))).containsOnly("conflict");
-        Snapshot full = rig.publish();
+        CommitPoint full = rig.publish();
         assertThat(full.writerState().length).isLessThan(20_000);
         assertThat(full.files()).hasSizeBetween(2, 20).allMatch(file -> file.length() < 3 << 20);
 

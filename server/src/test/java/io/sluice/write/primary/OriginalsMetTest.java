@@ -60,7 +60,7 @@ class OriginalsMetTest {
                     delete("2", WriteCondition.NONE),
                     index("2", "{}"),
                     index("" + DOCUMENTS, "{}"));
-            assertThat(Gists.of(rig.link.records.getLast()).writes()).isEqualTo(new WriteCounts(2, 1, 1));
+            assertThat(RecordSummaries.of(rig.link.records.getLast()).writes()).isEqualTo(new WriteCounts(2, 1, 1));
             rig.write(index("1", "{}"));
             assertThat(replacedIn(rig)).containsExactly(1L, 2L);
 

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.index.ShardView;
 import io.sluice.index.document.StoredDocument;
 import io.sluice.index.document.StoredDocuments;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.WriteCondition;
@@ -120,7 +120,7 @@ final class ParallelLoadTest {
                     .mapToObj(i -> index("id" + i, "{'price':1}"))
                     .toArray(Operation[]::new));
             rig.pass(3_000);
-            FutureTask<Snapshot> publishing = new FutureTask<>(rig::publish);
+            FutureTask<CommitPoint> publishing = new FutureTask<>(rig::publish);
             // A flush needs the writer's monitor, so this one lasts for as long as the test likes.
             synchronized (rig.primary.requests().writer()) {
                 Thread flusher = Thread.ofPlatform().start(publishing);

@@ -126,7 +126,7 @@ class PrimaryModelTest {
 
     /** A late copy of an earlier batch gets its first answer or is refused, and the next get shows that it did nothing. */
     private void repeat() {
-        sent.removeIf(old -> rig.nowMillis - old.sentMillis() >= Receipts.KEEP_SENDER_MILLIS);
+        sent.removeIf(old -> rig.nowMillis - old.sentMillis() >= BatchOutcomes.KEEP_SENDER_MILLIS);
         if (sent.isEmpty()) return;
         Sent old = sent.get(sent.size() - 1 - random.nextInt(Math.min(sent.size(), 12)));
         BatchStamp stamp = old.request().stamp();

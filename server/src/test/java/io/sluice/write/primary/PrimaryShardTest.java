@@ -242,9 +242,9 @@ class PrimaryShardTest {
     void theWriterStateShrinksOnceSendersAreIdle() throws IOException {
         rig.write(IntStream.range(0, 500).mapToObj(i -> index("d" + i, "{}")).toArray(Operation[]::new));
         assertThat(rig.publish().writerState().length).isLessThan(4000);
-        rig.pass(Receipts.KEEP_RECEIPT_MILLIS);
+        rig.pass(BatchOutcomes.KEEP_RECEIPT_MILLIS);
         assertThat(rig.publish().writerState().length).isLessThan(27);
-        rig.pass(Receipts.KEEP_SENDER_MILLIS);
+        rig.pass(BatchOutcomes.KEEP_SENDER_MILLIS);
         assertThat(rig.publish().writerState()).hasSize(11);
     }
 

@@ -477,7 +477,7 @@ final class RotTest {
                         .orElseThrow());
                 flip(rows, rows.limit() / 2);
             }
-            assertThatThrownBy(() -> rig.storage.serve(new CheckpointId(1, 100), capture.snapshot()))
+            assertThatThrownBy(() -> rig.storage.serve(new CheckpointId(1, 100), capture.commitPoint()))
                     .hasMessageContaining("fails its checksum");
         }
     }

@@ -169,7 +169,7 @@ class ShardQueueTest {
                 rig.primary,
                 mappings,
                 Scheduler.system(),
-                new PostmarkClock(Scheduler.system()),
+                new SendTimeClock(Scheduler.system()),
                 new ShardQueue.Pools(usual, usual, busy, usual));
     }
 

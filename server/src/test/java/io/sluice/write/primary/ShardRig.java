@@ -12,9 +12,9 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.runtime.HelperPool;
 import io.sluice.runtime.Scheduler;
+import io.sluice.shard.CommitPoint;
 import io.sluice.shard.FakeLink;
 import io.sluice.shard.Primary;
-import io.sluice.shard.Snapshot;
 import io.sluice.write.FakeCatalog;
 import io.sluice.write.LastCopies;
 import io.sluice.write.Operation;
@@ -83,7 +83,7 @@ final class ShardRig implements AutoCloseable {
         primary = PrimaryShard.open(
                 ++term,
                 storage,
-                published == null ? null : published.snapshot(),
+                published == null ? null : published.commitPoint(),
                 link,
                 new PrimaryShard.Host(
                         mappings,
@@ -103,19 +103,19 @@ final class ShardRig implements AutoCloseable {
                 primary,
                 mappings,
                 Scheduler.system(),
-                new PostmarkClock(Scheduler.system()),
+                new SendTimeClock(Scheduler.system()),
                 new ShardQueue.Pools(Runnable::run, Runnable::run, Runnable::run, Runnable::run));
         publish();
         primary.start();
     }
 
-    Snapshot publish() throws IOException {
+    CommitPoint publish() throws IOException {
         Primary.Capture capture = primary.capture();
         primary.onPublishing();
-        storage.serve(new CheckpointId(term, ++checkpoints), capture.snapshot());
+        storage.serve(new CheckpointId(term, ++checkpoints), capture.commitPoint());
         if (published != null) published.release().run();
         published = capture;
-        return capture.snapshot();
+        return capture.commitPoint();
     }
 
     /** The next primary is given the term's whole log, of which the last checkpoint holds the start. */

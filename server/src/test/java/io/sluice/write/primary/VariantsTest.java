@@ -20,13 +20,13 @@ import io.sluice.search.column.Thresholds;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.OpenShard;
-import io.sluice.search.message.Findings;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeQuery.Share;
+import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchBody;
-import io.sluice.search.message.Task;
+import io.sluice.search.message.SearchContext;
 import io.sluice.search.syntax.JsonOutput;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.WriteCondition;
@@ -72,7 +72,7 @@ class VariantsTest {
     void fastPathsFindWhatTheSourcesSay(long seed) throws IOException {
         System.setProperty(Thresholds.EAGER, "true");
         run(seed, 500, 12, 16);
-        assertThat(lucene.keptCounts().corrected()).isPositive();
+        assertThat(lucene.countCache().corrected()).isPositive();
     }
 
     @Test
@@ -154,7 +154,7 @@ class VariantsTest {
         SearchBody body = new SearchBody(Json.toBytes(search));
         try (ShardView view = rig.storage.acquire()) {
             assertThat(view.reader().numDocs()).isEqualTo(listings.size());
-            Findings found = find(rig, body);
+            NodeResult found = find(rig, body);
             ObjectNode answer = Json.object().put("total", (int) found.matches().total());
             ArrayNode hits = answer.putArray("hits");
             for (Hit hit : found.matches().hits())
@@ -176,7 +176,7 @@ class VariantsTest {
         return brief;
     }
 
-    private static JsonNode aggregations(SearchBody body, Findings found, Schema schema) throws IOException {
+    private static JsonNode aggregations(SearchBody body, NodeResult found, Schema schema) throws IOException {
         if (body.aggregations().isEmpty()) return Json.object();
         TallyBucket bucket = body.aggregations().newBucket(new Workspace(0));
         bucket.add(new Decoder(found.aggregations()));
@@ -256,17 +256,17 @@ class VariantsTest {
                 .toList();
     }
 
-    private Findings find(ShardRig rig, SearchBody body) throws IOException {
+    private NodeResult find(ShardRig rig, SearchBody body) throws IOException {
         Schema schema =
                 Schema.of(rig.catalog.index().settings(), rig.catalog.index().mappings());
         try (ShardView view = rig.storage.acquire()) {
             return lucene.search(
-                            new Task(body, 0, Task.ANY_AGE, false, null, null),
+                            new SearchContext(body, 0, SearchContext.ANY_AGE, false, null, null),
                             List.of(new OpenShard(0, new IndexRef("items", "uuid", 1, null), schema, view.reader())),
                             Share.WHOLE,
                             body.request().countLimit(),
                             () -> {})
-                    .findings();
+                    .nodeResult();
         }
     }
 
@@ -274,10 +274,10 @@ class VariantsTest {
     void aListingSentWholeForOneOffersPriceKeepsEveryByteAndShipsFew() throws IOException {
         try (ShardRig rig = new ShardRig(folder, RandomVariants.MAPPINGS, 1 << 30)) {
             rig.write(Operations.index("a", LISTING));
-            Snapshot before = rig.publish();
+            CommitPoint before = rig.publish();
             String resent = LISTING.replace("'price': 2,", "'price': 25,");
             rig.write(Operations.index("a", resent));
-            Snapshot after = rig.publish();
+            CommitPoint after = rig.publish();
             assertThat(rig.link.records.getLast()).hasSizeLessThan(100);
             assertThat(after.files()).isEqualTo(before.files());
             assertThat(after.readerState().length - before.readerState().length).isLessThan(40);

@@ -7,7 +7,7 @@ import io.sluice.format.KeptBucket;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Manifest;
 import io.sluice.index.document.Amendment;
-import io.sluice.shard.Snapshot;
+import io.sluice.shard.CommitPoint;
 import io.sluice.write.Revision;
 import java.io.IOException;
 import java.util.List;
@@ -23,7 +23,7 @@ class WriteFormatFuzzTest {
                 .toList();
         Fuzzer.run(records, bytes -> {
             LogRecord record = LogRecord.parse(bytes);
-            Receipts receipts = new Receipts();
+            BatchOutcomes receipts = new BatchOutcomes();
             receipts.add(record.stamp(), record.receipt(), 0);
             receipts.find(record.stamp());
         });
@@ -49,9 +49,9 @@ class WriteFormatFuzzTest {
                         .map(Manifest::writerState)
                         .toList(),
                 bytes -> {
-                    WriteLedger ledger = new WriteLedger(new Snapshot(List.of(), new byte[0], bytes, 0, 0), 0);
-                    ledger.receipts().expire(Receipts.KEEP_RECEIPT_MILLIS);
-                    ledger.writerState(Receipts.KEEP_RECEIPT_MILLIS);
+                    WriteLedger ledger = new WriteLedger(new CommitPoint(List.of(), new byte[0], bytes, 0, 0), 0);
+                    ledger.receipts().expire(BatchOutcomes.KEEP_RECEIPT_MILLIS);
+                    ledger.writerState(BatchOutcomes.KEEP_RECEIPT_MILLIS);
                 });
     }
 }

@@ -61,7 +61,7 @@ class DeliveryTest {
     void whatOnlyTheWallClockShowsMayOrMayNotHaveAgedARequest() {
         Moment then = Moment.now(suspendable);
         suspendedMillis = 900;
-        assertThat(new Age(5, 6).plusTimeSince(then)).isEqualTo(new Age(5, 906));
+        assertThat(new RequestAge(5, 6).plusTimeSince(then)).isEqualTo(new RequestAge(5, 906));
     }
 
     @Test

@@ -319,7 +319,7 @@ class WriteRouterTest {
     @Test
     void aStoppingNodeSaysWhichWritesWereSaved() throws Exception {
         catalog.namesSpread = new CompletableFuture<>();
-        Hold hold = new Hold(WriteRouter.MAX_WAIT, Deadline.NONE);
+        HoldLimit hold = new HoldLimit(WriteRouter.MAX_WAIT, Deadline.NONE);
         var items = List.of(WriteRouter.Item.of(catalog.index(), index("x", "{}")));
         var saved = router.execute(items, List.of(), Refresh.NOW, hold);
         await(() -> catalog.namesSpread.getNumberOfDependents() > 0);
@@ -523,7 +523,7 @@ class WriteRouterTest {
                         List.of(WriteRouter.Item.of(aliased, index("x", "{}"))),
                         List.of(Addressing.View.of(aliased, "shop")),
                         Refresh.NO,
-                        new Hold(WriteRouter.MAX_WAIT, Deadline.NONE))
+                        new HoldLimit(WriteRouter.MAX_WAIT, Deadline.NONE))
                 .join()
                 .outcomes()
                 .getFirst();
@@ -550,7 +550,7 @@ class WriteRouterTest {
                             List.of(WriteRouter.Item.of(before, index("x", "{}"))),
                             List.of(Addressing.View.of(before, "keep-*")),
                             Refresh.NO,
-                            new Hold(WriteRouter.MAX_WAIT, Deadline.NONE))
+                            new HoldLimit(WriteRouter.MAX_WAIT, Deadline.NONE))
                     .join()
                     .outcomes()
                     .getFirst();
@@ -566,7 +566,7 @@ class WriteRouterTest {
         publish();
         Thread.sleep(200);
         CompletableFuture<Void> healed = holdUpQueries(onTheWire);
-        var reply = findAll(Age.NONE);
+        var reply = findAll(RequestAge.NONE);
         // Within a few milliseconds, a primary cannot tell which came first, and the query is refused.
         Thread.sleep(20);
         send(index("new", "{}")).join();
@@ -584,7 +584,7 @@ class WriteRouterTest {
         publish();
         Thread.sleep(200);
         CompletableFuture<Void> healed = holdUpQueries(onTheWire);
-        var reply = findAll(Age.NONE);
+        var reply = findAll(RequestAge.NONE);
         send(index("new", "{}")).join();
         publish();
         healed.complete(null);
@@ -621,13 +621,13 @@ class WriteRouterTest {
         Primary.Capture capture = primary.capture();
         primary.onPublishing();
         Thread.sleep(200);
-        var reply = findAll(Age.NONE);
+        var reply = findAll(RequestAge.NONE);
         Thread.sleep(200);
         serve(capture);
         assertThat(chosen(reply)).containsExactly(0L);
     }
 
-    private CompletableFuture<ShardReply> findAll(Age age) {
+    private CompletableFuture<ShardReply> findAll(RequestAge age) {
         return router.find(catalog.index(), shard, new PublishedMatches.OfQuery("{\"match_all\":{}}", null, 0), age);
     }
 
@@ -644,7 +644,7 @@ class WriteRouterTest {
     }
 
     private void serve(Primary.Capture capture) throws IOException {
-        storage.serve(new CheckpointId(term, ++checkpoints), capture.snapshot());
+        storage.serve(new CheckpointId(term, ++checkpoints), capture.commitPoint());
         capture.release().run();
     }
 
@@ -848,7 +848,7 @@ class WriteRouterTest {
         LongFunction<Outcome> afterStanding = millis -> router.execute(
                         List.of(WriteRouter.Item.of(catalog.index(), index("x", "{}"))),
                         Refresh.NO,
-                        new Hold(Duration.ofSeconds(1), () -> WriteRouter.MAX_WAIT.toMillis() - millis),
+                        new HoldLimit(Duration.ofSeconds(1), () -> WriteRouter.MAX_WAIT.toMillis() - millis),
                         MemoryClaim.uncounted())
                 .join()
                 .outcomes()
@@ -864,7 +864,7 @@ class WriteRouterTest {
     @Test
     void aPrimaryThatIsYoungerThanAQueryChoosesNothingThatItHasInherited() throws Exception {
         var _ = holdUpQueries(false);
-        var reply = findAll(Age.NONE);
+        var reply = findAll(RequestAge.NONE);
         send(index("x", "{}")).join();
         primary.close();
         promote("b");
@@ -877,7 +877,7 @@ class WriteRouterTest {
                 .havingCause()
                 .isInstanceOfSatisfying(
                         SluiceException.class, e -> assertThat(e.status()).isEqualTo(503));
-        assertThat(chosen(findAll(Age.NONE))).containsExactly(0L);
+        assertThat(chosen(findAll(RequestAge.NONE))).containsExactly(0L);
     }
 
     @Test
@@ -898,7 +898,7 @@ class WriteRouterTest {
         publish();
 
         long age = Clock.SYSTEM.millis() - begun;
-        assertThat(chosen(findAll(new Age(age, age)))).containsExactly(0L);
+        assertThat(chosen(findAll(new RequestAge(age, age)))).containsExactly(0L);
     }
 
     @Test
@@ -913,7 +913,7 @@ class WriteRouterTest {
         publish();
 
         long age = Clock.SYSTEM.millis() - begun;
-        assertThat(chosen(findAll(new Age(age, age)))).containsExactly(0L);
+        assertThat(chosen(findAll(new RequestAge(age, age)))).containsExactly(0L);
     }
 
     /** Replaces the router with one that reads one of its two clocks from the supplier. */

@@ -23,10 +23,10 @@ import org.slf4j.LoggerFactory;
 final class Committer implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(Committer.class);
 
-    private record Pending(Write write, CompletableFuture<Change> outcome) {}
+    private record Pending(ObjectWrite write, CompletableFuture<Change> outcome) {}
 
     private final Path logFile;
-    private final Contents contents;
+    private final StoreContents contents;
     private final DataFiles dataFiles;
     private final RecentPast recentPast;
     private final @Nullable Journal journal;
@@ -35,11 +35,12 @@ final class Committer implements Closeable {
 
     private final Thread thread =
             Thread.ofPlatform().name("store-committer").daemon().unstarted(this::run);
-    private ChangeLog log;
+    private ChangeFile log;
     private boolean logSuspect;
     private volatile boolean closed;
 
-    Committer(Path logFile, Contents contents, DataFiles dataFiles, RecentPast recentPast, @Nullable Journal journal)
+    Committer(
+            Path logFile, StoreContents contents, DataFiles dataFiles, RecentPast recentPast, @Nullable Journal journal)
             throws IOException {
         this.logFile = logFile;
         this.contents = contents;
@@ -51,7 +52,7 @@ final class Committer implements Closeable {
     }
 
     /** Fails with an {@link S3Error}. */
-    synchronized CompletableFuture<Change> submit(Write write) {
+    synchronized CompletableFuture<Change> submit(ObjectWrite write) {
         if (closed) return CompletableFuture.failedFuture(S3Error.internal("The store is stopping."));
         Pending pending = new Pending(write, new CompletableFuture<>());
         arrivals.add(pending);
@@ -124,7 +125,7 @@ final class Committer implements Closeable {
         return deferred;
     }
 
-    private Change judge(Write write) throws IOException {
+    private Change judge(ObjectWrite write) throws IOException {
         Change change = write.change().apply(contents);
         StoredObject current = contents.object(write.path());
         S3Error violation = write.condition().violationBy(current, System.currentTimeMillis());
@@ -153,9 +154,9 @@ final class Committer implements Closeable {
         pending.outcome.completeExceptionally(refusal);
     }
 
-    private ChangeLog rewriteLog() throws IOException {
+    private ChangeFile rewriteLog() throws IOException {
         // The log first: until it is replaced, it may still hold a batch whose lines the journal must keep.
-        ChangeLog rewritten = ChangeLog.rewrite(logFile, contents.asChanges());
+        ChangeFile rewritten = ChangeFile.rewrite(logFile, contents.asChanges());
         try {
             if (journal != null) {
                 Change.JournalEnd end = journal.rewindTo(contents.journalEnd());

@@ -1,8 +1,8 @@
 package io.sluice.teststore.disk;
 
 import io.sluice.teststore.protocol.ByteRange;
-import io.sluice.teststore.protocol.Pacer;
 import io.sluice.teststore.protocol.Payload;
+import io.sluice.teststore.protocol.TransferPacer;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -54,7 +54,7 @@ public final class DataFiles implements Closeable {
         this.reuse = reuse;
     }
 
-    public Staged stage(Payload payload, Pacer pacer) throws IOException {
+    public Staged stage(Payload payload, TransferPacer pacer) throws IOException {
         String reused = spare.poll();
         String name = reused != null ? reused : UUID.randomUUID() + SUFFIX;
         Set<StandardOpenOption> options = reused != null

@@ -49,7 +49,7 @@ final class Journal implements Closeable {
     }
 
     /** Notes a change to an object, or the attempt at one that its condition stopped. */
-    void add(Write write, Change change, @Nullable StoredObject before, @Nullable S3Error violation)
+    void add(ObjectWrite write, Change change, @Nullable StoredObject before, @Nullable S3Error violation)
             throws IOException {
         if (!(change instanceof Change.Put || change instanceof Change.Delete)) return;
         String[] path = write.path().split("/", 2);

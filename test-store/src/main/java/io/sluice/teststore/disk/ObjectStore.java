@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectStore implements Closeable {
     private static final int FORMAT_VERSION = 1;
 
-    private final Contents contents = new Contents();
+    private final StoreContents contents = new StoreContents();
     private final RecentPast recentPast = new RecentPast(Duration.ofMillis(FaultRule.MAX_LIST_DELAY_MS));
     private final FileChannel lock;
     private final DataFiles files;
@@ -56,7 +56,7 @@ public final class ObjectStore implements Closeable {
         }
     }
 
-    public Contents contents() {
+    public StoreContents contents() {
         return contents;
     }
 
@@ -64,17 +64,17 @@ public final class ObjectStore implements Closeable {
         return files;
     }
 
-    public Listing list(String prefix, Duration outOfDateBy) {
-        return new Listing(prefix, contents.objects(), recentPast.before(outOfDateBy, prefix));
+    public KeyListing list(String prefix, Duration outOfDateBy) {
+        return new KeyListing(prefix, contents.objects(), recentPast.before(outOfDateBy, prefix));
     }
 
     /** Returns once the write is durable, or throws an {@link S3Error}. */
-    public Change commit(Write write) {
+    public Change commit(ObjectWrite write) {
         return commitAll(List.of(write)).getFirst();
     }
 
     /** The writes share their syncs, but are not atomic together. */
-    public List<Change> commitAll(List<Write> writes) {
+    public List<Change> commitAll(List<ObjectWrite> writes) {
         List<CompletableFuture<Change>> outcomes =
                 writes.stream().map(committer::submit).toList();
         try {
@@ -102,7 +102,7 @@ public final class ObjectStore implements Closeable {
 
     private void recover(Path logFile, Change.Identity expected) throws IOException {
         List<String> names = files.names();
-        if (Files.exists(logFile)) ChangeLog.replay(logFile, contents::apply);
+        if (Files.exists(logFile)) ChangeFile.replay(logFile, contents::apply);
         Change.Identity found = contents.identity();
         if (found == null) {
             if (!names.isEmpty())

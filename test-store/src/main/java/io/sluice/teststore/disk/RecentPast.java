@@ -28,7 +28,7 @@ final class RecentPast {
 
     /** The paths under the prefix that changed within that time, each with what it held before. */
     NavigableMap<String, Optional<StoredObject>> before(Duration ago, String prefix) {
-        NavigableMap<String, Optional<StoredObject>> past = new TreeMap<>(Contents.PATH_ORDER);
+        NavigableMap<String, Optional<StoredObject>> past = new TreeMap<>(StoreContents.PATH_ORDER);
         if (ago.isZero()) return past;
         long cutoff = System.nanoTime() - ago.toNanos();
         for (Replaced replaced : newestFirst) {

@@ -8,14 +8,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 
-/** Makes the {@link Write} for each S3 call that changes one path on behalf of one client. */
+/** Makes the {@link ObjectWrite} for each S3 call that changes one path on behalf of one client. */
 public record Writes(String client, String path) {
     private static final long MIN_PART_BYTES = 5 << 20;
 
     public record PartName(int number, String etag) {}
 
-    public Write put(DataFile body, Map<String, String> headers, Precondition condition) {
-        return new Write(
+    public ObjectWrite put(DataFile body, Map<String, String> headers, Precondition condition) {
+        return new ObjectWrite(
                 client,
                 path,
                 condition,
@@ -24,12 +24,12 @@ public record Writes(String client, String path) {
                         path, new StoredObject(List.of(body), body.etag(), System.currentTimeMillis(), headers), null));
     }
 
-    public Write delete(Precondition condition) {
-        return new Write(client, path, condition, null, _ -> new Change.Delete(path));
+    public ObjectWrite delete(Precondition condition) {
+        return new ObjectWrite(client, path, condition, null, _ -> new Change.Delete(path));
     }
 
-    public Write startUpload(String id, Map<String, String> headers) {
-        return new Write(
+    public ObjectWrite startUpload(String id, Map<String, String> headers) {
+        return new ObjectWrite(
                 client,
                 path,
                 Precondition.NONE,
@@ -37,8 +37,8 @@ public record Writes(String client, String path) {
                 _ -> new Change.StartUpload(id, path, System.currentTimeMillis(), headers));
     }
 
-    public Write putPart(String uploadId, int number, DataFile body) {
-        return new Write(
+    public ObjectWrite putPart(String uploadId, int number, DataFile body) {
+        return new ObjectWrite(
                 client,
                 path,
                 Precondition.NONE,
@@ -47,8 +47,8 @@ public record Writes(String client, String path) {
                         contents.upload(uploadId, path).start().id(), number, body));
     }
 
-    public Write abortUpload(String uploadId) {
-        return new Write(
+    public ObjectWrite abortUpload(String uploadId) {
+        return new ObjectWrite(
                 client,
                 path,
                 Precondition.NONE,
@@ -57,8 +57,8 @@ public record Writes(String client, String path) {
                         contents.upload(uploadId, path).start().id()));
     }
 
-    public Write completeUpload(String uploadId, List<PartName> parts, Precondition condition) {
-        return new Write(
+    public ObjectWrite completeUpload(String uploadId, List<PartName> parts, Precondition condition) {
+        return new ObjectWrite(
                 client,
                 path,
                 condition,
@@ -66,7 +66,7 @@ public record Writes(String client, String path) {
                 contents -> new Change.Put(path, join(contents.upload(uploadId, path), parts), uploadId));
     }
 
-    private static StoredObject join(Contents.OpenUpload upload, List<PartName> parts) {
+    private static StoredObject join(StoreContents.OpenUpload upload, List<PartName> parts) {
         List<DataFile> files = new ArrayList<>();
         MessageDigest md5 = Payload.digest("MD5");
         int previous = 0;

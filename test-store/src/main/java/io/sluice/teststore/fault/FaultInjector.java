@@ -1,7 +1,7 @@
 package io.sluice.teststore.fault;
 
 import io.sluice.teststore.fault.Fate.Mishap;
-import io.sluice.teststore.protocol.Operation;
+import io.sluice.teststore.protocol.S3Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class FaultInjector {
     /** A rule with its own cap, for when it has one. */
     private record Active(FaultRule rule, TokenBucket bucket) {}
 
-    private final Latency latency;
+    private final LatencyModel latency;
     private final double standardCap;
     private final LongSupplier nanoClock;
     private final RandomGenerator random;
@@ -33,7 +33,7 @@ public final class FaultInjector {
     private double share = 1;
 
     /** A cap of 0 means none. */
-    public FaultInjector(Latency latency, double requestsPerSecond, long seed, LongSupplier nanoClock) {
+    public FaultInjector(LatencyModel latency, double requestsPerSecond, long seed, LongSupplier nanoClock) {
         this.latency = latency;
         this.standardCap = requestsPerSecond;
         this.nanoClock = nanoClock;
@@ -53,7 +53,7 @@ public final class FaultInjector {
         share = fraction;
     }
 
-    public synchronized Fate decide(String client, Operation operation, List<String> keys) {
+    public synchronized Fate decide(String client, S3Operation operation, List<String> keys) {
         boolean write = operation.isWrite();
         Supplier<List<Active>> selection = () -> rules.stream()
                 .filter(active -> active.rule.selects(client, operation, keys))

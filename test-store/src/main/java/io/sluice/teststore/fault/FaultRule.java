@@ -2,8 +2,8 @@ package io.sluice.teststore.fault;
 
 import com.fasterxml.jackson.core.JacksonException;
 import io.sluice.json.Json;
-import io.sluice.teststore.protocol.Operation;
 import io.sluice.teststore.protocol.S3Error;
+import io.sluice.teststore.protocol.S3Operation;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record FaultRule(
         @Nullable List<String> clients,
         @Nullable List<String> methods,
-        @Nullable List<Operation> operations,
+        @Nullable List<S3Operation> operations,
         @Nullable Pattern keyPattern,
         double errorRate,
         @Nullable Integer errorStatus,
@@ -73,7 +73,7 @@ public record FaultRule(
         }
     }
 
-    boolean selects(String client, Operation operation, List<String> keys) {
+    boolean selects(String client, S3Operation operation, List<String> keys) {
         return (clients == null || clients.contains(client))
                 && (methods == null || methods.contains(operation.method()))
                 && (operations == null || operations.contains(operation))

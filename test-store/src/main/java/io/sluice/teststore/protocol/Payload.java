@@ -31,14 +31,14 @@ public final class Payload {
     /** As on S3, equal bodies get equal ETags. */
     public record Digest(long length, String etag, String crc32) {}
 
-    private final Exchange exchange;
+    private final S3Exchange exchange;
     private final long length;
     private final boolean framed;
     private long flipAt = -1;
     private boolean checked = true;
     private final Map<String, String> trailers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-    public Payload(Exchange exchange) {
+    public Payload(S3Exchange exchange) {
         this.exchange = exchange;
         framed = String.valueOf(exchange.header(SHA256_HEADER)).startsWith("STREAMING-");
         String declared = exchange.header(framed ? "x-amz-decoded-content-length" : "Content-Length");
@@ -60,12 +60,12 @@ public final class Payload {
         if (length > MAX_XML_BYTES)
             throw new S3Error(400, "MaxMessageLengthExceeded", "An XML body may be 4 MiB at most.");
         ByteBuffer document = ByteBuffer.allocate((int) length);
-        copy(document::put, Pacer.unlimited());
+        copy(document::put, TransferPacer.unlimited());
         return Xml.parse(document.array());
     }
 
     /** Reads an object or part, whose checksum headers describe this very body. */
-    public Digest readData(Receiver receiver, Pacer pacer) throws IOException {
+    public Digest readData(Receiver receiver, TransferPacer pacer) throws IOException {
         Checksum crc32 = new CRC32();
         Checksum crc32c = new CRC32C();
         String md5 = copy(
@@ -90,7 +90,7 @@ public final class Payload {
     }
 
     /** Returns the body's MD5 in hex, if it was worth computing. */
-    private @Nullable String copy(Receiver receiver, Pacer pacer) throws IOException {
+    private @Nullable String copy(Receiver receiver, TransferPacer pacer) throws IOException {
         String declaredSha256 = String.valueOf(exchange.header(SHA256_HEADER));
         MessageDigest sha256 = declaredSha256.length() == 64 ? digest("SHA-256") : null;
         MessageDigest md5 = length <= MAX_MD5_BYTES || exchange.header("Content-MD5") != null ? digest("MD5") : null;

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param deletion the body of a DeleteObjects, which is read early since its keys decide which faults apply
  */
 public record S3Request(
-        Exchange exchange,
+        S3Exchange exchange,
         String client,
-        Operation operation,
+        S3Operation operation,
         String bucket,
         String key,
         Map<String, List<String>> parameters,
@@ -25,7 +25,7 @@ public record S3Request(
     private static final int MAX_KEY_BYTES = 1024;
     private static final int MAX_DELETED_KEYS = 1000;
 
-    public static S3Request read(Exchange exchange) throws IOException {
+    public static S3Request read(S3Exchange exchange) throws IOException {
         QueryStringDecoder uri = decode(exchange.uri());
         String[] path = uri.path().split("/", 3);
         if (path.length < 2 || path[1].isEmpty())
@@ -36,9 +36,9 @@ public record S3Request(
         if (key.getBytes(StandardCharsets.UTF_8).length > MAX_KEY_BYTES)
             throw new S3Error(400, "KeyTooLongError", "A key may be 1,024 bytes at most.");
         if (exchange.header("x-amz-copy-source") != null) throw S3Error.notImplemented("copying");
-        Operation operation =
-                Operation.of(exchange.method(), !key.isEmpty(), uri.parameters().keySet());
-        Xml deletion = operation == Operation.DELETE_OBJECTS ? readDeletion(exchange) : null;
+        S3Operation operation = S3Operation.of(
+                exchange.method(), !key.isEmpty(), uri.parameters().keySet());
+        Xml deletion = operation == S3Operation.DELETE_OBJECTS ? readDeletion(exchange) : null;
         return new S3Request(exchange, clientOf(exchange), operation, path[1], key, uri.parameters(), deletion);
     }
 
@@ -92,7 +92,7 @@ public record S3Request(
         return exchange.header(name);
     }
 
-    private static String clientOf(Exchange exchange) {
+    private static String clientOf(S3Exchange exchange) {
         String name = exchange.header(S3Settings.CLIENT_HEADER);
         if (name == null) return "anonymous";
         try {
@@ -102,7 +102,7 @@ public record S3Request(
         }
     }
 
-    private static Xml readDeletion(Exchange exchange) throws IOException {
+    private static Xml readDeletion(S3Exchange exchange) throws IOException {
         if (exchange.header("Content-MD5") == null && exchange.header("x-amz-sdk-checksum-algorithm") == null) {
             throw new S3Error(400, "InvalidRequest", "DeleteObjects needs Content-MD5 or an x-amz-checksum.");
         }

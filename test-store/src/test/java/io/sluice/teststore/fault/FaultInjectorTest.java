@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.sluice.teststore.fault.Fate.Mishap;
-import io.sluice.teststore.protocol.Operation;
+import io.sluice.teststore.protocol.S3Operation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -19,10 +19,10 @@ class FaultInjectorTest {
 
     @Test
     void standardLatencyHasThePublishedPercentiles() {
-        FaultInjector faults = new FaultInjector(Latency.STANDARD, 0, 1, nanos::get);
+        FaultInjector faults = new FaultInjector(LatencyModel.STANDARD, 0, 1, nanos::get);
         for (boolean write : new boolean[] {true, false}) {
             long[] micros = LongStream.range(0, 100_000)
-                    .map(_ -> faults.decide("a", write ? Operation.PUT_OBJECT : Operation.GET_OBJECT, List.of("k"))
+                    .map(_ -> faults.decide("a", write ? S3Operation.PUT_OBJECT : S3Operation.GET_OBJECT, List.of("k"))
                                     .latency()
                                     .toNanos()
                             / 1000)
@@ -35,7 +35,7 @@ class FaultInjectorTest {
 
     @Test
     void capAllowsOneSecondOfBurstAndRefusalsUseNoQuota() {
-        FaultInjector faults = new FaultInjector(Latency.NONE, 100, 1, nanos::get);
+        FaultInjector faults = new FaultInjector(LatencyModel.NONE, 100, 1, nanos::get);
         assertThat(admitted(faults, "a")).isEqualTo(100);
         nanos.addAndGet(500_000_000);
         assertThat(admitted(faults, "a")).isEqualTo(50);
@@ -48,7 +48,7 @@ class FaultInjectorTest {
 
     @Test
     void aClientsOwnCapLeavesTheRestToOthers() throws IOException {
-        FaultInjector faults = new FaultInjector(Latency.NONE, 100, 1, nanos::get);
+        FaultInjector faults = new FaultInjector(LatencyModel.NONE, 100, 1, nanos::get);
         faults.replace(rules("{\"rps\":200,\"rules\":[{\"clients\":[\"a\"],\"rps\":10}]}"));
         assertThat(admitted(faults, "a")).isEqualTo(10);
         assertThat(admitted(faults, "b")).isEqualTo(190);
@@ -61,10 +61,10 @@ class FaultInjectorTest {
     }
 
     private List<Mishap> mishaps(long seed) throws IOException {
-        FaultInjector faults = new FaultInjector(Latency.NONE, 0, seed, nanos::get);
+        FaultInjector faults = new FaultInjector(LatencyModel.NONE, 0, seed, nanos::get);
         faults.replace(rules("{\"errorRate\":0.1,\"lostReplyRate\":0.1}"));
         return Stream.generate(() ->
-                        faults.decide("a", Operation.PUT_OBJECT, List.of("k")).mishap())
+                        faults.decide("a", S3Operation.PUT_OBJECT, List.of("k")).mishap())
                 .limit(10_000)
                 .toList();
     }
@@ -74,7 +74,7 @@ class FaultInjectorTest {
     }
 
     private static long admitted(FaultInjector faults, String client) {
-        return Stream.generate(() -> faults.decide(client, Operation.GET_OBJECT, List.of("k")))
+        return Stream.generate(() -> faults.decide(client, S3Operation.GET_OBJECT, List.of("k")))
                 .limit(1000)
                 .filter(fate -> fate.mishap() == Mishap.NONE)
                 .count();

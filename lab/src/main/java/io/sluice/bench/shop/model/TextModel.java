@@ -4,7 +4,7 @@ import io.sluice.bench.shop.Lexicon;
 import io.sluice.bench.shop.ShopListing;
 import io.sluice.bench.shop.TypedText;
 import io.sluice.bench.shop.TypedText.Matching;
-import io.sluice.bench.shop.model.Spellings.Spelling;
+import io.sluice.bench.shop.model.FuzzyModel.Spelling;
 import io.sluice.bench.shop.model.WordCounts.Prose;
 import java.util.Comparator;
 import java.util.List;
@@ -32,8 +32,8 @@ final class TextModel {
         this.text = text;
         this.spellings = text.words().stream()
                 .map(word -> text.matching() == Matching.FUZZY
-                        ? Spellings.near(word, lexicon)
-                        : Spellings.exact(word, lexicon))
+                        ? FuzzyModel.near(word, lexicon)
+                        : FuzzyModel.exact(word, lexicon))
                 .toList();
         this.sharesSpellings = words().distinct().count() < words().count();
     }

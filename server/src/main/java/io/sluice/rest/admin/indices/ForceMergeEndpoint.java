@@ -5,13 +5,13 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
+import io.sluice.rest.DeletedIndexRetry;
 import io.sluice.rest.IndexExpression;
 import io.sluice.rest.IndexResolver;
 import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
-import io.sluice.rest.Survivors;
 import io.sluice.rest.admin.health.HealthWatch;
 import io.sluice.rest.admin.health.LongWait;
 import io.sluice.security.Role;
@@ -47,7 +47,7 @@ public record ForceMergeEndpoint(IndexResolver resolver, WriteRouter router, Hea
         return resolver.resolve(expression).thenCompose(targets -> {
             List<IndexMetadata> indices =
                     targets.stream().map(IndexTarget::index).toList();
-            CompletableFuture<List<IndexMetadata>> merged = new Survivors(resolver, expression)
+            CompletableFuture<List<IndexMetadata>> merged = new DeletedIndexRetry(resolver, expression)
                     .apply(indices, left -> router.forceMerge(left, Math.max(0, maxSegments), onlyDeletes));
             if (!wait && !merged.isDone()) return CompletableFuture.completedFuture(leaveRunning(merged));
             IndexExpression names = IndexExpression.lenient(

@@ -6,7 +6,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
-import io.sluice.history.Retrospect;
+import io.sluice.history.HistorySummary;
 import io.sluice.history.WriteSeries;
 import io.sluice.job.DeletedNames;
 import io.sluice.job.JobRecord;
@@ -95,15 +95,14 @@ public final class HistoryEndpoints {
     }
 
     private CompletableFuture<RestResponse> history(RestRequest request) {
-        Retrospect.Span span = span(request);
+        HistorySummary.Span span = span(request);
         return resolver.latest().thenCompose(catalog -> {
             IndexMetadata index = requireHistory(source(request, catalog));
-            return branches.retrospects(index, span)
-                    .thenApply(shards -> RestResponse.ok(describe(index, span, shards)));
+            return branches.summarys(index, span).thenApply(shards -> RestResponse.ok(describe(index, span, shards)));
         });
     }
 
-    private static Retrospect.Span span(RestRequest request) {
+    private static HistorySummary.Span span(RestRequest request) {
         long now = System.currentTimeMillis();
         long interval = request.duration("interval", Duration.ofMinutes(1)).toMillis();
         if (interval < 1) throw SluiceException.illegalArgument("[interval] must be at least 1ms");
@@ -112,7 +111,7 @@ public final class HistoryEndpoints {
                 ? Instants.parse("from", request.required("from"), now)
                 : Math.max(0, to - (DEFAULT_BUCKETS - 1) * interval);
         if (from > to) throw SluiceException.illegalArgument("[from] is after [to]");
-        var span = new Retrospect.Span(
+        var span = new HistorySummary.Span(
                 Math.floorDiv(from, interval) * interval, (Math.floorDiv(to, interval) + 1) * interval, interval);
         if ((span.toMillis() - span.fromMillis()) / interval > MAX_BUCKETS)
             throw SluiceException.illegalArgument(
@@ -125,7 +124,7 @@ public final class HistoryEndpoints {
         return span;
     }
 
-    private static ObjectNode describe(IndexMetadata index, Retrospect.Span span, List<Retrospect> shards) {
+    private static ObjectNode describe(IndexMetadata index, HistorySummary.Span span, List<HistorySummary> shards) {
         WriteSeries all = WriteSeries.by(span.intervalMillis());
         shards.forEach(shard -> shard.writes().counts().forEach(all::add));
         ObjectNode answer = Json.object()
@@ -133,7 +132,7 @@ public final class HistoryEndpoints {
                 .put("earliest", Instants.print(earliest(index, shards)))
                 .put(
                         "log_size_in_bytes",
-                        shards.stream().mapToLong(Retrospect::logBytes).sum());
+                        shards.stream().mapToLong(HistorySummary::logBytes).sum());
         ArrayNode writes = answer.putArray("writes");
         for (long from = span.fromMillis(); from < span.toMillis(); from += span.intervalMillis()) {
             WriteCounts counts = all.counts().getOrDefault(from, WriteCounts.NONE);
@@ -146,9 +145,9 @@ public final class HistoryEndpoints {
         return answer;
     }
 
-    private static long earliest(IndexMetadata index, List<Retrospect> shards) {
+    private static long earliest(IndexMetadata index, List<HistorySummary> shards) {
         return shards.stream()
-                .mapToLong(Retrospect::earliestMillis)
+                .mapToLong(HistorySummary::earliestMillis)
                 .reduce(System.currentTimeMillis() - index.retentionMillis(), Math::max);
     }
 
@@ -169,7 +168,7 @@ public final class HistoryEndpoints {
         editor.checkAhead(request, catalog, latest -> kind.check(order, source, latest));
         long earliest = earliest(
                 source,
-                BranchJob.await(branches.retrospects(source, new Retrospect.Span(0, 0, WriteSeries.MINUTE_MILLIS))));
+                BranchJob.await(branches.summarys(source, new HistorySummary.Span(0, 0, WriteSeries.MINUTE_MILLIS))));
         if (instant < earliest)
             throw SluiceException.illegalArgument("cannot rewind [" + source.name() + "] to " + Instants.print(instant)
                     + ": its history begins at " + Instants.print(earliest));

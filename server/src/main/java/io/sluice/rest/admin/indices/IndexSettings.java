@@ -6,13 +6,13 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.catalog.IndexMetadata;
-import io.sluice.catalog.Timetable;
+import io.sluice.catalog.SnapshotTimetable;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.TimeValues;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Edition;
-import io.sluice.mapping.analysis.Meter;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.source.Wildcards;
 import io.sluice.write.FirstSeqNo;
@@ -86,7 +86,7 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
 
     /** For a copy under another name. Its scheduled snapshots would outlive it, and take the room of the original's. */
     IndexSettings andNoSchedule(IndexMetadata copy) {
-        return andDefaultsFor(copy, List.of(Timetable.INTERVAL));
+        return andDefaultsFor(copy, List.of(SnapshotTimetable.INTERVAL));
     }
 
     /** Requests the default for each setting that matches a pattern, unless this gives it a value. */
@@ -166,14 +166,14 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
             if (index.settings().has(name)) rest.set(name, index.settings().get(name));
         }
 
-        if (Timetable.of(rest).kept() >= Snapshots.MAX_SNAPSHOTS)
+        if (SnapshotTimetable.of(rest).kept() >= Snapshots.MAX_SNAPSHOTS)
             throw SluiceException.illegalArgument(
                     "[index.snapshot.interval] and [index.snapshot.retention] would keep more than the "
                             + Snapshots.MAX_SNAPSHOTS + " snapshots that a bucket holds");
 
         boolean newAnalysis = !rest.path("analysis").equals(index.settings().path("analysis"));
         Schema schema = newAnalysis
-                ? Meter.forDefinition(Runtime.getRuntime().maxMemory())
+                ? AnalysisMeter.forDefinition(Runtime.getRuntime().maxMemory())
                         .run(() -> compiler.apply(rest, index.mappings()))
                 : compiler.apply(rest, index.mappings());
         return new IndexMetadata(

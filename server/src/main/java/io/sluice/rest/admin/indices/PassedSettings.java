@@ -8,7 +8,7 @@ import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
-import io.sluice.write.rebuild.Parties;
+import io.sluice.write.rebuild.RebuildIndices;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -47,7 +47,7 @@ final class PassedSettings {
     static Catalog afterChange(Catalog before, Catalog after) {
         Catalog next = after;
         for (Rebuild rebuild : after.rebuilds()) {
-            Parties now = Parties.of(after, rebuild.job());
+            RebuildIndices now = RebuildIndices.of(after, rebuild.job());
             IndexMetadata was = before.byUuid(rebuild.source());
             if (now != null
                     && was != null

@@ -14,7 +14,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.mapping.analysis.Edition;
 import io.sluice.write.FirstSeqNo;
 import io.sluice.write.Lineage;
-import io.sluice.write.rebuild.Parties;
+import io.sluice.write.rebuild.RebuildIndices;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Objects;
@@ -78,7 +78,7 @@ public record RebuildOrder(
         Catalog next = lifecycle
                 .add(catalog, index, AliasChanges.forNewIndex(target, Json.object()))
                 .with(Rebuild.begun(job, sourceUuid, targetUuid, asked.aliases().toString()));
-        var _ = finish(next, Objects.requireNonNull(Parties.of(next, job)), kind == Kind.REBUILD);
+        var _ = finish(next, Objects.requireNonNull(RebuildIndices.of(next, job)), kind == Kind.REBUILD);
         return next;
     }
 
@@ -135,9 +135,9 @@ public record RebuildOrder(
     }
 
     /** Opens the target and gives it its own aliases, and perhaps those of the source. */
-    public static Catalog finish(Catalog catalog, Parties parties, boolean movesAliases) {
-        IndexMetadata source = parties.source();
-        IndexMetadata target = parties.target();
+    public static Catalog finish(Catalog catalog, RebuildIndices rebuildIndices, boolean movesAliases) {
+        IndexMetadata source = rebuildIndices.source();
+        IndexMetadata target = rebuildIndices.target();
         // Its aliases would lead to an open index.
         SluiceException closed = source.closedRefusal();
         if (movesAliases && closed != null) throw closed;
@@ -148,7 +148,8 @@ public record RebuildOrder(
         }
         // A history begins here, and only a new definition makes an idle shard notice.
         if (target.closed() || target.retentionMillis() > 0) next = next.with(target.withClosed(false));
-        ObjectNode own = (ObjectNode) Json.parse(parties.rebuild().aliases().getBytes(StandardCharsets.UTF_8));
+        ObjectNode own =
+                (ObjectNode) Json.parse(rebuildIndices.rebuild().aliases().getBytes(StandardCharsets.UTF_8));
         ObjectNode aliases = Json.object();
         if (movesAliases && !source.aliases().isEmpty()) {
             MovedFilters.requireSameMeaning(source, target.name(), own);

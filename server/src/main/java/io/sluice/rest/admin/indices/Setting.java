@@ -3,7 +3,7 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.ReplicaRange;
-import io.sluice.catalog.Timetable;
+import io.sluice.catalog.SnapshotTimetable;
 import io.sluice.error.SluiceException;
 import io.sluice.json.TimeValues;
 import io.sluice.search.insight.SlowLog;
@@ -38,8 +38,8 @@ record Setting(String name, @Nullable String fallback, boolean dynamic, BiConsum
             new Setting(REFRESH, "1s", true, Setting::checkRefresh),
             new Setting(IndexMetadata.GC_DELETES, IndexMetadata.DEFAULT_GC_DELETES, true, Setting::checkNotNegative),
             new Setting(IndexMetadata.HISTORY_RETENTION, "-1", true, offOr(lasting("1s", "31d"))),
-            new Setting(Timetable.INTERVAL, "-1", true, offOr(lasting("5s", "366d"))),
-            new Setting(Timetable.RETENTION, Timetable.DEFAULT_RETENTION, true, lasting("1s", "3660d")),
+            new Setting(SnapshotTimetable.INTERVAL, "-1", true, offOr(lasting("5s", "366d"))),
+            new Setting(SnapshotTimetable.RETENTION, SnapshotTimetable.DEFAULT_RETENTION, true, lasting("1s", "3660d")),
             new Setting("max_result_window", "10000", true, between(1, ANY)),
             new Setting("search.default_pipeline", "_none", true, (name, value) -> Bodies.scalar(value, name)),
             new Setting("max_terms_count", "65536", true, between(1, ANY)),

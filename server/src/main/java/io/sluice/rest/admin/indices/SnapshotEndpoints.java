@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.GlobalState;
-import io.sluice.catalog.Holds;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
@@ -155,7 +155,7 @@ public record SnapshotEndpoints(
         List<String> names = request.list("snapshot");
         wildcards.check(names, "snapshots");
         return editor.edit(request, catalog -> {
-            Holds holds = catalog.holds();
+            RetentionHolds holds = catalog.holds();
             for (SnapshotEntry entry : SnapshotNames.matching(catalog.holds().snapshots(), names, false))
                 holds = holds.without(entry);
             return catalog.with(holds);

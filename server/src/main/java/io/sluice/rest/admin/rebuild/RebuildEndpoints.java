@@ -6,7 +6,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.history.Retrospect;
+import io.sluice.history.HistorySummary;
 import io.sluice.history.WriteSeries;
 import io.sluice.id.Uuids;
 import io.sluice.job.JobRecord;
@@ -237,7 +237,7 @@ public final class RebuildEndpoints {
         IndexMetadata index = means.catalog().current().indices().get(target);
         return index == null
                 || index.retentionMillis() == 0
-                || branches.retrospects(index, new Retrospect.Span(0, 0, WriteSeries.MINUTE_MILLIS))
+                || branches.summarys(index, new HistorySummary.Span(0, 0, WriteSeries.MINUTE_MILLIS))
                         .handle((_, failure) -> failure == null)
                         .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
                         .join();
@@ -281,9 +281,10 @@ public final class RebuildEndpoints {
         var change = new Switch(
                 means,
                 job,
-                (latest, parties) -> {
+                (latest, rebuildIndices) -> {
                     deadline.requireTimeLeft();
-                    return RebuildOrder.finish(latest, RebuildJob.requireRoomForSnapshots(latest, parties), true);
+                    return RebuildOrder.finish(
+                            latest, RebuildJob.requireRoomForSnapshots(latest, rebuildIndices), true);
                 },
                 acceptsLoss,
                 maxWait);

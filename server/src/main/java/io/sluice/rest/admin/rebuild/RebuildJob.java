@@ -19,7 +19,7 @@ import io.sluice.runtime.Moment;
 import io.sluice.snapshot.SnapshotSchedule;
 import io.sluice.write.message.FeedState;
 import io.sluice.write.rebuild.Feeds;
-import io.sluice.write.rebuild.Parties;
+import io.sluice.write.rebuild.RebuildIndices;
 import io.sluice.write.rebuild.Switch;
 import java.util.Collections;
 import java.util.List;
@@ -69,10 +69,10 @@ final class RebuildJob {
         } finally {
             begun.complete(null);
         }
-        while (!progress.switched() && parties() != null) {
+        while (!progress.switched() && rebuildIndices() != null) {
             run.requireLease();
             Moment began = Moment.now(Clock.SYSTEM);
-            if (passes(this::tend)) run.pauseWhile(() -> began.ageMillis() < POLL_MILLIS && parties() != null);
+            if (passes(this::tend)) run.pauseWhile(() -> began.ageMillis() < POLL_MILLIS && rebuildIndices() != null);
             else JobRun.sleep(POLL_MILLIS);
         }
         while (!passes(this::end)) JobRun.sleep(POLL_MILLIS);
@@ -106,8 +106,8 @@ final class RebuildJob {
         }
     }
 
-    private @Nullable Parties parties() {
-        return Parties.of(means.catalog().current(), run.id());
+    private @Nullable RebuildIndices rebuildIndices() {
+        return RebuildIndices.of(means.catalog().current(), run.id());
     }
 
     private void edit(UnaryOperator<Catalog> change) {
@@ -129,25 +129,25 @@ final class RebuildJob {
 
     private Catalog withTarget(Catalog catalog) {
         Catalog begun = order.begin(catalog, run.id(), lifecycle);
-        Parties parties = Parties.of(begun, run.id());
-        if (parties != null && catalog.rebuild(run.id()) == null) requireRoomForSnapshots(begun, parties);
+        RebuildIndices rebuildIndices = RebuildIndices.of(begun, run.id());
+        if (rebuildIndices != null && catalog.rebuild(run.id()) == null) requireRoomForSnapshots(begun, rebuildIndices);
         return begun;
     }
 
     /** Throws a 400 if the bucket has no room for the target's scheduled snapshots, which begin at the switch beside the source's. */
-    static Parties requireRoomForSnapshots(Catalog catalog, Parties parties) {
-        Rebuild underWay = parties.rebuild();
+    static RebuildIndices requireRoomForSnapshots(Catalog catalog, RebuildIndices rebuildIndices) {
+        Rebuild underWay = rebuildIndices.rebuild();
         var _ = SnapshotSchedule.requireRoom(catalog.with(underWay), catalog.with(underWay.at(Rebuild.Stage.SWITCHED)));
-        return parties;
+        return rebuildIndices;
     }
 
     private void tend() {
-        Parties parties = parties();
-        if (parties == null) return;
+        RebuildIndices rebuildIndices = rebuildIndices();
+        if (rebuildIndices == null) return;
         if (run.wishes().cancelled() || givenUp != null) {
             edit(catalog -> Rebuild.cancelled(catalog, run.id()));
             if (means.catalog().current().byUuid(order.targetUuid()) == null)
-                Failures.await(means.catalog().retire(parties.target().shardIds()));
+                Failures.await(means.catalog().retire(rebuildIndices.target().shardIds()));
             return;
         }
         if (CreatedIndices.uuidOf(means.catalog().current(), run.id(), order.target()) == null)
@@ -158,11 +158,11 @@ final class RebuildJob {
                     order.source());
             disksChecked = Moment.now(Clock.SYSTEM);
         }
-        var answers = parties.drive(
+        var answers = rebuildIndices.drive(
                 means.router(), progress.feeds(), disks.rate(run.wishes().rate(), progress.feeds()));
-        var next = new RebuildProgress(Parties.statesAfter(progress.feeds(), answers), false);
+        var next = new RebuildProgress(RebuildIndices.statesAfter(progress.feeds(), answers), false);
         String obstacle =
-                obstacle(parties, watch.obstacleIn(answers, next.feeds().size()));
+                obstacle(rebuildIndices, watch.obstacleIn(answers, next.feeds().size()));
         if (!next.equals(progress) || !Objects.equals(obstacle, reportedObstacle)) run.report(next.toSave(obstacle));
         reportedObstacle = obstacle;
         progress = next;
@@ -171,10 +171,11 @@ final class RebuildJob {
 
     /** Release 0.4.0 wrote no note, and only that tells a rebuild's target, which may be opened, from a split's. */
     static Catalog withTargetNoted(Catalog catalog, long job, RebuildOrder.Kind kind) {
-        Parties parties = Parties.of(catalog, job);
-        return parties == null
+        RebuildIndices rebuildIndices = RebuildIndices.of(catalog, job);
+        return rebuildIndices == null
                 ? catalog
-                : CreatedIndices.note(catalog, job, parties.target().withClosed(kind != RebuildOrder.Kind.REBUILD));
+                : CreatedIndices.note(
+                        catalog, job, rebuildIndices.target().withClosed(kind != RebuildOrder.Kind.REBUILD));
     }
 
     /** It must end by itself, so what would keep it waiting for an operator makes it fail. */
@@ -218,9 +219,9 @@ final class RebuildJob {
         JobRun.sleep(SwitchRequest.REST_MILLIS);
     }
 
-    private @Nullable String obstacle(Parties parties, @Nullable String ofFeeds) {
+    private @Nullable String obstacle(RebuildIndices rebuildIndices, @Nullable String ofFeeds) {
         if (disks.shortage() != null) return disks.shortage();
-        if (parties.source().closed()) return "[" + order.source() + "] is closed";
+        if (rebuildIndices.source().closed()) return "[" + order.source() + "] is closed";
         if (ofFeeds != null) return ofFeeds;
         return hold.maxWait().equals(Switch.DEFAULT_MAX_WAIT)
                 ? null

@@ -6,7 +6,7 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.load.Caller;
 import io.sluice.runtime.Deadline;
-import io.sluice.search.gather.Search;
+import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.insight.Excerpts;
 import io.sluice.search.insight.RunningSearches;
 import io.sluice.transport.Broadcast;
@@ -101,7 +101,7 @@ public final class SearchTasks implements TaskSource {
     }
 
     private TaskState describe(RunningSearches.Running running) {
-        Search search = running.search();
+        ResolvedSearch search = running.search();
         Caller caller = search.task().caller();
         String indices = search.shards().stream()
                 .map(shard -> shard.index().name())

@@ -10,7 +10,7 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.json.Json;
 import io.sluice.mapping.analysis.Edition;
-import io.sluice.write.rebuild.Parties;
+import io.sluice.write.rebuild.RebuildIndices;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
@@ -125,7 +125,7 @@ final class RebuildOrderTest {
                 .with(OLD.withAliases(json("{'items':{},'shop':{'filter':{'term':{'_index':'" + name + "'}}}}")))
                 .with(target("{}"))
                 .with(Rebuild.begun(7, "u1", "u2", json(ownAliases).toString()));
-        return RebuildOrder.finish(catalog, Parties.of(catalog, 7), true);
+        return RebuildOrder.finish(catalog, RebuildIndices.of(catalog, 7), true);
     }
 
     @Test

@@ -1,0 +1,25 @@
+package io.sluice.cluster;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+
+/** A layout's place in the order of all layouts. No version outranks a later epoch. */
+public record LayoutVersion(long epoch, long version) {
+    public static final LayoutVersion NONE = of(Layout.NONE);
+
+    public static LayoutVersion of(Layout layout) {
+        return new LayoutVersion(layout.epoch(), layout.version());
+    }
+
+    public static LayoutVersion readFrom(Decoder in) {
+        return new LayoutVersion(in.number(), in.number());
+    }
+
+    public void writeTo(Encoder out) {
+        out.number(epoch).number(version);
+    }
+
+    public boolean isAfter(LayoutVersion other) {
+        return epoch != other.epoch ? epoch > other.epoch : version > other.version;
+    }
+}

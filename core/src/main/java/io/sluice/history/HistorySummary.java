@@ -1,0 +1,40 @@
+package io.sluice.history;
+
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+
+/**
+ * What an operator is shown of a shard's history.
+ *
+ * @param earliestMillis the first instant that it can be rewound to
+ * @param logBytes of all its chapters
+ */
+public record HistorySummary(long earliestMillis, long logBytes, WriteSeries writes) {
+    /** The writes to count. Both ends are multiples of the interval. */
+    public record Span(long fromMillis, long toMillis, long intervalMillis) {
+        public boolean contains(long millis) {
+            return millis >= fromMillis && millis < toMillis;
+        }
+
+        /** Otherwise the chapters must be read. */
+        public boolean isInMinutes() {
+            return intervalMillis % WriteSeries.MINUTE_MILLIS == 0;
+        }
+
+        public static Span readFrom(Decoder in) {
+            return new Span(in.number(), in.number(), in.number());
+        }
+
+        public void writeTo(Encoder out) {
+            out.number(fromMillis).number(toMillis).number(intervalMillis);
+        }
+    }
+
+    public static HistorySummary readFrom(Decoder in) {
+        return new HistorySummary(in.number(), in.number(), WriteSeries.readFrom(in));
+    }
+
+    public void writeTo(Encoder out) {
+        writes.writeTo(out.number(earliestMillis).number(logBytes));
+    }
+}

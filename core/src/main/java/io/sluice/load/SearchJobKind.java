@@ -1,0 +1,33 @@
+package io.sluice.load;
+
+import java.util.concurrent.TimeUnit;
+
+/** What a search thread's job is for, which says how long somebody is willing to wait for it. What it costs is measured. */
+public enum SearchJobKind {
+    /** A search of a few shards. */
+    ROUTED(50, 64, 100, 8),
+    /** One node's part of a search of many shards. */
+    WIDE(250, 4, 25, 64),
+    /** A later step of a search. Refusing it would waste the earlier ones. */
+    FOLLOW_UP(50, 4_096, 100, 8);
+
+    /** The longest expected wait at which an overloaded queue takes one. */
+    final long targetNanos;
+    /** So many may wait for each thread in any case. A queue that short is slow because the node is cold or starved. */
+    final int alwaysQueued;
+    /** How much of each thread it may use before any flow with no lead runs again. */
+    final long leadNanos;
+    /** One that has used more is slow, whatever the others take. */
+    final long surelySlowNanos;
+
+    SearchJobKind(int targetMillis, int alwaysQueued, int leadMillis, int surelySlowMillis) {
+        this.targetNanos = TimeUnit.MILLISECONDS.toNanos(targetMillis);
+        this.alwaysQueued = alwaysQueued;
+        this.leadNanos = TimeUnit.MILLISECONDS.toNanos(leadMillis);
+        this.surelySlowNanos = TimeUnit.MILLISECONDS.toNanos(surelySlowMillis);
+    }
+
+    public static SearchJobKind ofSearch(boolean wide) {
+        return wide ? WIDE : ROUTED;
+    }
+}

@@ -1,0 +1,53 @@
+package io.sluice.membership;
+
+import io.sluice.catalog.CatalogService;
+import io.sluice.shard.Freshness;
+import io.sluice.transport.FailureTimers;
+
+/** The times of membership, in milliseconds. */
+final class MembershipTimes {
+    static final long TICK = 50;
+
+    /** For writers, deputies and every node of a small cluster. */
+    static final long PROBE_EVERY = 200;
+
+    static final long LONGEST_PROBE_GAP = FailureTimers.LONGEST_PROBE_GAP;
+
+    /** A node that has had no probe for so long tells a candidate that it misses the controller. */
+    static final long MISSED = LONGEST_PROBE_GAP + 300;
+
+    static final long SILENCE = FailureTimers.SILENCE;
+
+    /** A controller that hears a minority waits this much longer, so that a majority can replace it before it acts. */
+    static final long MINORITY_DELAY = 1_000;
+
+    /** A controller reads the roll this often, which is all that membership costs an idle cluster. */
+    static final long ROLL_CHECK_EVERY = 4_000;
+
+    /** While the store refuses requests, a node is given this long for a change of the roll before another tries. */
+    static final long THROTTLED_PATIENCE = 30_000;
+
+    // Safety rests on the rest.
+
+    /** A controller may vouch for so long after a read of the roll. An outage of the store ends the copies' proofs first. */
+    static final long ROLL_LEASE = ROLL_CHECK_EVERY + Freshness.LIMIT_MILLIS;
+
+    /** It must also have been answered by most nodes within this time. */
+    static final long ANSWER_LEASE = 1_500;
+
+    /** A node trusts its catalog for so long after it was vouched for. */
+    static final long VOUCH_LEASE = CatalogService.LEASE_MILLIS;
+
+    /** It trusts its name for so long after that, or after a read of the roll. */
+    static final long NAME_LEASE = 4_000;
+
+    /** For how long a controller uses one finding that it may vouch. */
+    static final long FINDING_LASTS = 2 * TICK;
+
+    private MembershipTimes() {}
+
+    /** How long to wait for another machine's lease, whose clock may be slow. */
+    static long outlasting(long lease) {
+        return lease + lease / 50 + FINDING_LASTS;
+    }
+}

@@ -1,0 +1,162 @@
+package io.sluice.membership;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.LayoutDelta;
+import io.sluice.cluster.LayoutHistory;
+import io.sluice.cluster.LayoutVersion;
+import io.sluice.cluster.Registration;
+import io.sluice.cluster.StoredOrders;
+import io.sluice.cluster.plan.Planner;
+import io.sluice.error.SluiceException;
+import io.sluice.format.Roll;
+import io.sluice.runtime.Fibers;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A controller's {@link Planner}: finds the layout to continue from, tells it what happens and sends out what it decides. */
+final class PlannerDriver {
+    /** How long a new controller waits for nodes that may have a newer layout: until each has had a second probe. */
+    private static final long GATHER_MILLIS = MembershipTimes.LONGEST_PROBE_GAP + MembershipTimes.PROBE_EVERY;
+
+    private static final long CATALOG_RETRY_MILLIS = 1_000;
+
+    private final MemberContext node;
+    private final Poller poller;
+    private final RollUpdater roll;
+    private final Planner planner;
+    private final LayoutHistory history = new LayoutHistory();
+
+    /** The processes that the planner takes to be alive. */
+    private final Map<String, Long> present = new HashMap<>();
+
+    private long fedVersion = -1;
+
+    private PlannerDriver(MemberContext node, Candidacy.Victory victory, RollUpdater roll, Layout inherited) {
+        this.node = node;
+        this.poller = victory.poller();
+        this.roll = roll;
+        MemberSettings settings = node.settings();
+        Layout previous = StoredOrders.applyTo(inherited, victory.roll().orders());
+        this.planner = new Planner(
+                node.name(),
+                victory.roll().epoch(),
+                previous,
+                settings.storeRps(),
+                settings.replaceAfter(),
+                poller.now());
+        Map<String, Roll.Entry> before =
+                victory.before().processes().stream().collect(Collectors.toMap(Roll.Entry::name, entry -> entry));
+        for (Layout.Member member : previous.nodes().values()) {
+            Roll.Entry then = before.get(member.name());
+            Roll.Entry now = roll.entries.get(member.name());
+            boolean stays = then != null && now != null && now.alive() && now.incarnation() == then.incarnation();
+            if (!stays) planner.onGone(member.name(), poller.now());
+        }
+    }
+
+    /**
+     * Any node's layout will do, since the orders are in the roll. The newest only saves moves. An older catalog than the last
+     * controller's would drop the shards of a new index, so that is read afresh. Null if the term ends first.
+     */
+    static @Nullable PlannerDriver begin(
+            MemberContext node, Candidacy.Victory victory, RollUpdater roll, Layout own, BooleanSupplier inOffice) {
+        Fibers fibers = node.fibers();
+        long epoch = victory.roll().epoch();
+        Collection<PeerContact> contacts = victory.poller().contacts();
+        CompletableFuture<?> catalog = node.memberHost().refreshCatalog();
+        long gatheredAt = node.now() + GATHER_MILLIS;
+        Predicate<PeerContact> awaited = contact -> contact.answering
+                ? contact.obeying(epoch) == null
+                : !contact.tried && victory.poller().now() - contact.sentAt < MembershipTimes.PROBE_EVERY;
+        do {
+            fibers.sleep(MembershipTimes.TICK / 10);
+        } while (node.now() < gatheredAt && contacts.stream().anyMatch(awaited));
+        Layout inherited = newest(node, contacts, own);
+        while (inOffice.getAsBoolean()) {
+            if (!fibers.waitFor(catalog, CATALOG_RETRY_MILLIS)) continue;
+            if (!catalog.isCompletedExceptionally()) return new PlannerDriver(node, victory, roll, inherited);
+            fibers.sleep(CATALOG_RETRY_MILLIS);
+            catalog = node.memberHost().refreshCatalog();
+        }
+        return null;
+    }
+
+    private static Layout newest(MemberContext node, Collection<PeerContact> contacts, Layout own) {
+        while (true) {
+            PeerContact best = null;
+            LayoutVersion newest = LayoutVersion.of(own);
+            for (PeerContact contact : contacts) {
+                if (!contact.answering
+                        || contact.response == null
+                        || !contact.response.layout().isAfter(newest)) continue;
+                best = contact;
+                newest = contact.response.layout();
+            }
+            if (best == null) return own;
+            try {
+                return LayoutDelta.fromBytes(node.fibers()
+                                .await(node.call(best.name, MemberContext.FETCH_LAYOUT, MemberContext.EMPTY)))
+                        .applyTo(own);
+            } catch (SluiceException _) {
+                node.fibers().sleep(MembershipTimes.TICK);
+            }
+        }
+    }
+
+    Planner planner() {
+        return planner;
+    }
+
+    LayoutHistory history() {
+        return history;
+    }
+
+    /** For a process that the stored roll has. Returns whether it has joined or returned. */
+    boolean feed(HeartbeatResponse response) {
+        Registration process = response.process();
+        long now = poller.now();
+        boolean arrived = present.put(process.name(), process.incarnation()) == null;
+        if (arrived && !response.leaving()) planner.onAlive(process, now);
+        if (response.leaving()) planner.onLeaving(process.name());
+        planner.onStatus(process.name(), response.status(), now);
+        planner.onComplaints(process.name(), response.unreachable());
+        return arrived;
+    }
+
+    void onGone(String name) {
+        present.remove(name);
+        planner.onGone(name, poller.now());
+    }
+
+    /** {@code onGivenUp} is told of each node that leaves the layout, before any probe carries that. */
+    void publish(Consumer<String> onGivenUp) {
+        if (node.memberHost().catalogVersion() != fedVersion) {
+            fedVersion = node.memberHost().catalogVersion();
+            planner.onCatalog(node.memberHost().shards());
+            planner.onLenders(node.memberHost().lenders());
+        }
+        Layout before = planner.layout();
+        LayoutDelta delta = planner.plan(poller.now());
+        if (delta != null) roll.setOrders(StoredOrders.of(planner.layout()));
+        if (roll.hasStoredOrders()) planner.onOrdersStored();
+        if (delta == null) return;
+        history.add(delta, planner.layout());
+        delta.nodes().forEach((name, change) -> {
+            if (change.isEmpty()) onGivenUp.accept(name);
+        });
+        // The rest get it with their next probe.
+        delta.concerns(before)
+                .distinct()
+                .map(poller::contact)
+                .filter(contact -> contact != null && contact.answering)
+                .forEach(poller::probeNow);
+        poller.probeAFew();
+    }
+}

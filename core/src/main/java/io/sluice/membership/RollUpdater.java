@@ -1,0 +1,213 @@
+package io.sluice.membership;
+
+import io.sluice.cluster.Registration;
+import io.sluice.format.Orders;
+import io.sluice.format.Roll;
+import io.sluice.roll.StoredRoll;
+import io.sluice.runtime.Changes;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the roll as its controller wants it, and finds out when that has a successor. */
+final class RollUpdater {
+    /** A cluster that starts has news all the time. */
+    private static final long WRITE_GAP_MILLIS = 100;
+
+    private static final long RETRY_MILLIS = 250;
+    /** After so long it does without a read or a write, where it can. */
+    private static final long OVERDUE_MILLIS = 3_000;
+
+    final Entries entries;
+
+    private final MemberContext node;
+    private final BooleanSupplier inOffice;
+    private final Runnable onStored;
+    private final Changes changes;
+
+    /** The last one that is known to be stored, and then those that may have replaced it. */
+    private final List<Roll> possible = new ArrayList<>();
+
+    /** What the keys held after its last read or write. */
+    private StoredRoll.@Nullable Found known;
+
+    private CompletableFuture<Void> overdueRead = CompletableFuture.completedFuture(null);
+    private Orders orders;
+    private Roll.Office office;
+    private Moment leasedAt;
+    private boolean deposed;
+    private long writingSince = Long.MAX_VALUE;
+
+    RollUpdater(MemberContext node, Candidacy.Victory victory, BooleanSupplier inOffice, Runnable onStored) {
+        this.node = node;
+        this.inOffice = inOffice;
+        this.onStored = onStored;
+        this.changes = new Changes(node.fibers());
+        this.entries = new Entries(victory.roll());
+        this.orders = victory.roll().orders();
+        this.office = victory.roll().office();
+        this.leasedAt = victory.at();
+        possible.add(victory.roll());
+    }
+
+    void start() {
+        node.fibers().start(this::write);
+        node.fibers().start(this::check);
+    }
+
+    Roll stored() {
+        return possible.getFirst();
+    }
+
+    /** Any of these may be the one that a successor finds. */
+    List<Roll> possible() {
+        return possible;
+    }
+
+    boolean isDeposed() {
+        return deposed;
+    }
+
+    boolean holdsLease() {
+        return !deposed && leasedAt.ageMillis() < MembershipTimes.ROLL_LEASE;
+    }
+
+    /** For how long a read or a write has been overdue. */
+    long failingMillis() {
+        return Math.max(
+                leasedAt.ageMillis() - MembershipTimes.ROLL_CHECK_EVERY,
+                node.now() - Math.min(node.now(), writingSince));
+    }
+
+    /**
+     * While the store takes no writes, a restarted process goes by its predecessor's entry. That entry already keeps every other
+     * process from the name, and the level from rising past this one's.
+     */
+    void letInheritIfOverdue(HeartbeatResponse response) {
+        if (node.now() - OVERDUE_MILLIS < writingSince || entries.hasStored(response.process())) return;
+        Registration process = response.process();
+        Roll.Entry entry = stored().entry(process.name());
+        if (entry != null && response.speaksFor(entry) && response.highestLevel() >= entry.highestLevel())
+            entries.letInherit(process);
+    }
+
+    /** The feature level that it wants, which may not be stored yet. */
+    int level() {
+        return office.level();
+    }
+
+    void setLevel(int level) {
+        setOffice(new Roll.Office(node.name(), office.rivalled(), level));
+    }
+
+    /** No earlier controller can vouch any more. */
+    void onAlone() {
+        setOffice(new Roll.Office(node.name(), false, office.level()));
+    }
+
+    private void setOffice(Roll.Office next) {
+        if (!next.equals(office)) entries.noteChange();
+        office = next;
+    }
+
+    void setOrders(Orders next) {
+        if (!next.equals(orders)) entries.noteChange();
+        orders = next;
+    }
+
+    boolean hasStoredOrders() {
+        return stored().orders().equals(orders);
+    }
+
+    /** Call it after changes. */
+    void flush() {
+        if (!entries.isStored(entries.changes()) || !inOffice.getAsBoolean()) changes.announce();
+    }
+
+    /** Writes the roll even if nothing has changed, which shows that this is still the controller. False if that takes too long. */
+    boolean commit(long millis) {
+        long change = entries.noteChange();
+        changes.announce();
+        changes.await(() -> entries.isStored(change) || !inOffice.getAsBoolean(), millis);
+        return entries.isStored(change);
+    }
+
+    private void write() {
+        while (changes.await(() -> !entries.isStored(entries.changes()) || !inOffice.getAsBoolean(), Fibers.FOREVER)
+                && inOffice.getAsBoolean()) {
+            writingSince = Math.min(writingSince, node.now());
+            var _ = readInTime();
+            boolean written = !deposed && known != null && replace(known);
+            node.fibers().sleep(written ? WRITE_GAP_MILLIS : RETRY_MILLIS);
+        }
+    }
+
+    private boolean replace(StoredRoll.Found found) {
+        long change = entries.changes();
+        Roll last = possible.getLast();
+        Roll next = new Roll(last.epoch(), change, entries.list(), 0, orders, office);
+        if (!next.equals(last)) possible.add(next);
+        Moment sentAt = Moment.now(node.fibers());
+        StoredRoll.Found written = node.replaceRoll(found, next, inOffice);
+        if (written == null) return false;
+        known = written;
+        possible.retainAll(List.of(next));
+        renew(sentAt);
+        writingSince = Long.MAX_VALUE;
+        entries.onStored(change);
+        changes.announce();
+        onStored.run();
+        return true;
+    }
+
+    /** On a fiber of its own, since a store that takes no writes must not end the lease. Nor must one that answers no reads: a
+     * conditional write shows as well that nobody else has changed the roll. */
+    private void check() {
+        while (inOffice.getAsBoolean()) {
+            long wait = MembershipTimes.ROLL_CHECK_EVERY - leasedAt.ageMillis();
+            if (wait <= 0 && !readInTime()) writeAgain();
+            node.fibers().sleep(Math.max(wait, RETRY_MILLIS));
+        }
+    }
+
+    private boolean readInTime() {
+        if (!overdueRead.isDone()) return false;
+        CompletableFuture<Void> read = node.fibers().run(this::read);
+        while (!node.fibers().waitFor(read, OVERDUE_MILLIS)) {
+            // Under throttling a write would be no quicker, and takes more requests.
+            if (node.bucket().budget().wasRefusedLately()) continue;
+            overdueRead = read;
+            return false;
+        }
+        return true;
+    }
+
+    private void read() {
+        StoredRoll.Found found = node.readRoll();
+        if (found == null) return;
+        Roll roll = found.roll();
+        if (roll == null
+                || roll.epoch() != stored().epoch()
+                || !roll.office().controller().equals(node.name())) {
+            deposed = true;
+            return;
+        }
+        known = found;
+        // The maker of a mark waits out only the leases from before it.
+        if (roll.challenge() == 0) renew(found.at());
+        else writeAgain();
+    }
+
+    private void writeAgain() {
+        if (entries.isStored(entries.changes())) entries.noteChange();
+        flush();
+    }
+
+    private void renew(Moment at) {
+        if (at.millis() > leasedAt.millis()) leasedAt = at;
+    }
+}

@@ -1,0 +1,397 @@
+package io.sluice.replication.publish;
+
+import io.sluice.blob.Priority;
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.format.Head;
+import io.sluice.format.Owner;
+import io.sluice.history.ChapterRoom;
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Signal;
+import io.sluice.shard.DeposedException;
+import io.sluice.shard.Primary;
+import io.sluice.shard.ShardStorage;
+import io.sluice.snapshot.PinnedShard;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's stay on a writer, for one term. It opens the primary, publishes, and only then lets it take writes; it
+ * then publishes at each refresh until the shard is released, it fails, or the writer ends.
+ */
+public final class PrimaryTerm {
+    /** However rarely an index refreshes, a takeover should not have more log than this to read. */
+    private static final long LONGEST_UNPUBLISHED_MILLIS = 30_000;
+
+    private static final long CHORES_EVERY_MILLIS = 1_000;
+
+    private final NodeContext node;
+    private final Writer writer;
+    private final ShardId shard;
+    private final long term;
+    private final ShardStorage storage;
+    private final TrackedCopies trackedCopies;
+    private final Checkpoints checkpoints;
+    private final Visibility visibility;
+    private final Signal wake;
+    private final PublishWaiters rounds;
+    private final HistoryKeeper history;
+    private final UnpublishedRecords unpublished;
+    private final PublishTimes publishTimes = new PublishTimes();
+    private final HandOverPreparation preparation = new HandOverPreparation();
+
+    /** The shortest refresh interval under which a write was taken since the last capture. It holds even if the setting is raised. */
+    private final AtomicLong promisedMillis = new AtomicLong(Long.MAX_VALUE);
+
+    private NodeStatus.PrimaryState state = NodeStatus.PrimaryState.TAKING_OVER;
+    private @Nullable PinnedCapture capture;
+    private volatile BooleanSupplier busy = () -> false;
+    private Runnable tellPrimaryOfCheckpoint = () -> {};
+    private long capturedAt;
+    private boolean releaseAsked;
+    private boolean finalCapture;
+    private boolean over;
+    private boolean forfeited;
+    private boolean snapshotLost;
+    private volatile @Nullable Throwable failure;
+
+    PrimaryTerm(NodeContext node, Writer writer, WonTerm claim) {
+        this.node = node;
+        this.writer = writer;
+        this.shard = claim.shard();
+        this.term = claim.term();
+        this.storage = claim.storage();
+        this.trackedCopies = new TrackedCopies(claim.base());
+        this.checkpoints =
+                new Checkpoints(node, shard, term, claim.storage(), claim.manifest(), trackedCopies, this::running);
+        this.visibility = new Visibility(node, shard, trackedCopies);
+        this.wake = new Signal(node.fibers());
+        this.unpublished = new UnpublishedRecords(writer.log(), shard);
+        this.rounds = new PublishWaiters(node.fibers(), wake);
+        this.history = new HistoryKeeper(node, writer, this, shard, term);
+    }
+
+    /** Stops writes, publishes a final checkpoint marked as released, and ends. */
+    public void release() {
+        releaseAsked = true;
+        wake.raise();
+    }
+
+    /**
+     * Refreshes, and stores that checkpoint so that it needs no pack. The caller's snapshot is in the catalog already, which is
+     * what keeps the objects. Throws {@link CancellationException} if the primary term ends first.
+     */
+    public PinnedShard pin() {
+        PublishWaiters.Settled settled = settle();
+        try {
+            return checkpoints.storeOutsidePacks(settled.manifest(), Priority.MERGE);
+        } finally {
+            settled.files().release();
+        }
+    }
+
+    /** As {@link PublishWaiters#awaitSettled}. */
+    PublishWaiters.Settled settle() {
+        if (!isActive()) throw new CancellationException("the primary is not active");
+        return rounds.awaitSettled();
+    }
+
+    boolean isActive() {
+        return state == NodeStatus.PrimaryState.ACTIVE && !over;
+    }
+
+    /** The shard's objects that neither its checkpoints nor its history can need. */
+    List<String> garbage() {
+        return history.unneeded(checkpoints.garbage());
+    }
+
+    /** The other objects outside packs that it knows of. */
+    Set<String> inUse() {
+        Set<String> keys = new HashSet<>(checkpoints.retention().known());
+        garbage().forEach(keys::remove);
+        return keys;
+    }
+
+    public NodeStatus.PrimaryStatus status() {
+        Checkpoints.Staged published = checkpoints.published();
+        return new NodeStatus.PrimaryStatus(
+                shard,
+                state,
+                term,
+                published == null ? CheckpointId.NONE : published.pointer().id(),
+                checkpoints.merges().inFlight(),
+                preparation.hasBacklog(refreshMillis(), node.now())
+                        || checkpoints.merges().inFlight() > 0
+                        || !checkpoints.merges().pending().isEmpty(),
+                publishingRefusal() != null
+                        || (writer.log().lastingRefusal() != null
+                                && writer.log().refusal(isBusy()) != null),
+                publishTimes.agesMillis(node.now()));
+    }
+
+    /** Runs the whole primary term. It returns after a release, and throws {@link CancellationException} when deposed. */
+    void run(Primary primary) {
+        busy = primary::isBusy;
+        tellPrimaryOfCheckpoint = primary::onPublishing;
+        try {
+            history.awaitOpen();
+            publishChanges(primary);
+            history.onFirstCheckpoint(
+                    Objects.requireNonNull(checkpoints.published()).manifest());
+            primary.start();
+            enter(NodeStatus.PrimaryState.ACTIVE);
+            while (!releaseAsked) serveOneRound(primary);
+            enter(NodeStatus.PrimaryState.RELEASING);
+            node.fibers().perform(primary::stop);
+            finalCapture = true;
+            publishChanges(primary);
+            rounds.onFinalCheckpoint();
+        } finally {
+            over = true;
+            rounds.end();
+            history.onPrimaryTermEnded();
+            if (capture != null) capture.release();
+        }
+    }
+
+    private void serveOneRound(Primary primary) {
+        long due = nextRefreshAt();
+
+        wake.await(Math.min(due - node.now(), CHORES_EVERY_MILLIS));
+        checkRunning();
+        if (releaseAsked) return;
+        boolean forced = rounds.begin();
+        boolean departing = preparation.isPlanned();
+        boolean refresh = forced || node.now() >= due || writer.log().isPinnedBy(shard);
+        boolean changed = primary.changed()
+                || writer.log().mark(shard) != null
+                || checkpoints.merges().awaitsCapture();
+        if (refresh && changed) {
+            publishChanges(primary);
+        } else {
+            if (refresh) capturedAt = node.now();
+            // Nothing is unpublished here, but a successor might have taken writes without this writer knowing.
+            if (forced) node.fibers().await(writer.log().confirm());
+            if (!changed && checkpoints.pinsOldObjects()) {
+                checkpoints.stageAlone(Objects.requireNonNull(capture).commitPoint(), whenStuck());
+                writer.publisher().awaitNextCheckpoint(this);
+            }
+        }
+        if (refresh && departing) preparation.onRefreshed();
+        rounds.finish(Objects.requireNonNull(checkpoints.published()).manifest(), Objects.requireNonNull(capture));
+        checkpoints.moveOutOfPacks(Objects.requireNonNull(capture));
+        history.review();
+    }
+
+    private long nextRefreshAt() {
+        long interval = preparation.shorten(Math.min(refreshMillis(), promisedMillis.get()));
+        if (interval == LONGEST_UNPUBLISHED_MILLIS) return capturedAt + interval;
+        return writer.nextRefreshAfter(this, capturedAt, interval);
+    }
+
+    /** As {@link Primary#isBusy}. */
+    boolean isBusy() {
+        return busy.getAsBoolean();
+    }
+
+    /** Adds a record to the log, to be published within the refresh interval of this moment. Any thread may call it. */
+    CompletableFuture<Void> append(byte[] record) {
+        long interval = refreshMillis();
+        CompletableFuture<Void> stored = history.recent().append(record, node.now() + interval);
+        promisedMillis.accumulateAndGet(interval, Math::min);
+        return stored;
+    }
+
+    private long refreshMillis() {
+        long interval = node.host().refreshIntervalMillis(shard);
+        return interval <= 0 ? LONGEST_UNPUBLISHED_MILLIS : Math.min(interval, LONGEST_UNPUBLISHED_MILLIS);
+    }
+
+    private void publishChanges(Primary primary) {
+        checkRunning();
+        capturedAt = node.now();
+
+        writer.packer().expect(this);
+        promisedMillis.set(Long.MAX_VALUE);
+        unpublished.onCaptureBegins();
+        checkpoints.merges().onCaptureBegins();
+        PinnedCapture previous = capture;
+        capture = new PinnedCapture(node.fibers(), node.fibers().call(primary::capture));
+        if (previous != null) previous.release();
+        // A history is made from the log, so no write may outlast a crash in a checkpoint alone. And the head that
+        // releases
+        // a term must name all the slots with its records.
+        CompletableFuture<Void> logged = history.recent().stored();
+        checkpoints.storeLargeFiles(capture.commitPoint(), whenStuck());
+        if (!logged.isDone()) node.fibers().await(logged);
+        checkRunning();
+        writer.packer().add(this, capture.commitPoint());
+        writer.publisher().awaitNextCheckpoint(this);
+        unpublished.onCapturePublished();
+    }
+
+    private StuckUpload whenStuck() {
+        return new StuckUpload(node.fibers(), writer, unpublished, this::fail);
+    }
+
+    /** Whether it has published within that time, and does not itself hold back the log. */
+    boolean wouldUseLog(long millis) {
+        return !unpublished.pinLog()
+                && publishTimes.agesMillis(node.now()).stream().anyMatch(age -> age < millis);
+    }
+
+    /** Any thread may call it. */
+    @Nullable
+    String publishingRefusal() {
+        return unpublished.refusal(node.now());
+    }
+
+    void awaitVisible(long seqNo, boolean publishNow) {
+        BooleanSupplier published = () -> {
+            Checkpoints.Staged last = checkpoints.published();
+            return last != null && last.manifest().maxSeqNo() >= seqNo;
+        };
+        if (!rounds.await(published, publishNow))
+            throw new DeposedException("the primary of " + shard + " changed before its refresh");
+        node.fibers().await(visibility.everywhere());
+    }
+
+    /** The first log slot with a record that the newest stored checkpoint lacks. */
+    long firstSlotNeeded() {
+        if (forfeited) return Long.MAX_VALUE;
+        return unpublished.firstSlot(checkpoints.hasUnpublished());
+    }
+
+    /** Follows the layout and the copies' reports. */
+    void review() {
+        Layout layout = node.cluster().layout();
+        Layout.Assignment assignment = layout.shards().get(shard);
+        if (assignment != null) {
+            trackedCopies.assign(
+                    assignment.copies(), name -> name.equals(node.name()) || layout.isAlive(name), node.now());
+            if (preparation.onAssignment(assignment)) wake.raise();
+        }
+        storage.onCopiesCrowding(trackedCopies.crowding(node.now()));
+        checkpoints.retention().advance(trackedCopies.oldestInUse(), node.now());
+    }
+
+    /** Whether a head is due although there is no new checkpoint. */
+    boolean differsFrom(Head.Entry stored) {
+        return stored.settled() != isSettled()
+                || (history.unarchived() == null && writer.publisher().head().unarchived(shard, term) != null)
+                || !stored.merges().equals(checkpoints.merges().pending());
+    }
+
+    private boolean isSettled() {
+        return checkpoints.retention().settled() && history.isSettled();
+    }
+
+    /** This shard's entry for the head about to be written, or null before its first checkpoint is stored. */
+    Head.@Nullable Entry proposeEntry() {
+        Checkpoints.Staged newest = checkpoints.newest();
+        if (newest == null) return null;
+        if (checkpoints.hasUnpublished()) tellPrimaryOfCheckpoint.run();
+        boolean released = forfeited || (finalCapture && !newest.equals(checkpoints.published()));
+        return new Head.Entry(
+                shard,
+                newest.pointer(),
+                released,
+                isSettled(),
+                trackedCopies.propose(),
+                trackedCopies.leaving(),
+                released ? List.of() : checkpoints.merges().pending());
+    }
+
+    /** A head with this entry is known to be stored. */
+    void onPublished(Head.Entry entry) {
+        trackedCopies.onPublished(node.now());
+        if (!entry.checkpoint().id().isAfter(status().published())) return;
+        if (checkpoints.stagedBytes() > node.packBytes()) preparation.onLargeCheckpoint(node.now());
+        checkpoints.onPublished(writer.id());
+        publishTimes.onPublished(node.now());
+        unpublished.onCapturePublished();
+        visibility.onPublished(entry.checkpoint().id());
+    }
+
+    /** The shard's index is broken. Any thread may call it. */
+    void fail(Throwable cause) {
+        if (failure == null) failure = cause;
+        wake.raise();
+    }
+
+    /** The snapshot that was given to the packer could not be read, and will never be staged. */
+    void onSnapshotLost(Throwable cause) {
+        snapshotLost = true;
+        fail(cause);
+        writer.publisher().wake();
+    }
+
+    boolean hasLostSnapshot() {
+        return snapshotLost;
+    }
+
+    /** Any thread may call it. */
+    @Nullable
+    Throwable failure() {
+        return failure;
+    }
+
+    void checkRunning() {
+        writer.checkRunning();
+        if (failure != null) throw new CancellationException("the primary of " + shard + " has failed");
+    }
+
+    /** Gives the term up in the next head. The primary has stopped, and its records are all in the first so many slots. */
+    Head.Forfeit forfeit(long storedSlots) {
+        long from = firstSlotNeeded();
+        forfeited = true;
+        return new Head.Forfeit(
+                shard, term, from < storedSlots ? new Owner.LogRange(writer.id(), from, storedSlots) : null);
+    }
+
+    void wake() {
+        wake.raise();
+    }
+
+    ShardId shard() {
+        return shard;
+    }
+
+    long term() {
+        return term;
+    }
+
+    TrackedCopies trackedCopies() {
+        return trackedCopies;
+    }
+
+    Checkpoints checkpoints() {
+        return checkpoints;
+    }
+
+    ChapterRoom chapterRoom() {
+        return writer.chapterRoom();
+    }
+
+    HistoryKeeper history() {
+        return history;
+    }
+
+    boolean running() {
+        return !over && failure == null && writer.running();
+    }
+
+    private void enter(NodeStatus.PrimaryState next) {
+        state = next;
+        node.statusChanged().run();
+    }
+}

@@ -1,0 +1,201 @@
+package io.sluice.replication.publish;
+
+import io.sluice.format.Owner;
+import io.sluice.id.CheckpointId;
+import io.sluice.replication.message.CopyReport;
+import io.sluice.replication.message.MergeReport;
+import io.sluice.shard.Crowding;
+import io.sluice.shard.Freshness;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A shard's copies, as its writer knows them. A copy may serve only on the strength of a head that lists it, so the
+ * writer knows every copy that may be serving without asking the controller: those listed, and those dropped less
+ * than a proof's lifetime ago.
+ */
+final class TrackedCopies {
+    /** A proof's lifetime, with a margin for clocks that run at slightly different rates. */
+    static final long PROOF_LIFETIME_MILLIS = Freshness.LIMIT_MILLIS + 100;
+
+    private static final long SILENCE_MILLIS = 3_000;
+    /** A node can be alive to the controller and cut off from this writer for good. It must not pin objects for ever. */
+    static final long ABANDON_MILLIS = 10 * 60_000;
+
+    private static final long UNTIL_PUBLISHED = Long.MAX_VALUE;
+
+    private record Heard(CopyReport report, CheckpointId oldestInUse, long at) {}
+
+    /** One stay off the list. */
+    private static final class Absence {
+        boolean excused;
+    }
+
+    private final Map<String, Heard> heard = new HashMap<>();
+    private final Map<String, Long> leavingUntil = new TreeMap<>();
+    private final Map<String, Long> assignedAt = new TreeMap<>();
+    private final Map<String, Absence> absences = new HashMap<>();
+
+    /** Those that have said farewell since their last report. */
+    private final Set<String> stopping = new HashSet<>();
+
+    private List<String> held = List.of();
+    private List<String> wanted;
+    private List<String> listed;
+
+    TrackedCopies(Owner.Base base) {
+        listed = base.copies();
+        wanted = listed;
+        base.leaving().forEach(node -> leavingUntil.put(node, UNTIL_PUBLISHED));
+    }
+
+    /** An absent node is dropped from the list, so that nobody waits for it, but its files are still kept. */
+    void assign(List<String> copies, Predicate<String> alive, long now) {
+        assignedAt.keySet().retainAll(copies);
+        copies.forEach(node -> assignedAt.putIfAbsent(node, now));
+        held = copies.stream()
+                .filter(node -> now - assignedAt.getOrDefault(node, now) < ABANDON_MILLIS
+                        || heardWithin(node, ABANDON_MILLIS, now))
+                .toList();
+        wanted = held.stream()
+                .filter(node ->
+                        alive.test(node) || (heardWithin(node, SILENCE_MILLIS, now) && !stopping.contains(node)))
+                .sorted()
+                .toList();
+        leavingUntil.values().removeIf(until -> until <= now);
+        heard.keySet().retainAll(followers());
+        stopping.retainAll(heard.keySet());
+        absences.keySet().retainAll(leavingUntil.keySet());
+    }
+
+    boolean needsPublishing() {
+        return !wanted.equals(listed);
+    }
+
+    /** The list for the next head. Those that it adds may serve from the moment that it lands. */
+    List<String> propose() {
+        for (String node : listed) {
+            if (!wanted.contains(node)) leavingUntil.put(node, UNTIL_PUBLISHED);
+        }
+        wanted.forEach(leavingUntil::remove);
+        wanted.forEach(absences::remove);
+        listed = wanted;
+        return listed;
+    }
+
+    List<String> leaving() {
+        return List.copyOf(leavingUntil.keySet());
+    }
+
+    /** The proposed list is stored, so no proof that names a dropped copy can be newer than this. */
+    void onPublished(long now) {
+        leavingUntil.replaceAll((_, until) -> Math.min(until, now + PROOF_LIFETIME_MILLIS));
+    }
+
+    void onReport(String node, CopyReport report, long now) {
+        stopping.remove(node);
+        // A late report must not undo a newer one. A copy that restarts serves nothing older than it reported.
+        Heard before = heard.get(node);
+        boolean late = before != null && before.oldestInUse().isAfter(report.oldestInUse());
+        heard.put(node, new Heard(report, before != null && late ? before.oldestInUse() : report.oldestInUse(), now));
+    }
+
+    void onStopping(String node) {
+        stopping.add(node);
+    }
+
+    /** Whether a read of the head that is sent now could prove something for the node. */
+    boolean mayBeInHead(String node) {
+        return listed.contains(node) || leavingUntil.getOrDefault(node, 0L) == UNTIL_PUBLISHED;
+    }
+
+    /**
+     * For a node that the stored head does not list. Run the result on learning that it has had no proof at some time after this call.
+     * That has no effect if it was listed again meanwhile.
+     */
+    Runnable excuseFor(String node) {
+        Absence absence = absences.computeIfAbsent(node, _ -> new Absence());
+        return () -> absence.excused = true;
+    }
+
+    boolean mayServe(String node, long now) {
+        Absence absence = absences.get(node);
+        if (absence != null && absence.excused) return false;
+        return listed.contains(node) || leavingUntil.getOrDefault(node, now) > now;
+    }
+
+    /** Every node that has or is getting a copy. One that was abandoned is still sent hints, and rejoins by answering. */
+    SortedSet<String> followers() {
+        SortedSet<String> nodes = holders();
+        nodes.addAll(assignedAt.keySet());
+        return nodes;
+    }
+
+    /** The nodes for which objects are kept. */
+    private SortedSet<String> holders() {
+        SortedSet<String> nodes = new TreeSet<>(held);
+        nodes.addAll(listed);
+        nodes.addAll(leavingUntil.keySet());
+        return nodes;
+    }
+
+    /** A copy that has not reported holds everything. */
+    CheckpointId oldestInUse() {
+        return holders().stream()
+                .map(node -> heard.containsKey(node) ? heard.get(node).oldestInUse() : CheckpointId.NONE)
+                .min(Comparator.naturalOrder())
+                .orElse(CheckpointId.NONE);
+    }
+
+    /** The other nodes that are serving and in touch. */
+    Set<String> healthyReplicas(String self, long now) {
+        return listed.stream()
+                .filter(node -> !node.equals(self) && heardWithin(node, Freshness.LIMIT_MILLIS, now))
+                .filter(node -> Objects.requireNonNull(heard.get(node)).report().serving())
+                .collect(Collectors.toSet());
+    }
+
+    /** The worst among the copies that are in touch. One that has stopped serving needs merges most. */
+    Crowding crowding(long now) {
+        return heard.values().stream()
+                .filter(last -> now - last.at() < Freshness.LIMIT_MILLIS)
+                .map(last -> last.report().crowding())
+                .max(Comparator.naturalOrder())
+                .orElse(Crowding.NONE);
+    }
+
+    /** The other nodes that are alive and have a copy, whether or not it serves. */
+    List<String> listedReplicas(String self) {
+        return listed.stream().filter(node -> !node.equals(self)).toList();
+    }
+
+    boolean isListed(String node) {
+        return listed.contains(node);
+    }
+
+    /** What the node last said of a pending merge. */
+    MergeReport merge(String node, String key) {
+        Heard last = heard.get(node);
+        return Stream.ofNullable(last)
+                .flatMap(it -> it.report().merges().stream())
+                .filter(merge -> merge.key().equals(key))
+                .findFirst()
+                .orElse(new MergeReport(key, MergeReport.State.FETCHING, 0));
+    }
+
+    private boolean heardWithin(String node, long millis, long now) {
+        Heard last = heard.get(node);
+        return last != null && now - last.at() < millis;
+    }
+}

@@ -1,0 +1,162 @@
+package io.sluice.search.best;
+
+import io.sluice.search.best.Formula.Best;
+import io.sluice.search.best.Formula.Bonus;
+import io.sluice.search.best.Formula.Node;
+import io.sluice.search.best.Formula.One;
+import io.sluice.search.best.Formula.Sum;
+import io.sluice.search.match.Condition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a least score for a formula of terms into a condition. A document can reach it by one word that scores enough alone, which
+ * that word's impacts tell, or else only by having several.
+ */
+final class CompetitiveCondition {
+    private static final Condition NOBODY = new Condition.Any(List.of());
+
+    /** The conditions for so many optional parts go through every set of them. Of more, only the lightest are left out. */
+    private static final int MOST_PARTS_IN_SETS = 4;
+
+    private record Part(Node node, double most) {}
+
+    private final List<TermWord> words;
+
+    CompetitiveCondition(List<TermWord> words) {
+        this.words = words;
+    }
+
+    /** Null unless conditions can say what the formula matches. */
+    @Nullable
+    Condition of(Node root, float least) throws IOException {
+        return isPlain(root) ? reaching(root, least) : null;
+    }
+
+    private static boolean isPlain(Node node) {
+        if (node instanceof Sum sum
+                && sum.least() != 1
+                && sum.least() != sum.parts().size()) return false;
+        for (Node part : node.parts()) {
+            if (!isPlain(part)) return false;
+        }
+        return true;
+    }
+
+    static boolean oneWordSuffices(Node node) {
+        if (node instanceof Sum sum && sum.least() > 1) return false;
+        if (node instanceof Bonus bonus) return oneWordSuffices(bonus.required());
+        for (Node part : node.parts()) {
+            if (!oneWordSuffices(part)) return false;
+        }
+        return true;
+    }
+
+    /** But for rounding. */
+    double most(Node node) throws IOException {
+        if (node instanceof One one) return Math.max(0, words.get(one.word()).most());
+        double sum = 0;
+        double highest = 0;
+        for (Node part : node.parts()) {
+            double most = most(part);
+            sum += most;
+            highest = Math.max(highest, most);
+        }
+        return isAChoice(node) ? highest : sum;
+    }
+
+    /** Whether it scores exactly as one of its parts does. */
+    private static boolean isAChoice(Node node) {
+        return node instanceof Best best && best.shareOfOthers() == 0;
+    }
+
+    Node withoutHopelessAlternatives(Node root, float least) throws IOException {
+        if (!isAChoice(root)) return root;
+        List<Node> hopeful = new ArrayList<>();
+        for (Node part : root.parts()) {
+            if (!isHopeless(most(part), least)) hopeful.add(part);
+        }
+        return hopeful.size() == 1 ? hopeful.getFirst() : new Best(hopeful, 0);
+    }
+
+    private static boolean isHopeless(double most, double least) {
+        return most * ScorePasses.SLACK < least;
+    }
+
+    /** What a part must score, if the others together can add so much. */
+    private static double restOf(double least, double others) {
+        return least / ScorePasses.SLACK - others;
+    }
+
+    private Condition reaching(Node node, double least) throws IOException {
+        if (least > 0 && isHopeless(most(node), least)) return NOBODY;
+        return switch (node) {
+            case One one -> words.get(one.word()).reaching((float) least);
+            case Best best -> isAChoice(best) ? anyReaching(best.parts(), least) : someReaching(best.parts(), least);
+            case Sum sum -> sum.least() == 1 ? someReaching(sum.parts(), least) : allReaching(sum.parts(), least);
+            case Bonus bonus -> {
+                Condition alone = reaching(bonus.required(), least);
+                yield least > 0 ? any(List.of(alone, allReaching(bonus.parts(), least))) : alone;
+            }
+        };
+    }
+
+    private Condition anyReaching(List<Node> parts, double least) throws IOException {
+        List<Condition> each = new ArrayList<>(parts.size());
+        for (Node part : parts) each.add(reaching(part, least));
+        return any(each);
+    }
+
+    private Condition allReaching(List<Node> parts, double least) throws IOException {
+        double sum = 0;
+        for (Node part : parts) sum += most(part);
+        List<Condition> each = new ArrayList<>(parts.size());
+        // The margin is for a part so much greater than the others that the sum loses them.
+        for (Node part : parts) each.add(reaching(part, restOf(least, sum * ScorePasses.SLACK - most(part))));
+        return all(each);
+    }
+
+    /** For a sum of any of them. */
+    private Condition someReaching(List<Node> parts, double least) throws IOException {
+        if (!(least > 0)) return anyReaching(parts, 0);
+        List<Part> weightiestFirst = new ArrayList<>(parts.size());
+        for (Node part : parts) weightiestFirst.add(new Part(part, most(part)));
+        weightiestFirst.sort(Comparator.comparingDouble(Part::most).reversed());
+        return byFirstPart(weightiestFirst, least);
+    }
+
+    /** The first part that a document has is either its only one, or is helped by later ones. */
+    private Condition byFirstPart(List<Part> parts, double least) throws IOException {
+        List<Condition> each = new ArrayList<>();
+        for (int i = 0; i < parts.size(); i++) {
+            Part first = parts.get(i);
+            List<Part> later = parts.subList(i + 1, parts.size());
+            double help = 0;
+            for (Part part : later) help += part.most;
+            Condition helped = reaching(first.node, restOf(least, help));
+            if (!(least > 0) || later.isEmpty() || parts.size() > MOST_PARTS_IN_SETS) {
+                each.add(helped);
+            } else if (!helped.equals(NOBODY)) {
+                each.add(reaching(first.node, restOf(least, 0)));
+                each.add(all(List.of(helped, byFirstPart(later, restOf(least, first.most)))));
+            }
+        }
+        return any(each);
+    }
+
+    private static Condition any(List<Condition> members) {
+        List<Condition> flat = new ArrayList<>(members.size());
+        for (Condition member : members) {
+            if (member instanceof Condition.Any inner) flat.addAll(inner.members());
+            else flat.add(member);
+        }
+        return flat.size() == 1 ? flat.getFirst() : new Condition.Any(flat);
+    }
+
+    private static Condition all(List<Condition> members) {
+        return members.contains(NOBODY) ? NOBODY : new Condition.All(members, List.of());
+    }
+}

@@ -1,0 +1,73 @@
+package io.sluice.search.count;
+
+import io.sluice.search.column.MatchBatch;
+import io.sluice.search.column.Thresholds;
+import java.io.IOException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does a list of chores on the caller's thread, and once that has taken a while on idle threads too. Nothing here is synchronized:
+ * JDK 25 can drop the locks of an object that reaches other threads only in a lambda. journal/counting.md has the evidence.
+ */
+final class ParallelTasks {
+    /** Waking a thread and warming its caches adds to the work, and nobody waits long for a shorter search. */
+    private static final int ALONE_NANOS = 10_000_000;
+
+    @FunctionalInterface
+    interface Chore {
+        void run(MatchBatch scratch) throws IOException;
+    }
+
+    private final Queue<Chore> waiting;
+
+    /** The caller is a party, and so is each step under way. */
+    private final Phaser running = new Phaser(1);
+
+    private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+    private ParallelTasks(List<Chore> chores) {
+        this.waiting = new LinkedBlockingQueue<>(chores);
+    }
+
+    /** No chore is running when it returns or throws, so the caller may close what they read. */
+    static void run(List<Chore> chores, IdleThreads idleThreads) throws IOException {
+        if (chores.isEmpty()) return;
+        ParallelTasks parallelTasks = new ParallelTasks(chores);
+        long helpFromNanos = System.nanoTime() + Thresholds.size(ALONE_NANOS, 0);
+        do {
+            if (System.nanoTime() - helpFromNanos >= 0) parallelTasks.recruit(idleThreads);
+        } while (parallelTasks.step());
+        parallelTasks.running.arriveAndAwaitAdvance();
+        Throwable failed = parallelTasks.failure.get();
+        if (failed != null) throw IOUtils.rethrowAlways(failed);
+    }
+
+    /** Each helper should have a couple of chores to do. */
+    private void recruit(IdleThreads idleThreads) {
+        for (int wanted = waiting.size() / 2 - (running.getRegisteredParties() - 1); wanted > 0; wanted--) {
+            if (!idleThreads.lend(this::step)) return;
+        }
+    }
+
+    private boolean step() {
+        // First, so that a caller who finds no chore left waits for the thread that took the last.
+        running.register();
+        try {
+            Chore chore = waiting.poll();
+            if (chore == null) return false;
+            chore.run(MatchBatch.ofThisThread());
+        } catch (IOException | RuntimeException | Error e) {
+            failure.compareAndSet(null, e);
+            waiting.clear();
+        } finally {
+            running.arriveAndDeregister();
+        }
+        return true;
+    }
+}

@@ -1,0 +1,64 @@
+package io.sluice.search.lucene;
+
+import io.sluice.query.score.MatchProbe;
+import io.sluice.search.hit.Hit;
+import io.sluice.search.hit.Matches;
+import io.sluice.search.request.Rescore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+
+/** Applies a search's {@code rescore}s to the best hits of one shard. */
+final class RescorePhase {
+    private static final Comparator<Hit> BY_DOC = Comparator.comparingInt(Hit::doc);
+    private static final Comparator<Hit> BEST_FIRST =
+            Comparator.comparingDouble(Hit::score).reversed().thenComparing(BY_DOC);
+
+    private RescorePhase() {}
+
+    /** It keeps only so many hits. */
+    static Matches of(Matches found, CompiledRequest plan, ShardScanner shard, int wanted) throws IOException {
+        if (plan.rescorers.isEmpty() || found.hits().isEmpty()) return found;
+        List<Hit> hits = new ArrayList<>(found.hits());
+        for (int i = 0; i < plan.rescorers.size(); i++) {
+            Rescore rescore = plan.request.refinements().rescores().get(i);
+            int window = Math.min(rescore.window(), hits.size());
+            rescore(hits.subList(0, window), rescore, plan.rescorers.get(i), shard);
+            hits.subList(window, hits.size()).replaceAll(hit -> hit.withScore(hit.score() * rescore.firstWeight()));
+            hits.sort(BEST_FIRST);
+        }
+        return new Matches(
+                found.total(),
+                found.atLeast(),
+                hits.getFirst().score(),
+                List.copyOf(hits.subList(0, Math.min(wanted, hits.size()))));
+    }
+
+    private static void rescore(List<Hit> hits, Rescore rescore, Query query, ShardScanner shard) throws IOException {
+        Weight weight = shard.createWeight(shard.rewrite(query), ScoreMode.COMPLETE, 1);
+        hits.sort(BY_DOC);
+        for (int i = 0; i < hits.size(); ) {
+            LeafReaderContext segment =
+                    shard.getLeafContexts().get(ReaderUtil.subIndex(hits.get(i).doc(), shard.getLeafContexts()));
+            MatchProbe second = MatchProbe.of(weight, segment);
+            for (int end = segment.docBase + segment.reader().maxDoc();
+                    i < hits.size() && hits.get(i).doc() < end;
+                    i++) {
+                shard.cancellation.check();
+                Hit hit = hits.get(i);
+                hits.set(
+                        i,
+                        hit.withScore(
+                                second.matches(hit.doc() - segment.docBase)
+                                        ? rescore.combine(hit.score(), second.score())
+                                        : hit.score() * rescore.firstWeight()));
+            }
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.sluice.search.term;
+
+import io.sluice.query.clause.KnownTerms;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.search.FuzzyQuery;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the terms of one shard that a fuzzy word stands for: the same that Lucene would, with the same boosts. */
+final class FuzzyTerms {
+    /** Running a fuzzy word's automaton on a segment costs about as much as reading one in so many of its terms. */
+    private static final int TERMS_A_TERM_READ = 32;
+
+    private static final int TERMS_AN_AUTOMATON = 4_096;
+
+    private static final class Found {
+        final BytesRef text;
+        final float likeness;
+        final BitSet segments = new BitSet();
+
+        Found(BytesRef text, float likeness) {
+            this.text = text;
+            this.likeness = likeness;
+        }
+    }
+
+    private final FuzzyQuery query;
+    private final FuzzyWord word;
+    private final Map<BytesRef, Found> found = new HashMap<>();
+
+    private FuzzyTerms(FuzzyQuery query) {
+        this.query = query;
+        this.word = new FuzzyWord(query);
+    }
+
+    /** In the terms' order. Null if some segment's terms are not in memory. */
+    static @Nullable List<KnownTerms.Neighbour> of(
+            FuzzyQuery query, int most, ShardField field, ShardTermStates termStates) throws IOException {
+        if (!FuzzyWord.takes(query)) return null;
+        FuzzyTerms fuzzyTerms = new FuzzyTerms(query);
+        return fuzzyTerms.search(field) ? fuzzyTerms.nearest(most, termStates) : null;
+    }
+
+    private boolean search(ShardField field) throws IOException {
+        boolean nearCodes =
+                Vocabulary.digitsOf(query.getTerm().bytes()) + word.maxEdits >= Vocabulary.LEAST_DIGITS_OF_A_CODE;
+        boolean complete = true;
+        if (field.all.segments.isEmpty()) return true;
+        Vocabularies.Slot ofLargest = field.vocabulary(field.all.segments.get(field.all.largest));
+        Vocabulary common = ofLargest == null ? null : ofLargest.held;
+        for (LeafReaderContext segment : field.all.segments) {
+            Vocabularies.Slot slot = field.vocabulary(segment);
+            if (slot == null) return false;
+            if (segment.ord == 0) slot.keepReady(segment.reader());
+            complete = search(slot, segment, segment.ord == field.all.largest ? null : common, complete);
+            if (nearCodes) complete = search(slot.ofCodes(segment.reader()), segment, null, complete);
+        }
+        return complete;
+    }
+
+    /** Returns whether the search is still complete. One that is not only counts toward holding the vocabulary. */
+    private boolean search(
+            Vocabularies.Slot slot, LeafReaderContext segment, @Nullable Vocabulary searchedApart, boolean complete)
+            throws IOException {
+        Vocabulary vocabulary = slot.held;
+        if (vocabulary == null) {
+            Terms terms = segment.reader().terms(query.getField());
+            if (terms == null) return complete;
+            vocabulary = slot.after(TERMS_AN_AUTOMATON + terms.size() / TERMS_A_TERM_READ, segment.reader());
+        }
+        if (vocabulary == null || !complete) return false;
+        if (searchedApart != null) vocabulary = slot.beyond(vocabulary, searchedApart);
+        vocabulary.findNeighbours(
+                word,
+                (term, edits) -> found.computeIfAbsent(term, _ -> new Found(term, word.likeness(term, edits)))
+                        .segments
+                        .set(segment.ord));
+        return true;
+    }
+
+    private List<KnownTerms.Neighbour> nearest(int most, ShardTermStates termStates) throws IOException {
+        List<Found> all = new ArrayList<>(found.values());
+        if (all.size() > most) {
+            all.sort(Comparator.<Found>comparingDouble(one -> -one.likeness).thenComparing(one -> one.text));
+            all = all.subList(0, most);
+        }
+        all.sort(Comparator.comparing(one -> one.text));
+        List<KnownTerms.Neighbour> nearest = new ArrayList<>(all.size());
+        for (Found one : all) {
+            ShardTerm term = termStates.find(new Term(query.getField(), one.text));
+            // The others may not have been asked about the largest's words.
+            if (!one.segments.get(termStates.largest().ord)) term.isOnlyIn(one.segments);
+            nearest.add(new KnownTerms.Neighbour(term.term(), Math.max(0, one.likeness), term.states()));
+        }
+        return nearest;
+    }
+}

@@ -1,0 +1,45 @@
+package io.sluice.search.term;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.Term;
+import org.jspecify.annotations.Nullable;
+
+/** The terms of one search of one index. Each is found among the {@link TermCache} once, for all shards. Any thread may call it. */
+public final class IndexTermStates {
+    /** @param hash the term's {@link Vocabulary#hash} */
+    record Headword(Term term, TermLocations places, long hash, boolean neverAmended) {}
+
+    final @Nullable TermCache kept;
+    private final @Nullable SegmentSlots segmentSlots;
+    private final Map<Term, Headword> words = new ConcurrentHashMap<>();
+
+    IndexTermStates(@Nullable TermCache kept, @Nullable SegmentSlots segmentSlots) {
+        this.kept = kept;
+        this.segmentSlots = segmentSlots;
+    }
+
+    /** The identity is the same at each checkpoint of a shard. Two shards that share one only push out each other's dictionaries. */
+    public ShardTermStates termStates(IndexReader shard, int identity) {
+        return new ShardTermStates(
+                kept == null || segmentSlots == null
+                        ? new ShardFields(shard, null, null)
+                        : kept.fieldsOf(shard, identity, segmentSlots),
+                identity,
+                this);
+    }
+
+    Headword find(Term term) {
+        Headword known = words.get(term);
+        return known != null ? known : words.computeIfAbsent(term, this::open);
+    }
+
+    private Headword open(Term term) {
+        return new Headword(
+                term,
+                kept == null || segmentSlots == null ? new TermLocations() : kept.of(segmentSlots, term),
+                Vocabulary.hash(term.bytes()),
+                ShardTerm.isNeverAmended(term));
+    }
+}

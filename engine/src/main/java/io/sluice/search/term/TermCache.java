@@ -1,0 +1,150 @@
+package io.sluice.search.term;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.memory.HeapCache;
+import io.sluice.memory.MemoryLedger;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.index.IndexReader;
+import org.apache.lucene.index.IndexReader.CacheKey;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Where recently searched terms are in each segment, and the postings of those that are much read. It holds no segment open. Any thread may call it. */
+public final class TermCache {
+    private static final int BYTES_AN_ENTRY = 200;
+
+    private static final int MAX_SHARDS = 1_024;
+    private static final int USES_A_NOTE = 8;
+    private static final int SPARE_BYTES = 512;
+    private static final int MOST_SPARE_BYTES = 8_192;
+    /** So many of the largest term would fill the cache, so none pushes out most others. */
+    private static final int LEAST_TERMS = 8;
+
+    /** Smaller postings are read before the ledger hears of them. */
+    private static final int LARGE_BYTES = 1 << 18;
+
+    private record Key(SegmentSlots index, Term term) {}
+
+    /** A term in all of an index's shards. It is changed in place, which costs far less than a write to the cache. */
+    final class Entry extends TermLocations {
+        private final Key key;
+        /** What the cache takes it to weigh, which leaves it room to grow. */
+        private volatile long weight;
+
+        // Changes that race may be lost until it is next weighed.
+        private long spareBytes;
+        private int largeDepartures;
+        private int uses;
+
+        private Entry(Key key) {
+            this.key = key;
+        }
+
+        /** The cache's own count stops at 15, and telling it costs more than finding the entry. */
+        private boolean notesThisUse() {
+            return ++uses < USES_A_NOTE || uses % USES_A_NOTE == 0;
+        }
+
+        @Override
+        void onGrown(int bytes) {
+            spareBytes -= bytes;
+            if (spareBytes < 0) weigh();
+        }
+
+        /** Null if there is no room for so many bytes. Call {@link #weigh} once they are held. */
+        <T> @Nullable T read(long bytes, IOSupplier<@Nullable T> reader) throws IOException {
+            if (bytes < LARGE_BYTES) return reader.get();
+            if (weight + bytes > terms.limitBytes() / LEAST_TERMS) return null;
+            try (HeapCache.Room room = terms.roomToBuild(bytes)) {
+                return room == null ? null : reader.get();
+            }
+        }
+
+        void weigh() {
+            largeDepartures = key.index.largeDepartures();
+            long bytes = tidy() + BYTES_AN_ENTRY + key.term.bytes().length;
+            if (bytes > weight || bytes <= (weight - MOST_SPARE_BYTES) / 2) {
+                weight = bytes + bytes / 16 + Math.min(MOST_SPARE_BYTES, SPARE_BYTES + bytes / 2);
+                terms.put(key, this);
+            }
+            spareBytes = weight - bytes;
+        }
+    }
+
+    private final HeapCache<Key, Entry> terms;
+    private final Vocabularies vocabularies;
+    final SegmentChanges changes;
+    final HeldNorms norms;
+    private final Cache<CacheKey, Map<String, Integer>> leastNorms =
+            Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
+
+    /** By index. Each lasts while it has a segment or a term. */
+    private final Cache<String, SegmentSlots> slotsByIndex =
+            Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+
+    /** Each holds its checkpoint's segments, which nothing counts once they are closed. */
+    private final Cache<Integer, ShardFields> latest = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .weakValues()
+            .maximumSize(MAX_SHARDS)
+            .build();
+
+    public TermCache(MemoryLedger memory) {
+        this.vocabularies = new Vocabularies(memory);
+        this.norms = new HeldNorms(memory);
+        this.changes = new SegmentChanges(memory);
+        this.terms = memory.cache("terms", memory.heapBytes() / 3, (_, entry) -> entry.weight);
+    }
+
+    /** For one search of the index that has this id. */
+    public IndexTermStates indexTerms(String index) {
+        return new IndexTermStates(this, slotsByIndex.get(index, _ -> new SegmentSlots()));
+    }
+
+    ShardFields fieldsOf(IndexReader shard, int identity, SegmentSlots segmentSlots) {
+        ShardFields fields = latest.policy().getIfPresentQuietly(identity);
+        if (fields == null || !fields.shard.equals(shard)) {
+            fields = new ShardFields(shard, vocabularies, segmentSlots);
+            latest.put(identity, fields);
+        }
+        return fields;
+    }
+
+    Entry of(SegmentSlots index, Term term) {
+        Key key = new Key(index, term);
+        Entry entry = terms.peek(key);
+        if (entry != null && entry.notesThisUse()) terms.getIfPresent(key);
+        if (entry != null && entry.largeDepartures == index.largeDepartures()) return entry;
+        if (entry == null) entry = new Entry(key);
+        entry.weigh();
+        return entry;
+    }
+
+    /** The norm of the shortest text that a segment has in the field. */
+    int leastNorm(CacheKey key, LeafReader segment, String field) throws IOException {
+        Map<String, Integer> byField = leastNorms.get(key, _ -> new ConcurrentHashMap<>(4));
+        Integer known = byField.get(field);
+        if (known != null) return known;
+        int least = leastOf(segment.getNormValues(field));
+        byField.put(field, least);
+        return least;
+    }
+
+    private static int leastOf(@Nullable NumericDocValues norms) throws IOException {
+        if (norms == null) return 1;
+        int least = 0xFF;
+        while (least > 1 && norms.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+            int norm = (int) norms.longValue() & 0xFF;
+            // A text with no words has 0.
+            if (norm > 0 && norm < least) least = norm;
+        }
+        return least;
+    }
+}

@@ -1,0 +1,92 @@
+package io.sluice.node;
+
+import io.sluice.blob.Bucket;
+import io.sluice.blob.StoreHealth;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.id.ShardId;
+import io.sluice.load.NodeLoad;
+import io.sluice.replication.Replication;
+import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Signal;
+import java.io.IOException;
+import java.util.List;
+
+/** Keeps this node's status ready for the controller, which asks from threads that must not wait. */
+final class StatusCache {
+    private static final long UPDATE_EVERY_MILLIS = 200;
+
+    /** A takeover changes many shards at once, and one report can carry them all. */
+    private static final long MIN_GAP_MILLIS = 5;
+
+    private final Fibers fibers;
+    private final Bucket bucket;
+    private final Problems problems;
+    private final Signal changed;
+    private volatile boolean urgent;
+    private volatile DiskState disk;
+    private volatile NodeStatus current;
+
+    private record DiskState(long freeBytes, long totalBytes, List<ShardId> shards) {
+        static DiskState of(ShardDisk disk) throws IOException {
+            return new DiskState(disk.freeBytes(), disk.totalBytes(), disk.stored());
+        }
+    }
+
+    StatusCache(Fibers fibers, Bucket bucket, ShardDisk shardDisk, Problems problems) throws IOException {
+        this.problems = problems;
+        this.fibers = fibers;
+        this.bucket = bucket;
+        this.changed = new Signal(fibers);
+        this.disk = DiskState.of(shardDisk);
+        this.current = new NodeStatus(
+                0,
+                disk.freeBytes(),
+                disk.totalBytes(),
+                0,
+                0,
+                disk.shards(),
+                List.of(),
+                List.of(),
+                NodeLoad.UNKNOWN,
+                List.of());
+    }
+
+    NodeStatus current() {
+        return current;
+    }
+
+    void onChange() {
+        urgent = true;
+        changed.raise();
+    }
+
+    /** This touches the disk. */
+    void measure(ShardDisk shardDisk) throws IOException {
+        disk = DiskState.of(shardDisk);
+    }
+
+    void keepCurrent(Replication replication, LoadWatch load, Runnable tellController) {
+        while (true) {
+            changed.await(UPDATE_EVERY_MILLIS);
+            boolean tell = urgent;
+            urgent = false;
+            DiskState now = disk;
+            StoreHealth store = bucket.health();
+            List<NodeStatus.CopyStatus> copies = replication.copies();
+            List<NodeStatus.PrimaryStatus> primaries = replication.primaries();
+            current = new NodeStatus(
+                    store.failingMillis(),
+                    now.freeBytes(),
+                    now.totalBytes(),
+                    store.requestsPerSecond(),
+                    bucket.budget().share(),
+                    now.shards(),
+                    copies,
+                    primaries,
+                    load.given(copies, primaries),
+                    problems.of(replication));
+            if (tell) tellController.run();
+            fibers.sleep(MIN_GAP_MILLIS);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.sluice.write.primary;
+
+import io.sluice.catalog.Definition;
+import io.sluice.shard.HistoryContext;
+import io.sluice.shard.WriteCounts;
+import io.sluice.write.ReplacedOriginal;
+
+/** Tells a shard's history what is in a log record. */
+public final class RecordSummaries {
+    private RecordSummaries() {}
+
+    public static HistoryContext.Gist of(byte[] bytes) {
+        LogRecord record = LogRecord.parse(bytes);
+        int whole = 0;
+        int amended = 0;
+        int deleted = 0;
+        for (Logged write : record.written()) {
+            if (write.edits() != null) amended++;
+            else if (!write.document().deleted()) whole++;
+            else if (!ReplacedOriginal.isName(write.document().id())) deleted++;
+        }
+        return new HistoryContext.Gist(
+                record.number(), idOf(record.definition()), new WriteCounts(whole, amended, deleted));
+    }
+
+    public static HistoryContext.MappingId idOf(Definition.Id definition) {
+        return new HistoryContext.MappingId(definition.version(), definition.tag());
+    }
+}
