@@ -1,5 +1,5 @@
 # A table of each step's figures, from the lines of 'bench phases'. A figure that misses its target is bold.
-# $agenda is the text of 'fleet agenda', and $nodes how many there were. docs/internals/scale.md lists the targets.
+# $agenda is the text of 'fleet agenda', and $nodes how many there were. docs/testing/scale.md lists the targets.
 def calm: {routed: 25, catalog: 150, answered: 0.9999};
 def strained: {routed: 50, catalog: 300, answered: 0.999};
 def targets: {

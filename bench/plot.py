@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws a run as SVG, from the rows that 'sluice bench phases' prints. See docs/internals/scale.md."""
+"""Draws a run as SVG, from the rows that 'sluice bench phases' prints. See docs/testing/scale.md."""
 
 import argparse
 import json

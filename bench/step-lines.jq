@@ -1,4 +1,4 @@
-# One short line for each step of a report. docs/internals/benchmarking.md explains the marks.
+# One short line for each step of a report. docs/testing/benchmarking.md explains the marks.
 def tenths: (. // 0) * 10 | round / 10;
 def whole: (. // 0) | round;
 def mark($count; text): if ($count // 0) > 0 then " " + text else "" end;

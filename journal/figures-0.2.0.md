@@ -57,7 +57,7 @@ The last row depends on the disk. On a busy machine, with a shard of 25 large se
 
 ### Real product text
 
-`bench/storefront.py`, on 2M listings [grown from real ones](../docs/internals/benchmarking.md#real-words-and-other-searches), with no updates, on a busy machine. None of 5,800 answers differed from 0.1.0's.
+`bench/storefront.py`, on 2M listings [grown from real ones](../docs/testing/benchmarking.md#real-words-and-other-searches), with no updates, on a busy machine. None of 5,800 answers differed from 0.1.0's.
 
 | Kind of search | Share of 0.1.0's CPU |
 |---|---|
@@ -174,7 +174,7 @@ On a busy machine.
 
 ## Many machines
 
-[The complete run](../docs/internals/scale.md), once at each size, with TLS and all 400 whole-catalog searches a second. The machines were virtual, on a tunnelled network and on hosts that took CPU from them.
+[The complete run](../docs/testing/scale.md), once at each size, with TLS and all 400 whole-catalog searches a second. The machines were virtual, on a tunnelled network and on hosts that took CPU from them.
 Each p99 and share is that of its step's worst minute. No hit was wrong, and neither recorded history broke a promise.
 
 | | Target | 300 nodes of 2 cores, with shards of 62,500 | 12 nodes of 8 cores, with shards of 1M and memory for half ¹ |

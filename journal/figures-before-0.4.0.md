@@ -5,7 +5,7 @@ These builds were timed on the way, on a quiet virtual machine with 32 AMD EPYC 
 
 ## The search box at 8951e514
 
-[Shoppers' searches](../docs/internals/benchmarking.md#the-search-box) name no seller, and 30% repeat. One node takes them, and 62 updates a second. The CPU is the whole node's, for each search answered. *Cold* is the first minute of a new process.
+[Shoppers' searches](../docs/testing/benchmarking.md#the-search-box) name no seller, and 30% repeat. One node takes them, and 62 updates a second. The CPU is the whole node's, for each search answered. *Cold* is the first minute of a new process.
 
 Commit 8951e514 of 0.4.0 took turns with 0.3.0 (b2c1feba) on a quiet machine, with new searches in each round. *Warm* is 30 s that begin after 151 s of traffic. The three shapes and OpenSearch 3.5 ran side by side, each node on its own cores, and the store's files were in memory.
 A node of 0.4.0 [replays the searches of its last run](arriving-warm.md) before it is ready, and that CPU is not counted. In the first round it had none.
@@ -117,7 +117,7 @@ Not run: 0.3.0 at 4M, 32 shards, each kind apart, a third load on either core co
 
 ## A sale day
 
-[`sluice bench sale-day`](../docs/internals/benchmarking.md#a-sale-day), with each row run once on 16 cores of a 32-core AMD EPYC, beside another such cluster. Each node had one core, and each shard 60,000 short listings or 2,400 standard ones. A quarter of the searches covered the whole catalog.
+[`sluice bench sale-day`](../docs/testing/benchmarking.md#a-sale-day), with each row run once on 16 cores of a 32-core AMD EPYC, beside another such cluster. Each node had one core, and each shard 60,000 short listings or 2,400 standard ones. A quarter of the searches covered the whole catalog.
 The first four rows are of commit e9a5b230, the overload of c6bba8c1, and the rest of e817123b. The overload and the sale had 8 nodes. The others had 12, and 2,800 to 3,400 searches a second. Misses are in bold.
 
 | What happens | Target | Answered, %: routed; search box | p99, ms | p99 before |

@@ -1,6 +1,6 @@
 # Drawing the requests and faults that found bugs
 
-Release 0.4.0 passed `sluice check`, and independent tests then lost its writes with requests and faults that the check never drew. Each bug got a test of its own case. This page says which generated test draws its kind. Names in bold were added for that, and [the manual](../docs/internals/checking.md) describes them.
+Release 0.4.0 passed `sluice check`, and independent tests then lost its writes with requests and faults that the check never drew. Each bug got a test of its own case. This page says which generated test draws its kind. Names in bold were added for that, and [the manual](../docs/testing/checking.md) describes them.
 
 | Kind | In `sluice check` | Other generated tests |
 |---|---|---|

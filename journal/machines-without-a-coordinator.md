@@ -13,7 +13,7 @@ On one machine a zone's return and the slow nodes now meet their targets, but th
 
 ## The run on 48
 
-One run of [the brief agenda](../docs/internals/scale.md) at `c3482065`, with TLS, after 150 s of warm-up. The nodes had 2 cores and a heap of 3 GB, on a tunnelled network and shared hosts, whose processors may differ by a factor of two.
+One run of [the brief agenda](../docs/testing/scale.md) at `c3482065`, with TLS, after 150 s of warm-up. The nodes had 2 cores and a heap of 3 GB, on a tunnelled network and shared hosts, whose processors may differ by a factor of two.
 They held 64 shards of 62,500 listings, and took 4,000 updates and 13,100 searches a second, of which 400 covered the whole catalog. The store had four machines, and the generator three. Misses are bold.
 
 | Step | Freshness p99, ms | Acknowledgment p99 | Write gap | Routed p99 | Whole-catalog p99 | Answered, %: routed; whole-catalog |

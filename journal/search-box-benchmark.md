@@ -7,7 +7,7 @@ On such traffic from another generator, release 0.3.0 cost several times what ou
 
 ## The traffic
 
-[The manual](../docs/internals/benchmarking.md#the-search-box) has its shape. What took a decision:
+[The manual](../docs/testing/benchmarking.md#the-search-box) has its shape. What took a decision:
 
 | Question | Options | Choice |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 Release 0.1.0 refused half of the whole-catalog searches at this size. `20801971` answered all 48 million searches of the ten steady minutes, and still missed most targets for latency and failover.
 
-This is one run of [the complete agenda](../docs/internals/scale.md), on a new index of 400 shards of 62,500 listings, after four minutes of warm-up. Nodes had 2 cores and a 3 GB heap, on a tunnelled network and shared hosts.
+This is one run of [the complete agenda](../docs/testing/scale.md), on a new index of 400 shards of 62,500 listings, after four minutes of warm-up. Nodes had 2 cores and a 3 GB heap, on a tunnelled network and shared hosts.
 The store had 22 machines and the coordinator three. Of 15 generator machines we kept the 12 whose hosts stole least during the load; nodes and stores were taken as they came.
 
 ## Figures

@@ -3,7 +3,7 @@
 ## The problem
 
 The target names a recall and a share of OpenSearch's CPU, under any filter and under updates. Either figure alone can be bought with the other, and random vectors have no neighbours worth finding.
-[The figures](../docs/performance.md#vectors) are in the manual, with [the method](../docs/internals/benchmarking.md#vectors).
+[The figures](../docs/performance.md#vectors) are in the manual, with [the method](../docs/testing/benchmarking.md#vectors).
 
 ## Choices
 

@@ -96,7 +96,7 @@ Another 8,016 shoppers' searches could not be judged, since a write in doubt lef
 |---|---|
 | Three planted bugs: replay by the newest mapping, a 429 that adds its field, and an unbounded log that is replayed from the heap | Caught by `indexed_by_its_own_rules`, `refused_changes_nothing` and `no_crash` |
 | A model of 300,000 documents on one shard, with changes in place, merges and 12 kills. It is not in the repository | All 17,922 answers matched |
-| `check judge` on [48 machines](../docs/internals/scale.md), without the stories | No violation in 50,202 acknowledged writes |
+| `check judge` on [48 machines](../docs/testing/scale.md), without the stories | No violation in 50,202 acknowledged writes |
 
 ## Relevance, relays and large shards
 

@@ -214,7 +214,7 @@ class Cluster:
         return self.processes("store")[0]["url"]
 
     def faults(self, rules):
-        """Replaces the store's faults (docs/internals/test-store.md). {} removes them."""
+        """Replaces the store's faults (docs/testing/test-store.md). {} removes them."""
         status, answer = call("PUT", self.store_url() + "/_admin/faults", rules)
         if not 200 <= status < 300:
             raise RuntimeError(f"the store refused {rules}: {answer}")

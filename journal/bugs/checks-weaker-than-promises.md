@@ -4,7 +4,7 @@
 
 **Cause.** Rules had been eased after failures and not tightened when the product was. The load lacked the requests behind the worst bugs.
 
-**Fix.** [The manual](../../docs/internals/checking.md) has each rule.
+**Fix.** [The manual](../../docs/testing/checking.md) has each rule.
 
 | Rule | Was | Is |
 |---|---|---|

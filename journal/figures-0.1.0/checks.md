@@ -9,7 +9,7 @@ No run below lost a write or gave a wrong answer. Those on `46026cf` all passed,
 | `check --duration 5m`, seeds 710 to 717 ¹ | `46026cf` | 381 faults, 713 takeovers, 116,650 acknowledged writes and 75,003 answered searches |
 | A separate recorder, in 11 runs on 4 to 8 nodes ² | `46026cf` | 396,880 requests, with 218,830 acknowledged writes and 113,059 searches, through 135 stops and 47 pauses or cuts |
 | Of those, whole-catalog searches of 48 shards, and orders given as the controller changes | `46026cf` | 8,914 answers; 351 moves and 8 drains through 49 changes |
-| `check judge` on [12 machines](../../docs/internals/scale.md) ³ | `46026cf` | 62 takeovers, 44,471 writes, 17,569 searches and 35,696 checkpoints |
+| `check judge` on [12 machines](../../docs/testing/scale.md) ³ | `46026cf` | 62 takeovers, 44,471 writes, 17,569 searches and 35,696 checkpoints |
 | The same on two runs of 48 machines ³ | up to `4924442` | 152 takeovers, 39,021 writes, 12,100 searches and 120,061 checkpoints |
 | The same on 300 machines ³ | `30e1cf1` to `adbe479` | 141 takeovers, 47,243 writes, 14,032 searches and 891,742 checkpoints |
 | `check --duration 6m`, seeds 530 to 543 and 570 to 579 | `30e1cf1`; `adbe479` | 1,486 faults, 2,449 takeovers, 468,877 writes and 299,747 searches |
@@ -30,7 +30,7 @@ The separate recorder counts as failures only what the manual does not allow. Th
 
 None of these runs fills a real disk or changes a mapping during faults, and none judges timings.
 
-With a store of several members, the judge assumes that each key is written on only one of them. Runs with power cuts are in [scale.md](../../docs/internals/scale.md).
+With a store of several members, the judge assumes that each key is written on only one of them. Runs with power cuts are in [scale.md](../../docs/testing/scale.md).
 
 ## Known misses
 

@@ -1,7 +1,7 @@
 # Endpoint times beside OpenSearch
 
 One client sends one request at a time to each engine in turn. A row is the median time of each, and a ratio under 1 means that Sluice
-was quicker. This says nothing of throughput or tails: see [benchmarking](../../docs/internals/benchmarking.md).
+was quicker. This says nothing of throughput or tails: see [benchmarking](../../docs/testing/benchmarking.md).
 
 | Family | Input | Sluice, ms | OpenSearch, ms | Ratio | Turns |
 |---|---|--:|--:|--:|--:|

@@ -1,7 +1,7 @@
 # Failover and restart times
 
 These are for nodes with two cores each, at commit `9911fa6`. Three nodes hold five shards of 31,250 items, with TLS and the
-standard store. Each has a node's share of the [standard traffic](../../docs/internals/benchmarking.md): 312 updates/s for the writer, and 270 searches/s
+standard store. Each has a node's share of the [standard traffic](../../docs/testing/benchmarking.md): 312 updates/s for the writer, and 270 searches/s
 for each replica. The store, coordinator and generator share the same six cores. The machine was an AMD EPYC VM that other work
 slowed by up to half, and each figure is one run.
 

@@ -6,7 +6,7 @@ of the whole-catalog searches got a 429, and most targets for latency were misse
 
 ## What was measured
 
-One run at each size, with **62,500 items a shard** (about 180 MB), TLS everywhere, the standard store and the [standard traffic](../../docs/internals/benchmarking.md).
+One run at each size, with **62,500 items a shard** (about 180 MB), TLS everywhere, the standard store and the [standard traffic](../../docs/testing/benchmarking.md).
 The stores' disks and the time to load kept the shards from being larger. Each node was a virtual machine with 2 cores (AMD EPYC), 8 GB of memory and a 3 GB heap.
 Hosts were shared and may differ in speed by a factor of two. The network was tunnelled, and at 300 nodes the tunnel took 0.5 and 0.8 of a core on the two replicas that we looked at. The store (24 machines at that size),
 the generators (16) and three coordinators had machines of their own. `check record` added 50 requests a second on up to seven more small shards, with forced refreshes and merges,
@@ -48,7 +48,7 @@ are [warming up](failover-times.md#a-node-that-has-just-started). Latencies are 
 
 1. Changes to how a search picks its copies were loaded into the running nodes at seconds 320, 520 and 950. The first was a trial that starved writers, and the second took it out again.
    The acknowledgment p99 was 485 ms in the 70 s after that. [The journal](../many-machines.md#13-whole-catalog-searches-at-300) has each.
-2. The store and the recorder shared one machine of eight cores. The power loss and the destroyed machine came 13 s after their times in [the agenda](../../docs/internals/scale.md#the-run). One steady minute had an acknowledgment p99 of 705 ms, and the others 245 to 293 ms.
+2. The store and the recorder shared one machine of eight cores. The power loss and the destroyed machine came 13 s after their times in [the agenda](../../docs/testing/scale.md#the-run). One steady minute had an acknowledgment p99 of 705 ms, and the others 245 to 293 ms.
 3. That minute was full of merges. The same minute of the rehearsal before it, on a slightly earlier commit, had 1.20 s, 354 ms, and 28 and 171 ms.
 4. The first successor was the held replica, whose downloads were crawling. The controller passed it over for another.
 5. Eight other writers failed over in this step: see the third cause below.

@@ -1,6 +1,6 @@
 # Requests, freshness and acknowledgments in a steady state
 
-Every run used the standard store and traffic ([benchmarking.md](../../docs/internals/benchmarking.md)) on 32-vCPU AMD EPYC virtual machines, over loopback. None gave a wrong answer. Shards are far smaller than the 100 GB that the targets have in mind. [search-speed.md](search-speed.md#against-opensearch) has the same figures beside OpenSearch's.
+Every run used the standard store and traffic ([benchmarking.md](../../docs/testing/benchmarking.md)) on 32-vCPU AMD EPYC virtual machines, over loopback. None gave a wrong answer. Shards are far smaller than the 100 GB that the targets have in mind. [search-speed.md](search-speed.md#against-opensearch) has the same figures beside OpenSearch's.
 
 ## At 1/25 scale, against the baseline
 

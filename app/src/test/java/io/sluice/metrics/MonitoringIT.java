@@ -151,7 +151,7 @@ class MonitoringIT {
         for (String file : List.of(
                 "ops/grafana/sluice.json",
                 "ops/prometheus/alerts.yml",
-                "docs/internals/metrics.md",
+                "docs/reference/metrics.md",
                 "docs/operate/monitoring.md",
                 "docs/operate/runbook.md"))
             Pattern.compile("\\b(sluice|process|jvm)_\\w+")

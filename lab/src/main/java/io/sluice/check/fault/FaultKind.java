@@ -1,6 +1,6 @@
 package io.sluice.check.fault;
 
-/** The faults that {@code sluice check} injects. docs/internals/checking.md describes each. */
+/** The faults that {@code sluice check} injects. docs/testing/checking.md describes each. */
 public enum FaultKind {
     KILL,
     TERMINATE,

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Which failures a valid request may get. docs/use/documents.md and docs/internals/edge-cases.md list them. */
+/** Which failures a valid request may get. docs/use/documents.md and docs/reference/edge-cases.md list them. */
 record FailureJudge(Verdict verdict) {
     private static final String UNAVAILABLE_SHARDS = "unavailable_shards_exception";
     private static final String NODE_NOT_CONNECTED = "node_not_connected_exception";

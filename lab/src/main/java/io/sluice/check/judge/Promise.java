@@ -1,6 +1,6 @@
 package io.sluice.check.judge;
 
-/** What a violation breaks. docs/internals/checking.md says what each covers. */
+/** What a violation breaks. docs/testing/checking.md says what each covers. */
 public enum Promise {
     P1,
     P2,

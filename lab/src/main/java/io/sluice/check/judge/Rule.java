@@ -1,6 +1,6 @@
 package io.sluice.check.judge;
 
-/** One thing that a history must satisfy. docs/internals/checking.md gives each in full. */
+/** One thing that a history must satisfy. docs/testing/checking.md gives each in full. */
 public enum Rule {
     ONE_WRITE_PER_SEQ_NO(Promise.P1),
     APPLIED_ONCE(Promise.P1),

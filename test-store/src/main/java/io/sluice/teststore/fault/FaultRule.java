@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The body of {@code PUT /_admin/faults}: selectors, effects, and any further rules. docs/internals/test-store.md has each key. */
+/** The body of {@code PUT /_admin/faults}: selectors, effects, and any further rules. docs/testing/test-store.md has each key. */
 public record FaultRule(
         @Nullable List<String> clients,
         @Nullable List<String> methods,
