@@ -24,7 +24,7 @@ import java.util.function.Supplier;
  * waits for its primary's log, and is left for a document that searches do not show yet.
  *
  * @param outer the search that names them
- * @param premises is given the state in which each was looked for
+ * @param inputs is given the state in which each was looked for
  */
 record LikedDocuments(
         Searches searches, SearchParameters parameters, SearchRequest outer, Consumer<SearchInputs> inputs) {

@@ -111,7 +111,7 @@ record Searches(
         });
     }
 
-    /** @param premises is given what was read on the way, by any thread */
+    /** @param inputs is given what was read on the way, by any thread */
     CompletableFuture<ResolvedSearch> resolve(
             SearchParameters parameters, SearchBody body, Moment started, Consumer<SearchInputs> inputs) {
         return Cancellable.then(
