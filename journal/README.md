@@ -146,6 +146,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [A benchmark for the search box](search-box-benchmark.md): shoppers' traffic, a model of its answers, and the roofline.
 - [The baseline](baseline.md): the commit that speed is compared with.
 - [Modules](modules.md): how the code is divided.
+- [Names](names.md): what each class was called before, for reading older entries.
 - [Measuring vector searches](vector-benchmark.md): made-up and real vectors, recall under updates, and OpenSearch's settings.
 
 ## Figures of later builds

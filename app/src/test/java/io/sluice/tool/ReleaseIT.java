@@ -41,7 +41,7 @@ class ReleaseIT {
                 run("./sluice down --dir 'my sluice/shop'");
             }
         }
-        assertThat(readme).containsPattern("(?s)\n## Known issues\n.*\\| How to avoid it \\|");
+        assertThat(readme).containsPattern("(?s)\n## Limits\n.*\n## Known issues\n.*\\| How to avoid it \\|");
         assertThat(Pattern.compile("]\\((.*?)[#)]").matcher(readme).results().map(link -> link.group(1)))
                 .isNotEmpty()
                 .allSatisfy(link -> assertThat(archive.file(link)).isNotEmptyFile());
