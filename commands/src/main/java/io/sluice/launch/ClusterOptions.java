@@ -22,7 +22,7 @@ public final class ClusterOptions {
     @Option(names = "--store-rps", description = "The store's cap on requests per second; 0 for none.")
     int storeRps = 3000;
 
-    @Option(names = "--store-latency", description = "standard or none.")
+    @Option(names = "--store-latency", description = "standard, slow or none.")
     String storeLatency = "standard";
 
     @Option(

@@ -46,7 +46,7 @@ public final class StoreCommand implements Callable<Integer> {
     @Option(
             names = "--latency",
             defaultValue = "standard",
-            description = "standard (like S3, and 90 MB/s a request) or none.")
+            description = "standard (like S3, and 90 MB/s a request), slow or none.")
     private LatencyModel latency;
 
     @Option(names = "--seed", defaultValue = "0", description = "Seeds latencies and faults.")

@@ -13,13 +13,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FaultInjectorTest {
     private final AtomicLong nanos = new AtomicLong();
 
-    @Test
-    void standardLatencyHasThePublishedPercentiles() {
-        FaultInjector faults = new FaultInjector(LatencyModel.STANDARD, 0, 1, nanos::get);
+    @ParameterizedTest
+    @CsvSource({"STANDARD, 30, 150, 20, 100", "SLOW, 100, 200, 60, 100"})
+    void latenciesHaveThePublishedPercentiles(LatencyModel latency, long writeP50, long writeP99, long readP50, long readP99) {
+        FaultInjector faults = new FaultInjector(latency, 0, 1, nanos::get);
         for (boolean write : new boolean[] {true, false}) {
             long[] micros = LongStream.range(0, 100_000)
                     .map(_ -> faults.decide("a", write ? S3Operation.PUT_OBJECT : S3Operation.GET_OBJECT, List.of("k"))
@@ -28,8 +31,8 @@ class FaultInjectorTest {
                             / 1000)
                     .sorted()
                     .toArray();
-            assertThat(micros[50_000]).isCloseTo(write ? 30_000 : 20_000, withinPercentage(3));
-            assertThat(micros[99_000]).isCloseTo(write ? 150_000 : 100_000, withinPercentage(3));
+            assertThat(micros[50_000]).isCloseTo(1_000 * (write ? writeP50 : readP50), withinPercentage(3));
+            assertThat(micros[99_000]).isCloseTo(1_000 * (write ? writeP99 : readP99), withinPercentage(3));
         }
     }
 
