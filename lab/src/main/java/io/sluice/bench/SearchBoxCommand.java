@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.bench.ShopIndex.Making;
 import io.sluice.bench.measure.ServerSampler;
 import io.sluice.bench.shop.SearchKind;
+import io.sluice.bench.shop.ShareOfCatalog;
 import io.sluice.bench.shop.ShopCatalog;
 import io.sluice.bench.shop.ShopOptions;
 import io.sluice.bench.shop.ShopSearch;
@@ -29,6 +30,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,6 +40,8 @@ import picocli.CommandLine.Option;
         description = "Sends shoppers' searches of the whole catalog amid updates, and checks answers against a model.",
         sortOptions = false)
 final class SearchBoxCommand implements Callable<Integer> {
+    private static final int LOW_RATE = 100;
+
     @Mixin
     private NodeOptions servers = new NodeOptions();
 
@@ -74,6 +78,25 @@ final class SearchBoxCommand implements Callable<Integer> {
     @Option(names = "--updates", description = "Updates per second.")
     private double updates = 62;
 
+    @Option(
+            names = "--one-of",
+            paramLabel = "SHARDS",
+            description =
+                    "Ask only for the work of the index's shards as some of this many: a page's last hit, and a part of the total.")
+    private int oneOf = 1;
+
+    @Option(
+            names = "--slower",
+            paramLabel = "FACTOR",
+            description = "For a machine with fewer cores: slow the searches, the updates and a refresh of 1 s alike.")
+    private @Nullable Double slower;
+
+    @Option(
+            names = "--most-waiting",
+            paramLabel = "SEARCHES",
+            description = "Send no search while this many are unanswered.")
+    private int mostWaiting = Integer.MAX_VALUE;
+
     @Option(names = "--cold", defaultValue = "60s", description = "The first measured stretch.")
     private Duration cold = Duration.ZERO;
 
@@ -88,6 +111,12 @@ final class SearchBoxCommand implements Callable<Integer> {
             defaultValue = "0s",
             description = "Then send each kind of search alone for this long, and then none, for their CPU.")
     private Duration eachKind = Duration.ZERO;
+
+    @Option(
+            names = "--low-rate",
+            defaultValue = "0s",
+            description = "Then send " + LOW_RATE + " searches a second for this long.")
+    private Duration lowRate = Duration.ZERO;
 
     @Option(names = "--checks", description = "About how many answers, from all stretches, the model checks.")
     private int checks = 2_000;
@@ -119,7 +148,8 @@ final class SearchBoxCommand implements Callable<Integer> {
         List<SeenSearch> kept = new ArrayList<>();
         if (!loadOnly) {
             Loop loop = Loop.open(vertx, Client.forQuickRequests(vertx, servers.nodes(), servers.access(), 16));
-            measure(venue(loop, catalog, sampler), writer, kept);
+            if (slower != null) index.refreshEvery(Duration.ofMillis(Math.round(1_000 * slower)));
+            measure(venue(loop, catalog, making, sampler), writer, kept);
         }
         writer.finish();
         report.add("index", index.describe(making));
@@ -136,6 +166,8 @@ final class SearchBoxCommand implements Callable<Integer> {
         require(replicas >= 0 && age >= 0 && checks >= 0, "--replicas, --age and --checks cannot be negative");
         require(searches > 0 && searches <= 1e5, "--searches must be above 0, and at most 100,000");
         require(updates >= 0 && updates * seconds() <= 1e7, "--updates must be from 0 to 10,000,000 in the whole run");
+        require(oneOf >= 1 && mostWaiting >= 1, "--one-of and --most-waiting must be at least 1");
+        require(slowness() >= 1 && slowness() <= 100, "--slower must be from 1 to 100");
         require(duration.toSeconds() >= 1, "--duration must be at least a second");
     }
 
@@ -158,7 +190,7 @@ final class SearchBoxCommand implements Callable<Integer> {
         return making;
     }
 
-    private ShopPhase.Venue venue(Loop loop, ShopCatalog catalog, ServerSampler sampler) {
+    private ShopPhase.Venue venue(Loop loop, ShopCatalog catalog, Making making, ServerSampler sampler) {
         return new ShopPhase.Venue(
                 loop,
                 name,
@@ -167,12 +199,18 @@ final class SearchBoxCommand implements Callable<Integer> {
                 sampler,
                 Seeds.random(shop.trafficSeed, 0),
                 Seeds.random(shop.trafficSeed, 1),
-                checks / (searches * seconds()));
+                checks * slowness() / (searches * seconds()),
+                new ShareOfCatalog(making.shards(), oneOf),
+                mostWaiting);
+    }
+
+    private double slowness() {
+        return slower == null ? 1 : slower;
     }
 
     private double seconds() {
         Duration alone = eachKind.multipliedBy(shop.habits().kinds().size() + 1L);
-        return Stream.of(cold, warmUp, duration, alone)
+        return Stream.of(cold, warmUp, duration, lowRate, alone)
                         .mapToLong(Duration::toMillis)
                         .sum()
                 / 1e3;
@@ -180,17 +218,21 @@ final class SearchBoxCommand implements Callable<Integer> {
 
     private void measure(ShopPhase.Venue venue, ShopUpdates writer, List<SeenSearch> kept)
             throws IOException, InterruptedException, ExecutionException {
-        int planned = (int) (updates * seconds());
+        int planned = (int) (updates / slowness() * seconds());
+        Duration showing = staleness.plusMillis(Math.round(1_000 * (slowness() - 1)));
         writer.plan(planned);
-        FutureTask<Double> updating = new FutureTask<>(() -> writer.sendSteadily(planned, updates, staleness));
+        FutureTask<Double> updating =
+                new FutureTask<>(() -> writer.sendSteadily(planned, updates / slowness(), showing));
         Thread.ofPlatform().daemon().name("updates").start(updating);
         Shoppers shoppers = venue.shoppers();
-        if (cold.isPositive()) report.addPhase("cold", run(venue, cold, shoppers::next, kept));
-        if (warmUp.isPositive()) report.addPhase("warm_up", run(venue, warmUp, shoppers::next, kept));
-        report.addPhase("warm", run(venue, duration, shoppers::next, kept));
+        double rate = searches / slowness();
+        if (cold.isPositive()) report.addPhase("cold", run(venue, cold, rate, shoppers::next, kept));
+        if (warmUp.isPositive()) report.addPhase("warm_up", run(venue, warmUp, rate, shoppers::next, kept));
+        report.addPhase("warm", run(venue, duration, rate, shoppers::next, kept));
+        if (lowRate.isPositive()) report.addPhase("low_rate", run(venue, lowRate, LOW_RATE, shoppers::next, kept));
         if (eachKind.isPositive()) {
             for (SearchKind kind : shop.habits().kinds())
-                report.addKind(kind, run(venue, eachKind, () -> shoppers.next(kind), kept));
+                report.addKind(kind, run(venue, eachKind, rate, () -> shoppers.next(kind), kept));
             report.add(
                     "updates_alone",
                     new ShopPhase(venue).run(eachKind, 0, shoppers::next).retain("cpu_cores"));
@@ -199,10 +241,11 @@ final class SearchBoxCommand implements Callable<Integer> {
         report.add("updates", Json.object().put("sent", planned).put("per_second", Math.round(planned / took)));
     }
 
-    private ObjectNode run(ShopPhase.Venue venue, Duration length, Supplier<ShopSearch> next, List<SeenSearch> kept)
+    private ObjectNode run(
+            ShopPhase.Venue venue, Duration length, double rate, Supplier<ShopSearch> next, List<SeenSearch> kept)
             throws InterruptedException {
         ShopPhase phase = new ShopPhase(venue);
-        ObjectNode figures = phase.run(length, searches, next);
+        ObjectNode figures = phase.run(length, rate, next);
         kept.addAll(phase.kept);
         return figures;
     }

@@ -109,6 +109,15 @@ record ShopIndex(Client client, String name) {
         }
     }
 
+    void refreshEvery(Duration interval) throws IOException, InterruptedException {
+        call(
+                "PUT",
+                "/_settings",
+                Json.object()
+                        .put("index.refresh_interval", interval.toMillis() + "ms")
+                        .toString());
+    }
+
     void refresh() throws IOException, InterruptedException {
         call("POST", "/_refresh", "");
     }

@@ -6,6 +6,7 @@ import io.sluice.bench.measure.Meter;
 import io.sluice.bench.measure.ServerSampler;
 import io.sluice.bench.shop.Goods;
 import io.sluice.bench.shop.SearchKind;
+import io.sluice.bench.shop.ShareOfCatalog;
 import io.sluice.bench.shop.ShopSearch;
 import io.sluice.bench.shop.Shoppers;
 import io.sluice.bench.shop.model.SeenSearch;
@@ -31,6 +32,7 @@ final class ShopPhase {
      * What all the phases of a run share.
      *
      * @param keptShare of the answers, for the model
+     * @param mostWaiting while so many searches are unanswered, one that is due is left out
      */
     record Venue(
             Loop loop,
@@ -40,7 +42,9 @@ final class ShopPhase {
             ServerSampler sampler,
             RandomGenerator arrivals,
             RandomGenerator keeping,
-            double keptShare) {}
+            double keptShare,
+            ShareOfCatalog share,
+            int mostWaiting) {}
 
     final List<SeenSearch> kept = new ArrayList<>();
     private final Venue venue;
@@ -48,6 +52,8 @@ final class ShopPhase {
     private final Histogram delayMicros = new Histogram(2);
     private final Semaphore ended = new Semaphore(0);
     private int sent;
+    private int waiting;
+    private int leftOut;
     private int refused;
     private int failed;
     /** Those of the failed that no overload explains. */
@@ -61,7 +67,7 @@ final class ShopPhase {
         var _ = venue.sampler.growth();
         long start = System.nanoTime();
         long end = start + length.toNanos();
-        new Pacer(venue.loop.context(), perSecond, start, 0, end, due -> send(searches.get(), due))
+        new Pacer(venue.loop.context(), perSecond, start, 0, end, due -> sendIfRoom(searches, due))
                 .run(venue.arrivals, new Meter(start, length));
         Pacer.sleepUntil(end);
         ended.acquire(venue.loop.ask(() -> sent));
@@ -70,7 +76,15 @@ final class ShopPhase {
         return venue.loop.ask(() -> figures(seconds, ServerSampler.cpuMillis(growth, "node")));
     }
 
-    private void send(ShopSearch search, long dueNanos) {
+    /** What is left out is not drawn, so the mix stays as it is, where an overloaded node would refuse its costly part. */
+    private void sendIfRoom(Supplier<ShopSearch> searches, long dueNanos) {
+        if (waiting < venue.mostWaiting) send(searches.get(), dueNanos);
+        else leftOut++;
+    }
+
+    private void send(ShopSearch whole, long dueNanos) {
+        ShopSearch search = venue.share.partOf(whole);
+        waiting++;
         sent++;
         boolean keep = venue.keeping.nextDouble() < venue.keptShare;
         Request request = new Request("POST", "/" + venue.index + "/_search", search.body(venue.goods), TIMEOUT, true);
@@ -81,13 +95,15 @@ final class ShopPhase {
             try {
                 JsonNode answer = read(reply);
                 micros.computeIfAbsent(search.kind(), _ -> new Histogram(3)).recordValue((now - dueNanos) / 1_000);
-                venue.shoppers.saw(search, answer.at("/hits/hits"));
+                JsonNode hits = answer.at("/hits/hits");
+                if (hits.size() >= search.page().size()) venue.shoppers.sawFullPage(whole, hits.get(hits.size() - 1));
                 if (keep) kept.add(new SeenSearch(search, answer, sentNanos, now));
             } catch (IOException e) {
                 if (reply.status() == 400 || reply.status() == 500) errors++;
                 if (reply.status() == 429) refused++;
                 else if (failed++ == 0) System.err.println(e.getMessage() + ", for " + request.body());
             } finally {
+                waiting--;
                 ended.release();
             }
         });
@@ -106,6 +122,7 @@ final class ShopPhase {
         ObjectNode figures = Json.object()
                 .put("seconds", ShopReport.round(seconds))
                 .put("sent", sent)
+                .put("left_out", leftOut)
                 .put("answered", all.getTotalCount())
                 .put("refused", refused)
                 .put("failed", failed)

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.bench.shop.InventedGoods;
 import io.sluice.bench.shop.Merchants;
 import io.sluice.bench.shop.SearchKind;
+import io.sluice.bench.shop.ShareOfCatalog;
 import io.sluice.bench.shop.ShopCatalog;
 import io.sluice.bench.shop.ShopOptions;
 import io.sluice.bench.shop.ShopPage.Ranking;
@@ -44,6 +45,8 @@ class ShopModelTest {
     private static List<SeenSearch> before = List.of();
     private static List<SeenSearch> after = List.of();
 
+    private static List<SeenSearch> parts = List.of();
+
     @BeforeAll
     static void searchBeforeAndAfterUpdates(@TempDir Path scratch) throws IOException {
         ShopOptions shop = new ShopOptions();
@@ -53,6 +56,9 @@ class ShopModelTest {
                 node.bulk(ShopWrite.bulk(CATALOG, ShopWrite.load(from, from + 1_000)));
             node.refresh();
             before = search(node);
+            parts = before.stream()
+                    .map(seen -> ask(node, new ShareOfCatalog(SHARDS, 2_000).partOf(seen.search())))
+                    .toList();
             List<ShopWrite> writes = new Merchants(CATALOG).next(600);
             node.bulk(ShopWrite.bulk(CATALOG, writes));
             node.refresh();
@@ -66,13 +72,35 @@ class ShopModelTest {
         Shoppers shoppers = new Shoppers(CATALOG, habits, 1_000, 1);
         List<SeenSearch> seen = new ArrayList<>();
         while (seen.size() < 600) {
-            ShopSearch search = shoppers.next();
-            JsonNode answer =
-                    Json.parse(node.search(search.body(CATALOG.goods()).getBytes(StandardCharsets.UTF_8)));
-            shoppers.saw(search, answer.at("/hits/hits"));
-            seen.add(new SeenSearch(search, answer, 0, 0));
+            seen.add(ask(node, shoppers.next()));
+            shoppers.saw(seen.getLast().search(), seen.getLast().answer().at("/hits/hits"));
         }
         return seen;
+    }
+
+    private static SeenSearch ask(BareNode node, ShopSearch search) {
+        byte[] answer = node.search(search.body(CATALOG.goods()).getBytes(StandardCharsets.UTF_8));
+        return new SeenSearch(search, Json.parse(answer), 0, 0);
+    }
+
+    @Test
+    void aShareOfACatalogRanksTheWholePageAndCountsItsPart() {
+        assertThat(judgeFresh(parts)).allMatch(ruling -> ruling.mistake() == null);
+        assertThat(parts)
+                .anyMatch(part ->
+                        part.answer().at("/hits/total").toString().equals("{\"value\":40,\"relation\":\"gte\"}"));
+        List<SeenSearch> oneTooEarly = new ArrayList<>();
+        for (int i = 0; i < parts.size(); i++) {
+            ShopSearch search = before.get(i).search();
+            ArrayNode page = hitsOf(before.get(i).answer());
+            if (search.page().after() != null || page.size() < search.page().size()) continue;
+            assertThat(hitsOf(parts.get(i).answer())).containsExactly(page.get(page.size() - 1));
+            ObjectNode answer = parts.get(i).answer().deepCopy();
+            hitsOf(answer).set(0, page.get(page.size() - 2));
+            if (search.page().ranking().key != null)
+                oneTooEarly.add(new SeenSearch(parts.get(i).search(), answer, 0, 0));
+        }
+        assertThat(judgeFresh(oneTooEarly)).hasSizeGreaterThan(20).allMatch(ruling -> ruling.mistake() != null);
     }
 
     @Test

@@ -63,7 +63,16 @@ final class SearchForms {
                         ? any(SORTED)
                         : chance(30) ? Ranking.RELEVANCE_THEN_SKU : Ranking.RELEVANCE;
         ShopPage page = new ShopPage(ranking, 0, any(PAGE_SIZES), null, chance(30));
-        return new ShopSearch(kind, browsing ? null : text(wish), filters, exclusions, chosen, facets, narrowed, page);
+        return new ShopSearch(
+                kind,
+                browsing ? null : text(wish),
+                filters,
+                exclusions,
+                chosen,
+                facets,
+                narrowed,
+                page,
+                ShopSearch.COUNTED);
     }
 
     private TypedText text(QueryLog.Wish wish) {

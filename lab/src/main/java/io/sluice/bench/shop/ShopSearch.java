@@ -6,10 +6,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One search of the whole catalog. Its total is exact if it has facets, and otherwise up to {@link #COUNTED}.
+ * One search of the whole catalog.
  *
  * @param chosen the shopper's choice in one facet, which is a {@code post_filter}
  * @param narrowed those of the facets that count only what passes that choice, each in a filter aggregation of its own name
+ * @param counted how far the total is counted, unless there are facets, which make it exact
  */
 public record ShopSearch(
         SearchKind kind,
@@ -19,8 +20,10 @@ public record ShopSearch(
         @Nullable ShopFilter chosen,
         List<ShopFacet> facets,
         List<ShopFacet> narrowed,
-        ShopPage page) {
-    public static final int COUNTED = 10_000;
+        ShopPage page,
+        int counted) {
+    /** The default of {@code track_total_hits}. */
+    static final int COUNTED = 10_000;
 
     public String body(Goods goods) {
         ObjectNode body = Json.object();
@@ -42,6 +45,7 @@ public record ShopSearch(
             parent.withObjectProperty("aggs").set(facet.name(), facet.json());
         }
         if (!facets.isEmpty()) body.put("track_total_hits", true);
+        else if (counted != COUNTED) body.put("track_total_hits", counted);
         page.addTo(body);
         return body.toString();
     }
@@ -49,6 +53,6 @@ public record ShopSearch(
     /** A later page shows the facets that the first one got, so it asks for none. */
     ShopSearch turnedTo(ShopPage later) {
         SearchKind laterKind = later.after() == null ? SearchKind.PAGE_FROM : SearchKind.PAGE_AFTER;
-        return new ShopSearch(laterKind, text, filters, exclusions, chosen, List.of(), List.of(), later);
+        return new ShopSearch(laterKind, text, filters, exclusions, chosen, List.of(), List.of(), later, counted);
     }
 }

@@ -119,12 +119,15 @@ public final class Shoppers {
 
     /** Takes the {@code hits.hits} of an answer. */
     public void saw(ShopSearch search, JsonNode hits) {
+        if (hits.size() >= search.page().size()) sawFullPage(search, hits.get(hits.size() - 1));
+    }
+
+    public void sawFullPage(ShopSearch search, JsonNode lastHit) {
         ShopPage page = search.page();
-        if (hits.size() < page.size() || page.from() > DEEPEST_HIT) return;
+        if (page.from() > DEEPEST_HIT) return;
         boolean scrolls = page.after() != null
                 || (page.from() == 0 && page.ranking() != ShopPage.Ranking.RELEVANCE && paging.nextBoolean());
-        (scrolls ? scrolled : numbered)
-                .add(new FullPage(search, hits.get(hits.size() - 1).path("sort")));
+        (scrolls ? scrolled : numbered).add(new FullPage(search, lastHit.path("sort")));
     }
 
     private ShopSearch laterPage(SearchKind kind) {

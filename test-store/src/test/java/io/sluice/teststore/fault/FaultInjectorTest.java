@@ -21,7 +21,8 @@ class FaultInjectorTest {
 
     @ParameterizedTest
     @CsvSource({"STANDARD, 30, 150, 20, 100", "SLOW, 100, 200, 60, 100"})
-    void latenciesHaveThePublishedPercentiles(LatencyModel latency, long writeP50, long writeP99, long readP50, long readP99) {
+    void latenciesHaveThePublishedPercentiles(
+            LatencyModel latency, long writeP50, long writeP99, long readP50, long readP99) {
         FaultInjector faults = new FaultInjector(latency, 0, 1, nanos::get);
         for (boolean write : new boolean[] {true, false}) {
             long[] micros = LongStream.range(0, 100_000)

@@ -126,7 +126,7 @@ final class ExpectedAnswer {
     }
 
     private void checkTotal(JsonNode given) throws WrongAnswer {
-        Leeway limit = Leeway.exactly(facets.isEmpty() ? ShopSearch.COUNTED : Double.MAX_VALUE);
+        Leeway limit = Leeway.exactly(facets.isEmpty() ? search.counted() : Double.MAX_VALUE);
         expect("total", total.leeway().min(limit), given.path("value"));
         String relation = given.path("relation").asText();
         boolean right = switch (relation) {
