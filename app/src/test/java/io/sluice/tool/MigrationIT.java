@@ -120,6 +120,20 @@ class MigrationIT {
     }
 
     @Test
+    void anExportOfAPatternNamesAClosedIndex() throws IOException {
+        for (String index : List.of("year-1", "year-2")) send(index, "{\"index\": {}}\n{}\n");
+        CLUSTER.call("POST", "/year-1/_close", "").ok();
+        Path file = folder.resolve("out");
+        assertThat(Script.run("export", "year-*", file.toString(), "--url", CLUSTER.url())
+                        .failure())
+                .contains("[year-1] is closed");
+        assertThat(file).doesNotExist();
+        Script.run("export", "year-*,-year-1", file.toString(), "--url", CLUSTER.url())
+                .succeeded();
+        assertThat(Files.readAllLines(file)).hasSize(1);
+    }
+
+    @Test
     void anExportThatFailsLeavesNoFile() throws IOException {
         assertThat(Script.run("export", "absent", folder.resolve("out").toString(), "--url", CLUSTER.url())
                         .failure())

@@ -19,10 +19,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,6 +53,12 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(names = "--batch", description = "The most documents in one request.")
     private int batchSize = 1_000;
 
+    @Option(
+            names = "--accept-data-loss",
+            description =
+                    "Export what there is, even if OpenSearch has left fields out of _source, or a pattern matches a closed index.")
+    private boolean acceptsLoss;
+
     @Mixin
     private NodeOptions servers;
 
@@ -64,15 +71,15 @@ public final class ExportCommand implements Callable<Integer> {
         Path unfinished = Files.createTempFile(file.toAbsolutePath().getParent(), "sluice-export", ".part");
         unfinished.toFile().deleteOnExit();
         try (Connection connection = Connection.open(servers)) {
-            boolean isSluice = isSluice(connection);
-            if (isSluice) requireFilled(connection);
+            SourceIndices indices = SourceIndices.read(connection, index, isSluice(connection));
+            requireAccepted(indices.losses(connection));
             // A write that was acknowledged and not yet refreshed would be left out.
             JsonNode refreshed = connection
                     .call("POST", "/" + Connection.segment(index) + "/_refresh")
                     .path("_shards");
             if (refreshed.path("failed").asInt() > 0)
                 throw new IOException("some shards could not be refreshed: " + refreshed);
-            long exported = writeAll(connection, unfinished, isSluice);
+            long exported = writeAll(connection, unfinished, indices);
             try (FileChannel written = FileChannel.open(unfinished, StandardOpenOption.WRITE)) {
                 written.force(true);
             }
@@ -82,18 +89,30 @@ public final class ExportCommand implements Callable<Integer> {
         return 0;
     }
 
+    private void requireAccepted(List<String> losses) throws IOException {
+        String listed =
+                losses.stream().map(loss -> "\n  " + Text.printable(loss) + ".").collect(Collectors.joining());
+        if (losses.isEmpty()) return;
+        if (acceptsLoss) System.err.println("The export is incomplete:" + listed);
+        else
+            throw new IOException("the export would be incomplete:" + listed
+                    + "\nLoad that data from where it first came, or give --accept-data-loss to export the rest.");
+    }
+
     /** A scroll cannot change the size of its pages, so it starts again if one is too large. */
-    private long writeAll(Connection connection, Path path, boolean isSluice) throws IOException, InterruptedException {
-        boolean hiddenSource = isSluice && hasHiddenSource(connection);
+    private long writeAll(Connection connection, Path path, SourceIndices indices) throws IOException, InterruptedException {
         for (int pageSize = batchSize; ; pageSize = Math.ceilDiv(pageSize, 4)) {
-            try (Scroll scroll = new Scroll(connection.client(), index, pageSize, hiddenSource);
+            try (Scroll scroll = new Scroll(connection.client(), index, pageSize, indices);
                     OutputStream out = open(path);
                     Progress progress = new Progress()) {
                 var page = scroll.next();
-                // The name may have come to lead to a target just before the scroll opened.
-                if (isSluice) requireFilled(connection);
+                // The name may have come to lead elsewhere just before the scroll opened.
+                indices.requireUnchanged(connection);
                 for (; !page.isEmpty(); page = scroll.next()) {
-                    for (Map<String, RawJson> hit : page) out.write(line(hit));
+                    for (Map<String, RawJson> hit : page) {
+                        indices.requireKnown(Scroll.member(hit, "_index").tree().asText());
+                        out.write(line(hit));
+                    }
                     progress.show(scroll.given(), scroll.total(), () -> Text.count(scroll.given()) + " exported");
                 }
                 return scroll.given();
@@ -113,32 +132,6 @@ public final class ExportCommand implements Callable<Integer> {
         return server.json().at("/version/build_type").asText().equals("sluice");
     }
 
-    /** A rebuild's target can be searched before it has all the documents. A wildcard that also matches its source reads only that. */
-    private void requireFilled(Connection connection) throws IOException, InterruptedException {
-        JsonNode indices = connection.call(
-                "GET",
-                "/" + Connection.segment(index)
-                        + "?filter_path=*.aliases,*.settings.index.uuid,*.settings.index.rebuild");
-        for (Map.Entry<String, JsonNode> found : indices.properties()) {
-            String source =
-                    found.getValue().at("/settings/index/rebuild/source").textValue();
-            boolean isNamed = Stream.of(index.split(",", -1))
-                    .anyMatch(name -> name.equals(found.getKey())
-                            || found.getValue().path("aliases").has(name));
-            if (source != null && (isNamed || !indices.has(source)))
-                throw new IOException(
-                        "[" + found.getKey() + "] is still being filled. Export [" + source + "], or switch first");
-        }
-    }
-
-    /** Sluice keeps what a mapping hides from {@code _source}. OpenSearch drops it, and would refuse a search that asks for it. */
-    private boolean hasHiddenSource(Connection connection) throws IOException, InterruptedException {
-        return connection
-                .call("GET", "/" + Connection.segment(index) + "/_mapping")
-                .valueStream()
-                .anyMatch(definition -> definition.path("mappings").has("_source"));
-    }
-
     private OutputStream open(Path path) throws IOException {
         OutputStream out = Files.newOutputStream(path);
         return new BufferedOutputStream(
@@ -146,7 +139,8 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     /** In JSON a line break can only stand between values, where a space means the same. */
-    private static byte[] line(Map<String, RawJson> hit) throws IOException {
+    private byte[] line(Map<String, RawJson> hit) throws IOException {
+        if (acceptsLoss) hit.putIfAbsent("_source", RawJson.of("{}"));
         Scroll.member(hit, "_source");
         hit.keySet().retainAll(Set.of("_index", "_id", "_routing", "_version", "_source"));
         return (RawJson.object(hit).toString().replace('\n', ' ').replace('\r', ' ') + "\n")

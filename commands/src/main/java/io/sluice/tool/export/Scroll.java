@@ -36,15 +36,16 @@ final class Scroll implements AutoCloseable {
     private long given;
 
     /** Primaries answer, since a replica can lack what a refresh has just covered. */
-    Scroll(Client client, String index, int pageSize, boolean hiddenSource) {
+    Scroll(Client client, String index, int pageSize, SourceIndices indices) {
         this.client = client;
         ObjectNode body =
                 Json.object().put("size", pageSize).put("version", true).put("sort", "_doc");
-        if (hiddenSource) body.put("hidden_source", true);
+        if (indices.hasHiddenSource()) body.put("hidden_source", true);
         this.opening = Request.of(
                 "POST",
                 "/" + Connection.segment(index) + "/_search?preference=_primary&allow_partial_search_results=false"
-                        + "&allow_no_indices=false&scroll=" + KEEP_ALIVE,
+                        + "&allow_no_indices=false&scroll=" + KEEP_ALIVE
+ + (indices.hasDefaultPipeline() ? "&search_pipeline=_none" : ""),
                 body.toString());
     }
 
