@@ -1,6 +1,6 @@
 /*
  * One of the roll's keys loses its vote amid two rounds, and is rebuilt from the others. It follows RollKey.
- * roll.pml has the rest of the register. Here each round proposes one value, and two that win must agree.
+ * roll.pml has the rest of the register. Here each round proposes one value, and all that win or are read must agree.
  *
  * A node that a key refuses stops there. Each BREAK_ flag removes one rule.
  */
@@ -61,6 +61,19 @@ refused:
   skip
 }
 
+/* A read counts a value that two keys show. One that is too quick for a repair to pass within it needs no second look. */
+proctype Reader() {
+  byte k, mine, value;
+  atomic { first(); mine = keys[k].ballot; value = keys[k].value }
+  atomic { second(); mine != 0 && has_taken(k) -> k = 0 }
+  atomic {
+#ifndef BREAK_SLOW_READ_IS_TRUSTED
+    count(has_taken) >= 2;
+#endif
+    assert(chosen == 0 || chosen == value); chosen = value; mine = 0; value = 0
+  }
+}
+
 inline consult(other) {
   k = other;
 #ifndef BREAK_NO_FENCE
@@ -76,7 +89,7 @@ inline consult(other) {
 init {
   byte k, highest, newest, value;
   if :: rereads = true :: true fi;
-  atomic { run Round(1); run Round(2) }
+  atomic { run Round(1); if :: run Round(2) :: rereads -> run Reader() fi }
   lost = true;
   atomic { consult(1) }
   atomic { consult(2) }
