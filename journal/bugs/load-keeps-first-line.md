@@ -8,7 +8,7 @@
 
 **Fix.** Only exported hits, and lines with a `--version-field`, yield to version 0. Other lines win that tie, as in 0.4.0.
 
-**Still open.** A file of hits, or of equal versions, that has an id twice can lose the later line when it is run again into an index with hidden fields: `known-issues/resumed-load-skips-a-tie.py`. A get cannot ask for those fields.
+**Left open** until [a later fix](resumed-load-skips-a-tie.md): a file of hits, or of equal versions, that has an id twice could lose the later line when it was run again into an index with hidden fields.
 
 **Cost.** None.
 

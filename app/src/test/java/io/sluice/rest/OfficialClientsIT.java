@@ -322,6 +322,15 @@ class OfficialClientsIT {
     }
 
     @Test
+    void onlyAWriterMayGetTheHiddenSource() throws Exception {
+        for (String endpoint : List.of("_doc", "_source")) {
+            String path = "/" + INDEX + "/" + endpoint + "/absent?hidden_source=true";
+            assertThat(call("GET", path, Role.READ).statusCode()).isEqualTo(403);
+            assertThat(call("GET", path, Role.WRITE).statusCode()).isEqualTo(404);
+        }
+    }
+
+    @Test
     void aUserListsAndEndsOnlyTheirOwnScrollsAndPointsInTime() throws Exception {
         Map<Role, String> scrolls = new EnumMap<>(Role.class);
         for (Role user : List.of(Role.READ, Role.WRITE)) {

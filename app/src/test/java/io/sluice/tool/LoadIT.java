@@ -435,6 +435,30 @@ class LoadIT {
         assertLines("resumed", Map.of("1", 3));
     }
 
+    @ParameterizedTest
+    @CsvSource({"excludes, seller", "includes, line"})
+    void aLoadThatIsRunAgainKnowsItsOwnLinesThoughFieldsAreHidden(String rule, String field) throws IOException {
+        create(rule, "{\"mappings\": {\"_source\": {\"%s\": [\"%s\"]}}}".formatted(rule, field));
+        loadRouted(rule, line(1, "ann", 5), "--version-field=v");
+        loadRouted(rule, line(1, "ann", 5) + line(2, "ann", 5), "--version-field=v");
+        assertLines(rule, Map.of("1", 2));
+
+        String hit = "{\"_id\": \"2\", \"_version\": 3, \"_source\": {\"line\": %d, \"seller\": \"bob\"}}\n";
+        for (String lines : List.of(hit.formatted(1), hit.formatted(1) + hit.formatted(2)))
+            load(rule, lines.getBytes(StandardCharsets.UTF_8)).succeeded();
+        assertLines(rule, Map.of("1", 2, "2", 2));
+    }
+
+    @Test
+    void aLineIsNotTakenForAnotherWritersDocumentThatDiffersOnlyInAHiddenField() throws IOException {
+        create("costed", "{\"mappings\": {\"_source\": {\"excludes\": [\"cost\"]}}}");
+        String theirs = line(1, "ann", 5).replace("}", ", \"cost\": 4}");
+        CLUSTER.call("PUT", "/costed/_doc/1?routing=ann&version=5&version_type=external", theirs)
+                .ok();
+        loadRouted("costed", line(1, "ann", 5) + line(2, "ann", 5), "--version-field=v");
+        assertLines("costed", Map.of("1", 1));
+    }
+
     @Test
     void anAliasWithARoutingKeyReplacesOnlyTheDocumentsThatItShows() throws IOException {
         create("stalls", """

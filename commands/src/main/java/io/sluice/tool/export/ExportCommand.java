@@ -100,7 +100,8 @@ public final class ExportCommand implements Callable<Integer> {
     }
 
     /** A scroll cannot change the size of its pages, so it starts again if one is too large. */
-    private long writeAll(Connection connection, Path path, SourceIndices indices) throws IOException, InterruptedException {
+    private long writeAll(Connection connection, Path path, SourceIndices indices)
+            throws IOException, InterruptedException {
         for (int pageSize = batchSize; ; pageSize = Math.ceilDiv(pageSize, 4)) {
             try (Scroll scroll = new Scroll(connection.client(), index, pageSize, indices);
                     OutputStream out = open(path);

@@ -45,7 +45,7 @@ final class Scroll implements AutoCloseable {
                 "POST",
                 "/" + Connection.segment(index) + "/_search?preference=_primary&allow_partial_search_results=false"
                         + "&allow_no_indices=false&scroll=" + KEEP_ALIVE
- + (indices.hasDefaultPipeline() ? "&search_pipeline=_none" : ""),
+                        + (indices.hasDefaultPipeline() ? "&search_pipeline=_none" : ""),
                 body.toString());
     }
 

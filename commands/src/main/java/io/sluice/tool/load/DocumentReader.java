@@ -59,7 +59,8 @@ record DocumentReader(BulkSender sender) {
             doc.put("_index", place.index());
             if (place.routing() != null) doc.put("routing", place.routing());
         }
-        String path = "/_mget?_source=" + withSource;
+        // A line is compared with its whole document, and not only with what the mapping shows of it.
+        String path = withSource ? "/_mget?hidden_source=true" : "/_mget?_source=false";
         return sender.read(places.getFirst().item().line(), Request.of("POST", path, body.toString()))
                 .path("docs");
     }

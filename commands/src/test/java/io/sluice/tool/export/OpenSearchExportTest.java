@@ -138,21 +138,20 @@ class OpenSearchExportTest {
         String query = String.valueOf(exchange.getRequestURI().getQuery());
         String path = exchange.getRequestURI().getPath();
         boolean refused = open == null && path.equals("/items");
-        String body =
-                switch (path) {
-                    case "/items" ->
-                        refused
-                                ? "{'error': {'reason': 'no permissions for [indices:admin/get]'}}"
-                                : "{" + open + (query.contains("closed") ? closed : "") + "}";
-                    case "/items/_search" -> {
-                        onScroll.run();
-                        boolean filtered =
-                                String.valueOf(open).contains("in-stock") && !query.contains("search_pipeline=_none");
-                        yield page(filtered ? "" : "{" + hit + "}");
-                    }
-                    case "/_search/scroll" -> page("");
-                    default -> "{}";
-                };
+        String body = switch (path) {
+            case "/items" ->
+                refused
+                        ? "{'error': {'reason': 'no permissions for [indices:admin/get]'}}"
+                        : "{" + open + (query.contains("closed") ? closed : "") + "}";
+            case "/items/_search" -> {
+                onScroll.run();
+                boolean filtered =
+                        String.valueOf(open).contains("in-stock") && !query.contains("search_pipeline=_none");
+                yield page(filtered ? "" : "{" + hit + "}");
+            }
+            case "/_search/scroll" -> page("");
+            default -> "{}";
+        };
         byte[] bytes = json(body).getBytes(StandardCharsets.UTF_8);
         exchange.sendResponseHeaders(refused ? 403 : 200, bytes.length);
         try (exchange) {

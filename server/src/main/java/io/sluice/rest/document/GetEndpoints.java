@@ -8,6 +8,7 @@ import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
 import io.sluice.security.Role;
+import io.sluice.source.SourceFilter;
 import io.sluice.write.Document;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ final class GetEndpoints {
     }
 
     private static Route.Builder route(String name) {
-        return Route.named(name, Role.READ).params(COMMON);
+        return Route.named(name, Role.READ).params(COMMON).params("hidden_source");
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {
@@ -127,12 +128,16 @@ final class GetEndpoints {
 
     private CompletableFuture<RestResponse> send(
             List<GetRequest> gets, RestRequest request, Function<@Nullable Token, RestResponse> answer) {
+        boolean hiddenSource = request.flag("hidden_source", false);
+        if (hiddenSource && !request.user().role().includes(Role.WRITE))
+            throw new SluiceException(403, "security_exception", "[hidden_source] needs the " + Role.WRITE + " role");
         Token presented = request.token();
         return dispatcher
                 .getAfter(presented, gets, request.flag("refresh", false), request.memory())
                 .thenCompose(token -> CompletableFuture.supplyAsync(
                         () -> {
                             request.memory().spare(2L * gets.size() * DocumentRequest.ANSWER_BYTES);
+                            if (hiddenSource) gets.forEach(get -> get.shownSource = SourceFilter.ALL);
                             long working = 0;
                             for (GetRequest get : gets) working = get.claimWorkingMemory(request.memory(), working);
                             return answer.apply(presented == null ? null : presented.merge(token));
