@@ -27,20 +27,20 @@ final class RollingUpgradeIT {
             {"settings": {"number_of_shards": 2, "number_of_replicas": 1}, "mappings": {"properties": {"run": {"type": "keyword"}}}}""");
         try (var clients = new SteadyClients(cluster, "items", "node-2")) {
             restart("node-1", NEXT_RELEASE, clients);
-            assertRefused("3", "the nodes [node-2] run a release without feature level 3");
+            assertRefused("4", "the nodes [node-2] run a release without feature level 4");
             restart("node-2", NEXT_RELEASE, clients);
-            assertLevels(cluster.get(LEVEL).ok(), 2, 3);
+            assertLevels(cluster.get(LEVEL).ok(), 3, 4);
             writeEveryKindOfObject("before");
 
             restart("node-1", THIS_RELEASE, clients);
             restart("node-2", THIS_RELEASE, clients);
-            assertLevels(cluster.get(LEVEL).ok(), 2, 2);
+            assertLevels(cluster.get(LEVEL).ok(), 3, 3);
             assertRestores("before");
 
             restart("node-1", NEXT_RELEASE, clients);
             restart("node-2", NEXT_RELEASE, clients);
-            assertLevels(cluster.call("PUT", LEVEL, "{\"level\": 3}").ok(), 3, 3);
-            assertRefused("2", "cannot be lowered");
+            assertLevels(cluster.call("PUT", LEVEL, "{\"level\": 4}").ok(), 4, 4);
+            assertRefused("3", "cannot be lowered");
             assertRefused("2.5", "a whole number");
             writeEveryKindOfObject("after");
 

@@ -13,7 +13,8 @@ public final class Decoder {
     private final byte[] buffer;
     private final int end;
     private int position;
-    private int format = Formats.FIRST_WITH_LEVEL;
+    private int format = Formats.OLDEST_WRITTEN;
+    private boolean stored;
 
     public Decoder(byte[] buffer) {
         this(buffer, 0, buffer.length);
@@ -23,6 +24,39 @@ public final class Decoder {
         this.buffer = buffer;
         this.position = offset;
         this.end = offset + length;
+    }
+
+    /** Reads what {@link Encoder#message} began, at whichever feature level. */
+    public static Decoder message(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        if (bytes.length > Long.BYTES && ByteBuffer.wrap(bytes).getLong() == Encoder.MESSAGE_MARK) {
+            in.skip(Long.BYTES);
+            in.format = Formats.requireReadable(in.number(), "message");
+        }
+        return in;
+    }
+
+    /** One for the content of a tagged field of what this one reads. */
+    public Decoder forField(byte[] content) {
+        Decoder in = new Decoder(content);
+        in.format = Math.max(format, Formats.FIRST_TAGGED);
+        in.stored = stored;
+        return in;
+    }
+
+    /** Says that what is read may be changed and stored again, so no field of it may be skipped. */
+    public Decoder asStored() {
+        stored = true;
+        return this;
+    }
+
+    public boolean isStored() {
+        return stored;
+    }
+
+    /** Whether each record ends with its tagged fields. */
+    public boolean hasTaggedFields() {
+        return format >= Formats.FIRST_TAGGED;
     }
 
     public long number() {
@@ -50,17 +84,12 @@ public final class Decoder {
     /** Takes the version from elsewhere, such as an envelope. It refuses one that this release does not read. */
     public Decoder inFormat(long version, String what) {
         format = Formats.requireReadable(version, what);
-        return this;
+        return asStored();
     }
 
-    /** The version of what is being read. A message between nodes has that of level 1, and later fields at its end. */
+    /** The version of what is being read. A message that does not name one has that of feature level 2. */
     public int format() {
         return format;
-    }
-
-    /** Whether the stored record has the fields of feature level 2. A message has them if any bytes are {@link #remaining}. */
-    public boolean atLevelTwo() {
-        return format >= Formats.OF_LEVEL_TWO;
     }
 
     /** Reads the number with which a record starts, for one that has only ever had one form. */
@@ -91,7 +120,15 @@ public final class Decoder {
     }
 
     public byte[] bytes() {
-        int length = count();
+        return take(count());
+    }
+
+    /** All that is left. */
+    public byte[] rest() {
+        return take(remaining());
+    }
+
+    private byte[] take(int length) {
         int start = advance(length);
         return Arrays.copyOfRange(buffer, start, start + length);
     }

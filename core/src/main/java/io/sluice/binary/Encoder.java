@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the binary encoding of stored objects and node messages; {@link Decoder} reads it. */
 public final class Encoder {
+    /**
+     * Comes before the version of a message from format 6 on. Earlier messages have no version, and none starts like this: as a number
+     * it is a zero padded to eight bytes.
+     */
+    static final long MESSAGE_MARK = 0x8080_8080_8080_8000L;
+
     private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
 
     /** Fixed, since the level may rise halfway through an object. */
@@ -20,20 +26,37 @@ public final class Encoder {
     private int size;
     private boolean exact;
 
-    /** One that writes the version of the cluster's feature level. */
+    /** Whether the reader will know the version. */
+    private boolean versioned;
+
+    /** One that writes in the version of the cluster's feature level, and does not tell the reader which that is. */
     public Encoder() {
-        this(Formats.written());
+        this.format = Formats.written();
     }
 
+    /** For a caller that tells the reader the version, as an envelope does. */
     public Encoder(int format) {
         this.format = format;
+        this.versioned = true;
     }
 
-    /** One that throws a 400 for text that UTF-8 cannot hold, where others write a question mark. */
-    public static Encoder exact() {
-        Encoder out = new Encoder();
-        out.exact = true;
+    /** One for a message that may have tagged fields. {@link Decoder#message} reads it. */
+    public static Encoder message() {
+        Encoder out = new Encoder(Formats.written());
+        return out.hasTaggedFields() ? out.fixedLong(MESSAGE_MARK).format() : out;
+    }
+
+    /** One for the content of a tagged field of what this one writes. */
+    public Encoder forField() {
+        Encoder out = new Encoder(Math.max(format, Formats.FIRST_TAGGED));
+        out.exact = exact;
         return out;
+    }
+
+    /** From here on it throws a 400 for text that UTF-8 cannot hold, where it would otherwise write a question mark. */
+    public Encoder exact() {
+        exact = true;
+        return this;
     }
 
     /** Seven bits a byte, lowest first. A negative value takes ten bytes. */
@@ -50,12 +73,17 @@ public final class Encoder {
 
     /** Starts a stored record with the version of the cluster's feature level. */
     public Encoder format() {
+        versioned = true;
         return number(format);
     }
 
-    /** Whether it may write the fields of feature level 2. */
-    public boolean atLevelTwo() {
-        return format >= Formats.OF_LEVEL_TWO;
+    public int version() {
+        return format;
+    }
+
+    /** Whether each record ends with its tagged fields. */
+    public boolean hasTaggedFields() {
+        return versioned && format >= Formats.FIRST_TAGGED;
     }
 
     /** Four bytes, highest first. */
@@ -86,18 +114,28 @@ public final class Encoder {
     }
 
     public Encoder string(String value) {
+        return bytes(utf8(value));
+    }
+
+    /** The bytes that {@link #string} writes after their length. */
+    public byte[] utf8(String value) {
         if (exact && !StandardCharsets.UTF_8.newEncoder().canEncode(value)) {
             throw SluiceException.illegalArgument(
                     "a text with an unpaired surrogate, such as \\ud83d alone, cannot be stored."
                             + " In a pattern, write the whole character, as in \\x{1F600}");
         }
-        return bytes(value.getBytes(StandardCharsets.UTF_8));
+        return value.getBytes(StandardCharsets.UTF_8);
     }
 
     /** JSON text, which can hold half a surrogate pair as an escape. An {@link #exact} encoder refuses it all the same. */
     public Encoder json(String text) {
-        if (exact) return string(text);
-        return string(HALF_A_PAIR
+        return bytes(jsonBytes(text));
+    }
+
+    /** The bytes that {@link #json} writes after their length. */
+    public byte[] jsonBytes(String text) {
+        if (exact) return utf8(text);
+        return utf8(HALF_A_PAIR
                 .matcher(text)
                 .replaceAll(half ->
                         "\\\\u" + HexFormat.of().toHexDigits(half.group().charAt(0))));

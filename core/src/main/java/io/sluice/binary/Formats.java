@@ -1,5 +1,6 @@
 package io.sluice.binary;
 
+import io.sluice.error.SluiceException;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -10,20 +11,27 @@ public final class Formats {
     /** Of release 0.1.0, whose buckets still open. */
     public static final int OLDEST = 1;
 
-    /** Of feature level 1, and the oldest that this release writes. */
+    /** Of feature level 1, which is that of release 0.4.0. */
     public static final int FIRST_WITH_LEVEL = 4;
 
-    /** Of feature level 2, which release 0.4.0 does not read. */
-    public static final int OF_LEVEL_TWO = 5;
+    /** The lowest feature level at which this release works, and its version. A start raises an older bucket to it. */
+    public static final int LOWEST_LEVEL = 2;
+
+    public static final int OLDEST_WRITTEN = 5;
+
+    /** The first feature level whose control records and messages have tagged fields, and its version. */
+    public static final int TAGGED_LEVEL = 3;
+
+    public static final int FIRST_TAGGED = 6;
 
     /**
      * The newest that this release reads. The property makes a stand-in for a later release, and is only for testing upgrades, since
      * no real release may open what that writes. See journal/rolling-upgrades.md.
      */
-    public static final int CURRENT = OF_LEVEL_TWO + Integer.getInteger("sluice.test.extra.levels", 0);
+    public static final int CURRENT = FIRST_TAGGED + Integer.getInteger("sluice.test.extra.levels", 0);
 
     /** It only rises, and a process belongs to one cluster. */
-    private static final AtomicInteger WRITTEN = new AtomicInteger(FIRST_WITH_LEVEL);
+    private static final AtomicInteger WRITTEN = new AtomicInteger(OLDEST_WRITTEN);
 
     private Formats() {}
 
@@ -34,7 +42,22 @@ public final class Formats {
 
     /** Whether no node of 0.4.0 can be a member any more. What writes an object asks its {@link Encoder}, whose answer cannot change. */
     public static boolean atLevelTwo() {
-        return written() >= OF_LEVEL_TWO;
+        return written() >= OLDEST_WRITTEN;
+    }
+
+    /** Whether every member has that feature level. What writes an object asks its {@link Encoder}, whose answer cannot change. */
+    public static boolean atLevel(int level) {
+        return knownLevel() >= level;
+    }
+
+    /** Throws a 400 that names the feature and the step to take, unless the cluster has reached the level. */
+    public static void requireLevel(int level, String feature) {
+        if (!atLevel(level)) throw needsLevel(level, feature);
+    }
+
+    public static SluiceException needsLevel(int level, String feature) {
+        return SluiceException.illegalArgument("the cluster must be at feature level " + level + " for " + feature
+                + ". Once every node is upgraded, send PUT /_cluster/feature_level with {\"level\": " + level + "}");
     }
 
     /** The cluster's feature level, or a lower one that it had. */
@@ -64,8 +87,8 @@ public final class Formats {
     }
 
     /** For tests, where one process belongs to many clusters in turn. */
-    static void forget() {
-        WRITTEN.set(FIRST_WITH_LEVEL);
+    static void resetTo(int level) {
+        WRITTEN.set(FIRST_WITH_LEVEL + level - 1);
     }
 
     private static int levelOf(int version) {

@@ -155,8 +155,8 @@ public final class BucketCatalog {
 
     /** Returns once this node has the change, which is known to have been stored. For fibers only. */
     void learn(CatalogDelta delta) {
-        lastToldVersion = Math.max(lastToldVersion, delta.changed().version());
-        if (delta.changed().version() <= current.version()) return;
+        lastToldVersion = Math.max(lastToldVersion, delta.version());
+        if (delta.version() <= current.version()) return;
         if (delta.baseVersion() == current.version()) accept(delta.applyTo(current));
         else refresh();
     }

@@ -1,7 +1,5 @@
 package io.sluice.catalog;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import java.util.ArrayList;
@@ -37,19 +35,27 @@ public final class Catalog {
             RetentionHolds holds,
             StoredScripts scripts,
             StoredTemplates templates,
-            List<Rebuild> rebuilds) {}
+            List<Rebuild> rebuilds,
+            CatalogExtensions extensions) {}
 
     public Catalog(String clusterUuid, long version, SortedMap<String, IndexMetadata> indices, List<ShardId> deleted) {
-        this(new State(
+        this(of(clusterUuid, version, 0, List.copyOf(indices.values()), deleted).state);
+    }
+
+    /** One with no holds, scripts, templates, rebuilds or extensions yet. */
+    static Catalog of(
+            String clusterUuid, long version, long fence, List<IndexMetadata> indices, List<ShardId> deleted) {
+        return new Catalog(new State(
                 clusterUuid,
                 version,
-                0,
-                byName(indices.values()),
+                fence,
+                byName(indices),
                 List.copyOf(deleted),
                 RetentionHolds.NONE,
                 StoredScripts.NONE,
                 StoredTemplates.NONE,
-                List.of()));
+                List.of(),
+                CatalogExtensions.NONE));
     }
 
     private Catalog(State state) {
@@ -100,6 +106,10 @@ public final class Catalog {
 
     public List<Rebuild> rebuilds() {
         return state.rebuilds;
+    }
+
+    public CatalogExtensions extensions() {
+        return state.extensions;
     }
 
     public @Nullable Rebuild rebuild(long job) {
@@ -192,19 +202,61 @@ public final class Catalog {
 
     public Catalog with(RetentionHolds next) {
         return new Catalog(new State(
-                clusterUuid(), version(), fence(), indices(), deleted(), next, scripts(), templates(), rebuilds()));
+                clusterUuid(),
+                version(),
+                fence(),
+                indices(),
+                deleted(),
+                next,
+                scripts(),
+                templates(),
+                rebuilds(),
+                extensions()));
     }
 
     public Catalog with(StoredScripts next) {
         if (next.equals(scripts())) return this;
         return new Catalog(new State(
-                clusterUuid(), version(), fence(), indices(), deleted(), holds(), next, templates(), rebuilds()));
+                clusterUuid(),
+                version(),
+                fence(),
+                indices(),
+                deleted(),
+                holds(),
+                next,
+                templates(),
+                rebuilds(),
+                extensions()));
     }
 
     public Catalog with(StoredTemplates next) {
         if (next.equals(templates())) return this;
         return new Catalog(new State(
-                clusterUuid(), version(), fence(), indices(), deleted(), holds(), scripts(), next, rebuilds()));
+                clusterUuid(),
+                version(),
+                fence(),
+                indices(),
+                deleted(),
+                holds(),
+                scripts(),
+                next,
+                rebuilds(),
+                extensions()));
+    }
+
+    public Catalog with(CatalogExtensions next) {
+        if (next.equals(extensions())) return this;
+        return new Catalog(new State(
+                clusterUuid(),
+                version(),
+                fence(),
+                indices(),
+                deleted(),
+                holds(),
+                scripts(),
+                templates(),
+                rebuilds(),
+                next));
     }
 
     /** It takes the place of any entry of its job. */
@@ -227,7 +279,8 @@ public final class Catalog {
                 holds(),
                 scripts(),
                 templates(),
-                next.toList()));
+                next.toList(),
+                extensions()));
     }
 
     /** It ends any rebuild of the index. It throws a 400 while a snapshot of the index is being taken, which its user may be counting on. */
@@ -283,7 +336,8 @@ public final class Catalog {
                 holds(),
                 scripts(),
                 templates(),
-                rebuilds()));
+                rebuilds(),
+                extensions()));
     }
 
     Catalog withDefinitions(Function<IndexMetadata, Definition> next) {
@@ -302,12 +356,22 @@ public final class Catalog {
                 holds(),
                 scripts(),
                 templates(),
-                rebuilds()));
+                rebuilds(),
+                extensions()));
     }
 
     Catalog withVersion(long next) {
         return new Catalog(new State(
-                clusterUuid(), next, fence(), indices(), deleted(), holds(), scripts(), templates(), rebuilds()));
+                clusterUuid(),
+                next,
+                fence(),
+                indices(),
+                deleted(),
+                holds(),
+                scripts(),
+                templates(),
+                rebuilds(),
+                extensions()));
     }
 
     private Catalog withDeleted(Stream<ShardId> next) {
@@ -320,29 +384,8 @@ public final class Catalog {
                 holds(),
                 scripts(),
                 templates(),
-                rebuilds()));
-    }
-
-    /** Without the holds, the scripts, the templates and the rebuilds, which a change seldom touches. */
-    static Catalog readFrom(Decoder in) {
-        return new Catalog(new State(
-                in.string(),
-                in.number(),
-                in.number(),
-                byName(in.list(IndexMetadata::readFrom)),
-                List.copyOf(in.list(ShardId::readFrom)),
-                RetentionHolds.NONE,
-                StoredScripts.NONE,
-                StoredTemplates.NONE,
-                List.of()));
-    }
-
-    void writeTo(Encoder out) {
-        out.string(clusterUuid())
-                .number(version())
-                .number(fence())
-                .list(indices().values(), IndexMetadata::writeTo)
-                .list(deleted(), ShardId::writeTo);
+                rebuilds(),
+                extensions()));
     }
 
     private static SortedMap<String, IndexMetadata> byName(Collection<IndexMetadata> indices) {

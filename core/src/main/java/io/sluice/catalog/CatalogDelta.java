@@ -1,7 +1,10 @@
 package io.sluice.catalog;
 
 import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
+import io.sluice.id.ShardId;
+import io.sluice.schema.Records;
+import io.sluice.schema.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,19 +16,23 @@ import org.jspecify.annotations.Nullable;
  * What one write of the catalog changed, as the other nodes are told of it. It carries the new definitions, so that they
  * need not ask the store.
  *
- * @param changed the new catalog, with only those indices that differ
- * @param removed the names that it no longer has
- * @param holds null if they are as they were
- * @param scripts likewise
- * @param templates likewise
+ * @param indices those that differ
+ * @param removed the names that the catalog no longer has
+ * @param holds null if they are as they were, and likewise the parts after them
  */
 record CatalogDelta(
         long baseVersion,
-        Catalog changed,
+        String clusterUuid,
+        long version,
+        long fence,
+        List<IndexMetadata> indices,
+        List<ShardId> deleted,
+        List<Rebuild> rebuilds,
         List<String> removed,
         @Nullable RetentionHolds holds,
         @Nullable StoredScripts scripts,
-        @Nullable StoredTemplates templates) {
+        @Nullable StoredTemplates templates,
+        @Tag(value = 1, critical = true) @Nullable CatalogExtensions extensions) {
     static CatalogDelta between(Catalog base, Catalog next) {
         List<IndexMetadata> differing = new ArrayList<>();
         for (IndexMetadata index : next.indices().values()) {
@@ -36,54 +43,52 @@ record CatalogDelta(
         }
         return new CatalogDelta(
                 base.version(),
-                next.withIndices(differing),
+                next.clusterUuid(),
+                next.version(),
+                next.fence(),
+                differing,
+                next.deleted(),
+                next.rebuilds(),
                 base.indices().keySet().stream()
                         .filter(name -> !next.indices().containsKey(name))
                         .toList(),
                 base.holds().equals(next.holds()) ? null : next.holds(),
                 base.scripts().equals(next.scripts()) ? null : next.scripts(),
-                base.templates().equals(next.templates()) ? null : next.templates());
+                base.templates().equals(next.templates()) ? null : next.templates(),
+                base.extensions().equals(next.extensions()) ? null : next.extensions());
     }
 
     /** The base must have {@link #baseVersion}. */
     Catalog applyTo(Catalog base) {
-        Map<String, IndexMetadata> indices = new TreeMap<>(base.indices());
-        removed.forEach(indices::remove);
-        changed.indices()
-                .forEach((name, index) -> indices.put(
-                        name,
-                        index.definition().isReference()
-                                ? index.with(Objects.requireNonNull(base.byUuid(index.uuid()))
-                                        .definition())
-                                : index));
-        return changed.withIndices(indices.values())
+        Map<String, IndexMetadata> all = new TreeMap<>(base.indices());
+        removed.forEach(all::remove);
+        for (IndexMetadata index : indices) {
+            boolean sameDefinition = index.definition().isReference();
+            all.put(
+                    index.name(),
+                    sameDefinition
+                            ? index.with(Objects.requireNonNull(base.byUuid(index.uuid()))
+                                    .definition())
+                            : index);
+        }
+        return Catalog.of(clusterUuid, version, fence, List.copyOf(all.values()), deleted)
+                .withRebuilds(rebuilds.stream())
                 .with(holds == null ? base.holds() : holds)
                 .with(scripts == null ? base.scripts() : scripts)
-                .with(templates == null ? base.templates() : templates);
+                .with(templates == null ? base.templates() : templates)
+                .with(extensions == null ? base.extensions() : extensions);
     }
 
     byte[] toBytes() {
-        return toBytes(new Encoder());
+        return Records.toBytes(this);
     }
 
-    byte[] toBytes(Encoder out) {
-        changed.writeTo(out.number(baseVersion));
-        return out.list(changed.rebuilds(), Rebuild::writeTo)
-                .strings(removed)
-                .optional(holds, RetentionHolds::writeTo)
-                .optional(scripts, StoredScripts::writeTo)
-                .optional(templates, StoredTemplates::writeTo)
-                .toBytes();
-    }
-
+    /** Raising the feature level ends with a delta, so every node that confirms it knows the new level. */
     static CatalogDelta fromBytes(byte[] bytes) {
-        Decoder in = new Decoder(bytes);
-        return new CatalogDelta(
-                in.number(),
-                Catalog.readFrom(in).withRebuilds(in.list(Rebuild::readFrom).stream()),
-                in.strings(),
-                in.optional(RetentionHolds::readFrom),
-                in.optional(StoredScripts::readFrom),
-                in.optional(StoredTemplates::readFrom));
+        Decoder in = Decoder.message(bytes);
+        CatalogDelta delta = Records.read(in, CatalogDelta.class);
+        delta.indices.forEach(IndexMetadata::requireSound);
+        Formats.learnOfVersion(in.format());
+        return delta;
     }
 }

@@ -3,6 +3,11 @@ package io.sluice.catalog;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Formats;
 import io.sluice.format.Envelope;
+import io.sluice.id.ShardId;
+import io.sluice.schema.Appended;
+import io.sluice.schema.Fixed64;
+import io.sluice.schema.Records;
+import io.sluice.schema.Tag;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,30 +48,47 @@ public record CatalogObject(int format, Catalog catalog, List<Long> recentChange
         return back < recentChanges.size() ? recentChanges.reversed().get((int) back) : null;
     }
 
+    private record Body(
+            String clusterUuid,
+            long version,
+            long fence,
+            List<IndexMetadata> indices,
+            List<ShardId> deleted,
+            List<@Fixed64 Long> recentChanges,
+            @Tag(1) @Appended RetentionHolds holds,
+            @Tag(2) @Appended StoredScripts scripts,
+            @Tag(3) @Appended StoredTemplates templates,
+            @Tag(4) @Appended List<Rebuild> rebuilds,
+            @Tag(value = 5, critical = true) CatalogExtensions extensions) {}
+
     public byte[] encode() {
-        return Envelope.CATALOG.wrap(out -> {
-            catalog.withDefinitions(index -> index.definition().reference()).writeTo(out);
-            out.list(recentChanges, (id, _) -> out.fixedLong(id));
-            boolean hasRebuilds = !catalog.rebuilds().isEmpty();
-            boolean writesTemplates = hasRebuilds || !catalog.templates().equals(StoredTemplates.NONE);
-            boolean writesScripts = writesTemplates || !catalog.scripts().equals(StoredScripts.NONE);
-            if (writesScripts || !catalog.holds().equals(RetentionHolds.NONE))
-                catalog.holds().writeTo(out);
-            if (writesScripts) catalog.scripts().writeTo(out);
-            if (writesTemplates) catalog.templates().writeTo(out);
-            if (hasRebuilds) out.list(catalog.rebuilds(), Rebuild::writeTo);
-        });
+        return Envelope.CATALOG.encode(new Body(
+                catalog.clusterUuid(),
+                catalog.version(),
+                catalog.fence(),
+                catalog.indices().values().stream()
+                        .map(index -> index.with(index.definition().reference()))
+                        .toList(),
+                catalog.deleted(),
+                recentChanges,
+                catalog.holds(),
+                catalog.scripts(),
+                catalog.templates(),
+                catalog.rebuilds(),
+                catalog.extensions()));
     }
 
     public static CatalogObject decode(byte[] bytes) {
         Decoder in = Envelope.CATALOG.unwrap(bytes);
         if (in.format() == 1) return FirstFormat.decode(in.bytes());
-        Catalog catalog = Catalog.readFrom(in);
-        List<Long> changes = in.list(Decoder::fixedLong);
-        if (in.remaining() > 0) catalog = catalog.with(RetentionHolds.readFrom(in));
-        if (in.remaining() > 0) catalog = catalog.with(StoredScripts.readFrom(in));
-        if (in.remaining() > 0) catalog = catalog.with(StoredTemplates.readFrom(in));
-        if (in.remaining() > 0) catalog = catalog.withRebuilds(in.list(Rebuild::readFrom).stream());
-        return new CatalogObject(in.format(), catalog, changes);
+        Body body = Records.read(in, Body.class);
+        body.indices.forEach(IndexMetadata::requireSound);
+        Catalog catalog = Catalog.of(body.clusterUuid, body.version, body.fence, body.indices, body.deleted)
+                .with(body.holds)
+                .with(body.scripts)
+                .with(body.templates)
+                .withRebuilds(body.rebuilds.stream())
+                .with(body.extensions);
+        return new CatalogObject(in.format(), catalog, body.recentChanges);
     }
 }

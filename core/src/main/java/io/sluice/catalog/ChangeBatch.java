@@ -4,6 +4,7 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonSize;
+import io.sluice.schema.Records;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,12 +165,12 @@ final class ChangeBatch {
         try {
             CatalogDelta delta = CatalogDelta.between(before, after);
             boolean inherited = isRestore(before, after)
-                    || delta.changed().indices().values().stream()
+                    || delta.indices().stream()
                             .map(index -> before.byUuid(index.uuid()))
                             .anyMatch(old -> old != null && hasHalfAPair(old));
-            Catalog read = CatalogDelta.fromBytes(delta.toBytes(inherited ? new Encoder() : Encoder.exact()))
-                    .changed();
-            for (IndexMetadata index : read.indices().values()) {
+            Encoder out = Records.write(
+                    delta, inherited ? Encoder.message() : Encoder.message().exact());
+            for (IndexMetadata index : CatalogDelta.fromBytes(out.toBytes()).indices()) {
                 if (!index.definition().isReference()) index.mappings();
             }
             return after;

@@ -1,8 +1,5 @@
 package io.sluice.catalog;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
-
 /** What users keep in the catalog beside their indices, as a snapshot holds it. */
 public record GlobalState(StoredScripts scripts, StoredTemplates templates) {
     public static final GlobalState NONE = new GlobalState(StoredScripts.NONE, StoredTemplates.NONE);
@@ -19,14 +16,5 @@ public record GlobalState(StoredScripts scripts, StoredTemplates templates) {
     public Catalog addTo(Catalog catalog) {
         return catalog.with(catalog.scripts().withAll(scripts.sources()))
                 .with(catalog.templates().withAll(templates.bodies()));
-    }
-
-    public static GlobalState readFrom(Decoder in) {
-        return new GlobalState(StoredScripts.readFrom(in), StoredTemplates.readFrom(in));
-    }
-
-    public void writeTo(Encoder out) {
-        scripts.writeTo(out);
-        templates.writeTo(out);
     }
 }

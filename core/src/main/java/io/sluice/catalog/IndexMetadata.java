@@ -3,11 +3,11 @@ package io.sluice.catalog;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.json.TimeValues;
+import io.sluice.schema.PlusOne;
+import io.sluice.schema.UnknownFields;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,9 +25,10 @@ public record IndexMetadata(
         long createdMillis,
         int shards,
         int replicas,
-        long refreshMillis,
+        @PlusOne long refreshMillis,
         Definition definition,
-        ObjectNode aliases) {
+        ObjectNode aliases,
+        UnknownFields unknown) {
     public static final int MAX_SHARDS = 4096;
     public static final String GC_DELETES = "gc_deletes";
     public static final String DEFAULT_GC_DELETES = "60s";
@@ -59,7 +60,8 @@ public record IndexMetadata(
                 replicas,
                 refreshMillis,
                 new Definition(mappingVersion, settings, mappings),
-                aliases);
+                aliases,
+                UnknownFields.NONE);
     }
 
     /** Every other setting, such as {@code analysis}, as a tree without the leading {@code index}. */
@@ -148,21 +150,27 @@ public record IndexMetadata(
     }
 
     public IndexMetadata withReplicas(int next) {
-        return new IndexMetadata(name, uuid, createdMillis, shards, next, refreshMillis, definition, aliases);
+        return with(shards, next, refreshMillis);
+    }
+
+    /** With the settings that are not in the definition changed. */
+    public IndexMetadata with(int nextShards, int nextReplicas, long nextRefreshMillis) {
+        return new IndexMetadata(
+                name, uuid, createdMillis, nextShards, nextReplicas, nextRefreshMillis, definition, aliases, unknown);
     }
 
     public IndexMetadata withAliases(ObjectNode next) {
-        return new IndexMetadata(name, uuid, createdMillis, shards, replicas, refreshMillis, definition, next);
+        return new IndexMetadata(name, uuid, createdMillis, shards, replicas, refreshMillis, definition, next, unknown);
     }
 
     /** A new index with the same definition, at the same version, which its checkpoints name. */
     public IndexMetadata copy(String nextName, String nextUuid, long nowMillis) {
         return new IndexMetadata(
-                nextName, nextUuid, nowMillis, shards, replicas, refreshMillis, definition.tagged(0), aliases);
+                nextName, nextUuid, nowMillis, shards, replicas, refreshMillis, definition.tagged(0), aliases, unknown);
     }
 
     public IndexMetadata with(Definition next) {
-        return new IndexMetadata(name, uuid, createdMillis, shards, replicas, refreshMillis, next, aliases);
+        return new IndexMetadata(name, uuid, createdMillis, shards, replicas, refreshMillis, next, aliases, unknown);
     }
 
     /** Whether its values are safe to act on. They come from the bucket or from another node. */
@@ -170,28 +178,7 @@ public record IndexMetadata(
         return ShardId.isUuid(uuid) && shards >= 1 && shards <= MAX_SHARDS && replicas >= 0;
     }
 
-    public static IndexMetadata readFrom(Decoder in) {
-        IndexMetadata index = new IndexMetadata(
-                in.string(),
-                in.string(),
-                in.number(),
-                in.count(),
-                in.count(),
-                in.number() - 1,
-                Definition.readFrom(in),
-                Definition.parse(in.string()));
-        if (!index.isSound()) throw new CorruptDataException("the catalog holds values that no release writes");
-        return index;
-    }
-
-    public void writeTo(Encoder out) {
-        out.string(name)
-                .string(uuid)
-                .number(createdMillis)
-                .number(shards)
-                .number(replicas)
-                .number(refreshMillis + 1);
-        definition.writeTo(out);
-        out.json(aliases.toString());
+    public void requireSound() {
+        if (!isSound()) throw new CorruptDataException("the catalog holds values that no release writes");
     }
 }

@@ -1,8 +1,7 @@
 package io.sluice.catalog;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
+import io.sluice.schema.JsonText;
 import java.util.Objects;
 
 /**
@@ -15,7 +14,13 @@ import java.util.Objects;
  * @param maxWaitMillis for how long the last of those may keep a write waiting
  */
 public record Rebuild(
-        long job, String source, String target, String aliases, Stage stage, long attempt, long maxWaitMillis) {
+        long job,
+        String source,
+        String target,
+        @JsonText String aliases,
+        Stage stage,
+        long attempt,
+        long maxWaitMillis) {
     public static Rebuild begun(long job, String source, String target, String aliases) {
         return new Rebuild(job, source, target, aliases, Stage.BUILDING, 0, 0);
     }
@@ -88,21 +93,5 @@ public record Rebuild(
                 cause.type(),
                 "[" + source.name() + "] is being rebuilt into [" + target.name() + "], which cannot take this change: "
                         + cause.reason());
-    }
-
-    static Rebuild readFrom(Decoder in) {
-        return new Rebuild(
-                in.number(),
-                in.string(),
-                in.string(),
-                in.string(),
-                in.choice(Stage.values()),
-                in.number(),
-                in.number());
-    }
-
-    void writeTo(Encoder out) {
-        out.number(job).string(source).string(target);
-        out.json(aliases).number(stage.ordinal()).number(attempt).number(maxWaitMillis);
     }
 }

@@ -1,7 +1,5 @@
 package io.sluice.catalog;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.Optional;
@@ -78,19 +76,6 @@ public record RetentionHolds(List<SnapshotEntry> snapshots, List<Job> jobs, List
 
     RetentionHolds withoutLoansTo(Predicate<String> gone) {
         return new RetentionHolds(snapshots, jobs, minus(loans, loan -> gone.test(loan.borrower())));
-    }
-
-    static RetentionHolds readFrom(Decoder in) {
-        return new RetentionHolds(
-                in.list(SnapshotEntry::readFrom),
-                in.list(_ -> new Job(in.string(), in.string(), in.list(ShardId::readFrom))),
-                in.list(_ -> new Loan(in.string(), in.strings())));
-    }
-
-    void writeTo(Encoder out) {
-        out.list(snapshots, SnapshotEntry::writeTo)
-                .list(jobs, (job, _) -> out.string(job.id()).string(job.node()).list(job.prepared(), ShardId::writeTo))
-                .list(loans, (loan, _) -> out.string(loan.borrower()).strings(loan.lenders()));
     }
 
     private static <T> List<T> plus(List<T> items, T item) {

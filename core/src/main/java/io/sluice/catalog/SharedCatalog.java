@@ -3,7 +3,6 @@ package io.sluice.catalog;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
@@ -256,7 +255,7 @@ public final class SharedCatalog implements CatalogService {
                 !told.acknowledged() && needed.getAsBoolean();
                 pause = Math.min(2 * pause, RETRY_MILLIS)) {
             fibers.sleep(pause);
-            if (Formats.atLevelTwo()) told = tellThroughOthers();
+            told = tellThroughOthers();
             if (!told.acknowledged() && needed.getAsBoolean()) told = tellOfCurrent();
         }
         if (told.missesAbsent() && needed.getAsBoolean()) fibers.sleep(LEASE_MILLIS);
@@ -317,8 +316,7 @@ public final class SharedCatalog implements CatalogService {
             Decoder in = new Decoder(message);
             long sendersAudience = in.number();
             stored.learn(fibers.call(() -> CatalogDelta.fromBytes(in.bytes())));
-            return fingerprint(audience.get().live()) == sendersAudience
-                    && (in.remaining() == 0 || in.number() == addressesFingerprint());
+            return fingerprint(audience.get().live()) == sendersAudience && in.number() == addressesFingerprint();
         } catch (SluiceException _) {
             return false;
         }
@@ -328,8 +326,7 @@ public final class SharedCatalog implements CatalogService {
         CatalogDelta delta = stored.store(change, terms);
         if (lastTold == null || !lastTold.isOf(delta)) lastTold = new Telling(delta, fibers.supply(() -> tell(delta)));
         Change told = fibers.await(lastTold.outcome());
-        if (told.acknowledged() && !told.missesAbsent())
-            newNames.onKnownToAll(delta.changed().version());
+        if (told.acknowledged() && !told.missesAbsent()) newNames.onKnownToAll(delta.version());
         return told;
     }
 

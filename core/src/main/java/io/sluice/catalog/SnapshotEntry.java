@@ -1,9 +1,8 @@
 package io.sluice.catalog;
 
 import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
+import io.sluice.schema.Since;
 import java.util.List;
 
 /**
@@ -23,7 +22,7 @@ public record SnapshotEntry(
         long endMillis,
         State state,
         String failure,
-        boolean hasGlobalState) {
+        @Since(4) boolean hasGlobalState) {
     public enum State {
         IN_PROGRESS,
         SUCCESS,
@@ -57,28 +56,5 @@ public record SnapshotEntry(
                 outcome,
                 reason,
                 hasGlobalState);
-    }
-
-    static SnapshotEntry readFrom(Decoder in) {
-        return new SnapshotEntry(
-                in.string(),
-                in.string(),
-                in.strings(),
-                in.count(),
-                in.string(),
-                in.number(),
-                in.number(),
-                in.choice(State.values()),
-                in.string(),
-                in.format() >= 4 && in.flag());
-    }
-
-    void writeTo(Encoder out) {
-        out.string(name).string(uuid).strings(indices).number(shards).string(metadata);
-        out.number(startMillis)
-                .number(endMillis)
-                .number(state.ordinal())
-                .string(failure)
-                .flag(hasGlobalState);
     }
 }

@@ -1,7 +1,5 @@
 package io.sluice.catalog;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import java.util.Collections;
 import java.util.Map;
@@ -61,15 +59,5 @@ public record StoredScripts(SortedMap<String, String> sources) {
         SortedMap<String, String> next = new TreeMap<>(sources);
         next.remove(id);
         return new StoredScripts(next);
-    }
-
-    static StoredScripts readFrom(Decoder in) {
-        SortedMap<String, String> sources = new TreeMap<>();
-        for (int left = in.count(); left > 0; left--) sources.put(in.string(), in.string());
-        return new StoredScripts(sources);
-    }
-
-    void writeTo(Encoder out) {
-        out.list(sources.entrySet(), (script, _) -> out.string(script.getKey()).string(script.getValue()));
     }
 }

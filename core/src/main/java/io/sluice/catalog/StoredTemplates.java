@@ -1,7 +1,5 @@
 package io.sluice.catalog;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -65,20 +63,5 @@ public record StoredTemplates(SortedMap<TemplateName, String> bodies) {
         SortedMap<TemplateName, String> next = new TreeMap<>(bodies);
         next.remove(key);
         return new StoredTemplates(next);
-    }
-
-    static StoredTemplates readFrom(Decoder in) {
-        SortedMap<TemplateName, String> bodies = new TreeMap<>();
-        for (int left = in.count(); left > 0; left--)
-            bodies.put(new TemplateName(in.choice(TemplateKind.values()), in.string()), in.string());
-        return new StoredTemplates(bodies);
-    }
-
-    void writeTo(Encoder out) {
-        out.list(
-                bodies.entrySet(),
-                (each, _) -> out.number(each.getKey().kind().ordinal())
-                        .string(each.getKey().name())
-                        .string(each.getValue()));
     }
 }

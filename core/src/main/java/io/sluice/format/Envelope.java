@@ -5,6 +5,7 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.binary.Formats;
+import io.sluice.schema.Records;
 import java.nio.ByteBuffer;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -35,6 +36,14 @@ public enum Envelope {
 
     Envelope(char letter) {
         this.letter = letter;
+    }
+
+    public byte[] encode(Record body) {
+        return wrap(out -> Records.write(body, out));
+    }
+
+    public <T> T decode(byte[] bytes, Class<T> type) {
+        return Records.read(unwrap(bytes), type);
     }
 
     public byte[] wrap(Consumer<Encoder> body) {

@@ -1,8 +1,12 @@
 package io.sluice.format;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
+import io.sluice.schema.Appended;
+import io.sluice.schema.EncodedBy;
+import io.sluice.schema.PlusOne;
+import io.sluice.schema.Since;
+import io.sluice.schema.Tag;
+import io.sluice.schema.UnknownFields;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -23,11 +27,12 @@ public record Head(
         long counter,
         boolean sealed,
         long logStart,
-        long logEnd,
+        @PlusOne long logEnd,
         List<Entry> entries,
-        List<Forfeit> forfeits,
-        List<Unarchived> unarchived,
-        @Nullable Testimony testimony) {
+        @Since(2) List<Forfeit> forfeits,
+        @Tag(1) @Appended List<Unarchived> unarchived,
+        @Tag(2) @Appended @Nullable Testimony testimony,
+        UnknownFields unknown) {
     public static final long LOG_OPEN = -1;
 
     /**
@@ -46,27 +51,10 @@ public record Head(
             boolean settled,
             List<String> copies,
             List<String> leaving,
-            List<List<StoredFile>> merges) {
+            List<@EncodedBy(StoredFile.FileList.class) List<StoredFile>> merges) {
 
         public long term() {
             return checkpoint.id().term();
-        }
-
-        private static Entry readFrom(Decoder in) {
-            return new Entry(
-                    ShardId.readFrom(in),
-                    Pointer.readFrom(in),
-                    in.flag(),
-                    in.flag(),
-                    in.strings(),
-                    in.strings(),
-                    in.list(StoredFile::readAll));
-        }
-
-        private void writeTo(Encoder out) {
-            shard.writeTo(out);
-            checkpoint.writeTo(out);
-            out.flag(released).flag(settled).strings(copies).strings(leaving).list(merges, StoredFile::writeAll);
         }
     }
 
@@ -77,28 +65,10 @@ public record Head(
      *
      * @param log the slots with the records that the entry's checkpoint lacks, all stored; null if there are none
      */
-    public record Forfeit(ShardId shard, long term, Owner.@Nullable LogRange log) {
-        private static Forfeit readFrom(Decoder in) {
-            return new Forfeit(ShardId.readFrom(in), in.number(), in.optional(Owner.LogRange::readFrom));
-        }
-
-        private void writeTo(Encoder out) {
-            shard.writeTo(out);
-            out.number(term).optional(log, Owner.LogRange::writeTo);
-        }
-    }
+    public record Forfeit(ShardId shard, long term, Owner.@Nullable LogRange log) {}
 
     /** The stored slots that may have records of a term which its shard's history lacks. They are kept for whoever has the shard. */
-    public record Unarchived(ShardId shard, long term, Owner.LogRange log) {
-        private static Unarchived readFrom(Decoder in) {
-            return new Unarchived(ShardId.readFrom(in), in.number(), Owner.LogRange.readFrom(in));
-        }
-
-        private void writeTo(Encoder out) {
-            shard.writeTo(out);
-            log.writeTo(out.number(term));
-        }
-    }
+    public record Unarchived(ShardId shard, long term, Owner.LogRange log) {}
 
     /**
      * How to learn the log's length, once some witness of it may have missed a slot.
@@ -106,15 +76,7 @@ public record Head(
      * @param storedSlots so many had been stored when this head was sent
      * @param reliable each of these nodes has heard of every later slot that was acknowledged
      */
-    public record Testimony(long storedSlots, List<String> reliable) {
-        private static Testimony readFrom(Decoder in) {
-            return new Testimony(in.number(), in.strings());
-        }
-
-        private void writeTo(Encoder out) {
-            out.number(storedSlots).strings(reliable);
-        }
-    }
+    public record Testimony(long storedSlots, List<String> reliable) {}
 
     /** Every shard's entry is looked up in every head, and a writer may have thousands. */
     public Head {
@@ -122,7 +84,7 @@ public record Head(
     }
 
     public static Head empty(String writer) {
-        return new Head(writer, 0, false, 0, LOG_OPEN, List.of(), List.of(), List.of(), null);
+        return new Head(writer, 0, false, 0, LOG_OPEN, List.of(), List.of(), List.of(), null, UnknownFields.NONE);
     }
 
     public @Nullable Entry entry(ShardId shard) {
@@ -169,57 +131,36 @@ public record Head(
 
     public Head next(long nextLogStart, List<Entry> nextEntries, List<Forfeit> nextForfeits) {
         return new Head(
-                writer, counter + 1, false, nextLogStart, LOG_OPEN, nextEntries, nextForfeits, unarchived, testimony);
+                writer,
+                counter + 1,
+                false,
+                nextLogStart,
+                LOG_OPEN,
+                nextEntries,
+                nextForfeits,
+                unarchived,
+                testimony,
+                unknown);
     }
 
     public Head keeping(List<Unarchived> next) {
-        return new Head(writer, counter, sealed, logStart, logEnd, entries, forfeits, next, testimony);
+        return new Head(writer, counter, sealed, logStart, logEnd, entries, forfeits, next, testimony, unknown);
     }
 
     public Head testifying(@Nullable Testimony next) {
-        return new Head(writer, counter, sealed, logStart, logEnd, entries, forfeits, unarchived, next);
+        return new Head(writer, counter, sealed, logStart, logEnd, entries, forfeits, unarchived, next, unknown);
     }
 
     public Head seal(long nextLogEnd) {
-        return new Head(writer, counter + 1, true, logStart, nextLogEnd, entries, forfeits, unarchived, testimony);
+        return new Head(
+                writer, counter + 1, true, logStart, nextLogEnd, entries, forfeits, unarchived, testimony, unknown);
     }
 
     public byte[] encode() {
-        return Envelope.HEAD.wrap(out -> {
-            out.string(writer)
-                    .number(counter)
-                    .flag(sealed)
-                    .number(logStart)
-                    .number(logEnd + 1)
-                    .list(entries, Entry::writeTo)
-                    .list(forfeits, Forfeit::writeTo);
-            boolean testifies = testimony != null && out.atLevelTwo();
-            if (testifies || !unarchived.isEmpty()) out.list(unarchived, Unarchived::writeTo);
-            if (testifies) Objects.requireNonNull(testimony).writeTo(out);
-        });
-    }
-
-    /** So that the release which stored it can still read it. Every format begins alike. */
-    public static byte[] sealInItsFormat(byte[] stored) {
-        Decoder in = Envelope.HEAD.unwrap(stored);
-        return Envelope.HEAD.wrap(in.format(), out -> {
-            out.string(in.string()).number(in.number() + 1).flag(true);
-            var _ = in.flag();
-            out.raw(stored, stored.length - Integer.BYTES - in.remaining(), in.remaining());
-        });
+        return Envelope.HEAD.encode(this);
     }
 
     public static Head decode(byte[] bytes) {
-        Decoder in = Envelope.HEAD.unwrap(bytes);
-        return new Head(
-                in.string(),
-                in.number(),
-                in.flag(),
-                in.number(),
-                in.number() - 1,
-                in.list(Entry::readFrom),
-                in.format() == 1 ? List.of() : in.list(Forfeit::readFrom),
-                in.remaining() == 0 ? List.of() : in.list(Unarchived::readFrom),
-                in.remaining() == 0 ? null : Testimony.readFrom(in));
+        return Envelope.HEAD.decode(bytes, Head.class);
     }
 }

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,7 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
 
     private static final String LOST = "the store has lost this log slot";
     private static final int FIRST_FORMAT_WITH_STORED_BELOW = 3;
+    private static final int FIRST_FORMAT_WITH_PLACE = 5;
 
     private static final long ANY_PLACE = 0;
 
@@ -123,7 +125,7 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
         return Envelope.LOG.wrap(format, out -> {
             out.flag(seal);
             if (!seal) out.number(storedBelow);
-            if (out.atLevelTwo()) out.number(place);
+            if (out.version() >= FIRST_FORMAT_WITH_PLACE) out.number(place);
             if (packed.length < plain.length) out.number(plain.length).bytes(packed);
             else out.number(0).raw(plain, 0, plain.length);
             if (!items.isEmpty()) SlotShards.append(items, out);
@@ -163,7 +165,7 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
     }
 
     private static long readPlace(Decoder in) {
-        return in.atLevelTwo() ? in.number() : ANY_PLACE;
+        return in.format() >= FIRST_FORMAT_WITH_PLACE ? in.number() : ANY_PLACE;
     }
 
     private static long readStoredBelow(boolean seal, Decoder in) {
@@ -187,9 +189,10 @@ public record LogSlot(boolean seal, List<Item> items, long storedBelow) {
         return sealsFor(key).anyMatch(seal -> seal.length == length);
     }
 
-    /** One with no place, and one as it is written now. */
+    /** In each version from 4 on, since a log may be older than the cluster's feature level. */
     private static Stream<byte[]> sealsFor(String key) {
-        return Stream.of(Formats.FIRST_WITH_LEVEL, Formats.written()).map(format -> SEAL.encode(format, placeOf(key)));
+        return IntStream.rangeClosed(Formats.FIRST_WITH_LEVEL, Formats.CURRENT)
+                .mapToObj(format -> SEAL.encode(format, placeOf(key)));
     }
 
     private static boolean sharesBodyOrChecksum(byte[] bytes, byte[] seal) {

@@ -5,6 +5,9 @@ import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.schema.EncodedBy;
+import io.sluice.schema.PlusOne;
+import io.sluice.schema.Records;
 import io.sluice.shard.CommitPoint;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -13,10 +16,10 @@ import java.util.function.UnaryOperator;
 public record Manifest(
         ShardId shard,
         CheckpointId id,
-        List<StoredFile> files,
+        @EncodedBy(StoredFile.FileList.class) List<StoredFile> files,
         byte[] readerState,
         byte[] writerState,
-        long maxSeqNo,
+        @PlusOne long maxSeqNo,
         long mappingVersion) {
     /** Where a plain manifest has the length of its index's uuid. */
     private static final int PACKED = 0;
@@ -41,16 +44,8 @@ public record Manifest(
     }
 
     public byte[] encode() {
-        Encoder body = new Encoder();
-        shard.writeTo(body);
-        id.writeTo(body);
-        StoredFile.writeAll(files, body);
-        byte[] plain = body.bytes(readerState)
-                .bytes(writerState)
-                .number(maxSeqNo + 1)
-                .number(mappingVersion)
-                .toBytes();
         return Envelope.MANIFEST.wrap(out -> {
+            byte[] plain = Records.write(this, new Encoder(out.version())).toBytes();
             if (plain.length < LEAST_PACKED_BYTES || plain.length > Frames.MOST_PLAIN_BYTES)
                 out.raw(plain, 0, plain.length);
             else out.number(PACKED).number(plain.length).bytes(Zstd.compress(plain, LEVEL));
@@ -58,17 +53,9 @@ public record Manifest(
     }
 
     public static Manifest decode(byte[] bytes) {
-        Decoder start = Envelope.MANIFEST.unwrap(bytes);
-        Decoder in = start.number() == PACKED
-                ? new Decoder(Frames.unpack(start.count(), start.bytes(), "a manifest's contents"))
-                : Envelope.MANIFEST.unwrap(bytes);
-        return new Manifest(
-                ShardId.readFrom(in),
-                CheckpointId.readFrom(in),
-                StoredFile.readAll(in),
-                in.bytes(),
-                in.bytes(),
-                in.number() - 1,
-                in.number());
+        Decoder in = Envelope.MANIFEST.unwrap(bytes);
+        if (in.number() != PACKED) return Envelope.MANIFEST.decode(bytes, Manifest.class);
+        byte[] plain = Frames.unpack(in.count(), in.bytes(), "a manifest's contents");
+        return Records.read(new Decoder(plain).inFormat(in.format(), "manifest"), Manifest.class);
     }
 }

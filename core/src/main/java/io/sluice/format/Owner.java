@@ -2,6 +2,9 @@ package io.sluice.format;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.schema.Appended;
+import io.sluice.schema.Tag;
+import io.sluice.schema.UnknownFields;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +13,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writer {@link #TOMBSTONE} once the index is deleted; that record is final
  */
-public record Owner(long term, String writer, Base base) {
+public record Owner(long term, String writer, Base base, UnknownFields unknown) {
     public static final String TOMBSTONE = "";
+
+    public Owner(long term, String writer, Base base) {
+        this(term, writer, base, UnknownFields.NONE);
+    }
 
     /**
      * The shard as the last publishing term left it.
@@ -27,8 +34,8 @@ public record Owner(long term, String writer, Base base) {
             @Nullable LogRange log,
             List<String> copies,
             List<String> leaving,
-            List<String> givenUp,
-            @Nullable Rewind rewind) {
+            @Tag(1) @Appended List<String> givenUp,
+            @Tag(2) @Appended @Nullable Rewind rewind) {
         public static final Base EMPTY = new Base(null, null, List.of(), List.of());
 
         public Base(@Nullable Pointer checkpoint, @Nullable LogRange log, List<String> copies, List<String> leaving) {
@@ -69,33 +76,17 @@ public record Owner(long term, String writer, Base base) {
 
     public Owner givingUp(List<String> slots) {
         return new Owner(
-                term, writer, new Base(base.checkpoint, base.log, base.copies, base.leaving, slots, base.rewind));
+                term,
+                writer,
+                new Base(base.checkpoint, base.log, base.copies, base.leaving, slots, base.rewind),
+                unknown);
     }
 
     public byte[] encode() {
-        return Envelope.OWNER.wrap(out -> {
-            out.number(term)
-                    .string(writer)
-                    .optional(base.checkpoint, Pointer::writeTo)
-                    .optional(base.log, LogRange::writeTo)
-                    .strings(base.copies)
-                    .strings(base.leaving);
-            if (!base.givenUp.isEmpty() || base.rewind != null) out.strings(base.givenUp);
-            if (base.rewind != null) out.strings(base.rewind.chapters).number(base.rewind.untilMillis);
-        });
+        return Envelope.OWNER.encode(this);
     }
 
     public static Owner decode(byte[] bytes) {
-        Decoder in = Envelope.OWNER.unwrap(bytes);
-        return new Owner(
-                in.number(),
-                in.string(),
-                new Base(
-                        in.optional(Pointer::readFrom),
-                        in.optional(LogRange::readFrom),
-                        in.strings(),
-                        in.strings(),
-                        in.remaining() == 0 ? List.of() : in.strings(),
-                        in.remaining() == 0 ? null : new Rewind(in.strings(), in.number())));
+        return Envelope.OWNER.decode(bytes, Owner.class);
     }
 }

@@ -3,6 +3,7 @@ package io.sluice.format;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.schema.Codec;
 import io.sluice.shard.IndexFile;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,18 +21,22 @@ public record StoredFile(IndexFile file, String key, long offset) {
         return new Extent(key, offset, file.length());
     }
 
-    /** Each key is written once, since a segment's files share an object. */
-    static void writeAll(List<StoredFile> files, Encoder out) {
-        Map<String, Integer> keys = new LinkedHashMap<>();
-        files.forEach(stored -> keys.putIfAbsent(stored.key, keys.size()));
-        out.strings(keys.keySet()).list(files, (stored, _) -> {
-            stored.file.writeTo(out);
-            out.number(Objects.requireNonNull(keys.get(stored.key))).number(stored.offset);
-        });
-    }
+    /** Writes each key once, since a segment's files share an object. */
+    static final class FileList implements Codec<List<StoredFile>> {
+        @Override
+        public void write(List<StoredFile> files, Encoder out) {
+            Map<String, Integer> keys = new LinkedHashMap<>();
+            files.forEach(stored -> keys.putIfAbsent(stored.key, keys.size()));
+            out.strings(keys.keySet()).list(files, (stored, _) -> {
+                stored.file.writeTo(out);
+                out.number(Objects.requireNonNull(keys.get(stored.key))).number(stored.offset);
+            });
+        }
 
-    static List<StoredFile> readAll(Decoder in) {
-        String[] keys = in.strings().toArray(String[]::new);
-        return in.list(_ -> new StoredFile(IndexFile.readFrom(in), in.choice(keys), in.number()));
+        @Override
+        public List<StoredFile> read(Decoder in) {
+            String[] keys = in.strings().toArray(String[]::new);
+            return in.list(_ -> new StoredFile(IndexFile.readFrom(in), in.choice(keys), in.number()));
+        }
     }
 }

@@ -93,7 +93,7 @@ final class Candidacy implements Poller.Caller {
             return null;
         }
         Roll roll = Objects.requireNonNullElse(seen.roll(), Roll.before(followerState.foundingLevel()));
-        if (!node.settings().worksAt(roll.office().level())) return null;
+        if (roll.office().level() > node.settings().highestLevel()) return null;
         if (roll.epoch() < followerState.highestEpoch()
                 && seen.endedAt() - seen.tookMillis() <= followerState.epochLearnedAt()) return null;
         if (invited) return reachesEnough(roll) ? bid(seen, roll) : null;
@@ -263,7 +263,7 @@ final class Candidacy implements Poller.Caller {
         }
         // A roll that has been lost says nothing of the controller that this node knows of.
         Roll before = roll.epoch() < followerState.highestEpoch() ? roll.rivalled() : roll;
-        // A copied snapshot raises the level of a backup bucket's catalog, and not that of its roll.
+        // A start on an old bucket, or a copied snapshot, raises the level of the catalog and not that of the roll.
         int level = Math.max(roll.office().level(), followerState.foundingLevel());
         Roll.Office office = new Roll.Office(node.name(), true, level);
         Bid next = new Bid(before, new Roll(epoch, 0, entries.list(), 0, roll.orders(), office), watch.markSeenAt());

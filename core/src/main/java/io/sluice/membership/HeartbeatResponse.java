@@ -55,7 +55,7 @@ record HeartbeatResponse(
                 in.flag(),
                 in.strings(),
                 StatusDelta.read(base == null ? StatusDelta.NOTHING : base.status, in),
-                in.remaining() > 0 && in.flag());
+                in.flag());
     }
 
     byte[] toBytes(@Nullable HeartbeatResponse base) {

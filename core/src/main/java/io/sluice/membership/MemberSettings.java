@@ -19,8 +19,4 @@ public record MemberSettings(
         if (lowestLevel < Roll.FIRST_LEVEL || highestLevel < lowestLevel)
             throw new IllegalArgumentException("no feature levels lie from " + lowestLevel + " to " + highestLevel);
     }
-
-    boolean worksAt(int level) {
-        return level >= lowestLevel && level <= highestLevel;
-    }
 }

@@ -126,11 +126,11 @@ final class RollWatch {
 
     private boolean requireFit(Roll roll) {
         MemberSettings settings = node.settings();
-        if (!settings.worksAt(roll.office().level())) {
+        if (roll.office().level() > settings.highestLevel()) {
             node.memberHost()
                     .onExpelled("the cluster is at feature level "
-                            + roll.office().level() + ", and this release works at " + settings.lowestLevel() + " to "
-                            + settings.highestLevel() + ". Run a release that has that level.");
+                            + roll.office().level() + ", and this release works up to " + settings.highestLevel()
+                            + ". Run a release that has that level.");
             return false;
         }
         return true;

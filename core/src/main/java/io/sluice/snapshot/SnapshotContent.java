@@ -10,6 +10,8 @@ import io.sluice.format.Envelope;
 import io.sluice.format.Keys;
 import io.sluice.format.Stored;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.Records;
+import io.sluice.schema.Since;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +21,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param globalState null if the cluster had some, and it was left out
  */
-public record SnapshotContent(List<Index> indices, @Nullable GlobalState globalState) {
+public record SnapshotContent(
+        List<Index> indices, @Since(4) @Nullable GlobalState globalState) {
     /** An index as it was, with its shards in order. */
     public record Index(IndexMetadata metadata, List<PinnedShard> shards) {
         public Index {
+            metadata.requireSound();
             metadata.definition().requireWhole();
             if (shards.size() != metadata.shards())
                 throw new CorruptDataException(
@@ -47,16 +51,12 @@ public record SnapshotContent(List<Index> indices, @Nullable GlobalState globalS
     }
 
     public byte[] encode() {
-        return Envelope.SNAPSHOT.wrap(out -> out.list(indices, (index, _) -> {
-                    index.metadata().writeTo(out);
-                    out.list(index.shards(), PinnedShard::writeTo);
-                })
-                .optional(globalState, GlobalState::writeTo));
+        return Envelope.SNAPSHOT.encode(this);
     }
 
     public static SnapshotContent decode(byte[] bytes) {
         Decoder in = Envelope.SNAPSHOT.unwrap(bytes);
-        List<Index> indices = in.list(_ -> new Index(IndexMetadata.readFrom(in), in.list(PinnedShard::readFrom)));
-        return new SnapshotContent(indices, in.format() >= 4 ? in.optional(GlobalState::readFrom) : GlobalState.NONE);
+        SnapshotContent content = Records.read(in, SnapshotContent.class);
+        return in.format() < 4 ? new SnapshotContent(content.indices, GlobalState.NONE) : content;
     }
 }

@@ -17,8 +17,7 @@ public final class FeatureLevels implements BeforeAllCallback, BeforeEachCallbac
 
     @Override
     public void beforeEach(ExtensionContext context) {
-        Formats.forget();
-        Formats.learnOfLevel(AnnotationSupport.findAnnotation(context.getElement(), AtFeatureLevel.class)
+        Formats.resetTo(AnnotationSupport.findAnnotation(context.getElement(), AtFeatureLevel.class)
                 .map(AtFeatureLevel::value)
                 .orElseGet(Formats::highestLevel));
     }

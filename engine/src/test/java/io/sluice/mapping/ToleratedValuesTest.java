@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.AtFeatureLevel;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.mapping.field.GeoPoint;
@@ -70,13 +69,6 @@ final class ToleratedValuesTest {
     @MethodSource("skipped")
     void theRestOfTheDocumentIsIndexed(String member) {
         assertThat(fieldsOf("{" + member + ", 'at': '1,2'}")).isEqualTo(fieldsOf("{'at': '1,2'}"));
-    }
-
-    @ParameterizedTest
-    @MethodSource("skipped")
-    @AtFeatureLevel(1)
-    void nothingIsTakenThatANodeOfTheLastReleaseCouldNotReplay(String member) {
-        assertThatThrownBy(() -> fieldsOf("{" + member + "}")).isInstanceOf(SluiceException.class);
     }
 
     @ParameterizedTest

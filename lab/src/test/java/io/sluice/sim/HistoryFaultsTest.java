@@ -3,7 +3,6 @@ package io.sluice.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.binary.AtFeatureLevel;
 import io.sluice.blob.BlobStore;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.RetentionHolds;
@@ -184,28 +183,6 @@ final class HistoryFaultsTest {
         faults.unwritable = _ -> false;
         faults.refused = _ -> false;
         rig.await("good health", () -> rig.problems().isEmpty());
-        instants.forEach(this::rewind);
-    }
-
-    /** Release 0.4.0 reads only the usual place, as a primary does here once the spare is gone. */
-    @ParameterizedTest
-    @ValueSource(strings = {"damaged", "missing"})
-    @AtFeatureLevel(1)
-    void aMendedListIsWholeInItsUsualPlaceWhileThereIsAWayBack(String harm) {
-        retain("1h");
-        writeFor(4);
-        List<byte[]> backup = new ArrayList<>();
-        restartAfter(() -> {
-            backup.add(rig.bucket.get(LIST).bytes());
-            harm(LIST, harm);
-        });
-        writeFor(4);
-        put(LIST, backup.getFirst());
-        rig.await("good health", () -> rig.problems().isEmpty());
-        writeFor(8);
-        rig.world.runFor(40_000);
-        assertThat(rig.problems()).isEmpty();
-        restartAfter(() -> rig.bucket.delete(List.of(SPARE)));
         instants.forEach(this::rewind);
     }
 

@@ -43,16 +43,10 @@ record BucketOpener(
         String inBucket = catalog.current().clusterUuid();
         if (onDisk != null && !onDisk.equals(inBucket)) throw notTheDisks(onDisk, "holds cluster " + inBucket);
         if (wanted != null && !wanted.equals(inBucket)) throw notTheWanted("holds cluster " + inBucket);
-        boolean outdated = catalog.format() < Formats.written();
-
-        if (catalog.format() == FormatGate.FORMAT) new FormatGate(fibers, bucket).pass();
-        if (catalog.format() < FormatGate.FORMAT) {
-            new EarlyFormatGate(fibers, bucket.requests(Priority.URGENT, () -> true))
-                    .pass(catalog.current().indices().values().stream()
-                            .flatMap(index -> index.shardIds().stream())
-                            .toList());
-        }
+        boolean outdated = catalog.format() < Formats.OLDEST_WRITTEN;
+        if (outdated) new OldClusterCheck(fibers, bucket).pass();
         StartCheck.run(fibers, bucket, address);
+        // Rewriting the catalog raises the level, and the first controller brings the roll up to it.
         if (outdated) catalog.update(UnaryOperator.identity());
         return catalog;
     }

@@ -1,6 +1,7 @@
 package io.sluice.write;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 
 /**
@@ -35,16 +36,6 @@ public final class FirstSeqNo {
     /** A new index, with numbers that start beyond another's. */
     public static IndexMetadata beyond(IndexMetadata other, IndexMetadata index) {
         ObjectNode settings = index.settings().deepCopy().put(SETTING, Long.toString(after(other)));
-        return new IndexMetadata(
-                index.name(),
-                index.uuid(),
-                index.createdMillis(),
-                index.shards(),
-                index.replicas(),
-                index.refreshMillis(),
-                settings,
-                index.mappings(),
-                index.mappingVersion(),
-                index.aliases());
+        return index.with(new Definition(index.mappingVersion(), settings, index.mappings()));
     }
 }

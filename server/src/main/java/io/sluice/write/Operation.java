@@ -3,7 +3,6 @@ package io.sluice.write;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.script.Script;
 import java.util.ArrayList;
@@ -120,14 +119,13 @@ public record Operation(String id, @Nullable String routing, WriteCondition cond
         return out;
     }
 
-    /** From version 5, a job's script is sent once for each batch. */
+    /** A job's script is sent once for each batch. */
     private boolean repeatsScriptOf(@Nullable Operation previous) {
         return action instanceof Scripted own
                 && own.byQuery()
                 && previous != null
                 && previous.action instanceof Scripted other
-                && own.script().equals(other.script())
-                && Formats.atLevelTwo();
+                && own.script().equals(other.script());
     }
 
     private void writeTo(Encoder out, @Nullable Operation previous) {

@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.json.Json;
+import io.sluice.schema.Records;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -39,10 +38,7 @@ class ChangeBatchTest {
         ObjectNode half = Json.object().put("rule", "\\\ud83d=>\ud83d\ude00\ude00");
         var old = new IndexMetadata(
                 "a", "ua", 0, 1, 0, 1_000, half, half, 1, Json.object().set("b", half));
-        Encoder out = new Encoder();
-        old.writeTo(out);
-
-        IndexMetadata read = IndexMetadata.readFrom(new Decoder(out.toBytes()));
+        IndexMetadata read = Records.fromBytes(Records.toBytes(old), IndexMetadata.class);
         assertThat(List.of(read.settings(), read.mappings(), read.aliases().path("b")))
                 .containsOnly(half);
 

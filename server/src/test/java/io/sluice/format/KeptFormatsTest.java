@@ -25,14 +25,14 @@ class KeptFormatsTest {
     @Test
     void everyObjectIsWrittenInAVersionThatEarlierReleasesRefuse() {
         for (Envelope kind : Envelope.values())
-            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(5);
+            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(6);
     }
 
     @Test
-    @AtFeatureLevel(1)
+    @AtFeatureLevel(2)
     void untilTheLevelIsRaisedEveryObjectHasTheVersionOfTheLastRelease() {
         for (Envelope kind : Envelope.values())
-            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(4);
+            assertThat(kind.unwrap(kind.wrap(_ -> {})).format()).isEqualTo(5);
     }
 
     private static <T> void assertKept(

@@ -2,7 +2,6 @@ package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.binary.AtFeatureLevel;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobStore;
@@ -59,13 +58,6 @@ final class LogEndTest {
         if (cutOff) network.cut(writer.name(), witness.name(), 60_000);
 
         assertThat(writeInPlaceOfTheSeal(witness)).isCompletedExceptionally();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    @AtFeatureLevel(1)
-    void norDoesItAtFeatureLevelOne(boolean cutOff) {
-        aLostSealLetsNoWritePass(cutOff);
     }
 
     /** A known issue: the write should fail. */

@@ -1,9 +1,7 @@
 package io.sluice.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.binary.AtFeatureLevel;
 import io.sluice.cluster.Layout;
 import io.sluice.format.Head;
 import io.sluice.id.ShardId;
@@ -14,7 +12,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,26 +66,14 @@ final class WitnessesTest {
         assertNoticed(slot, start("a2"));
     }
 
-    /** At this level no head doubts it. */
     @Test
-    @AtFeatureLevel(1)
     void aWitnessThatWasAwayDoesNotHideASlowOne() {
-        loseASlotThatOnlyASlowWitnessHeardOf(true, this::assertNoticed);
+        loseASlotThatOnlyASlowWitnessHeardOf(true);
     }
 
     @Test
     void aWitnessThatOnlyTheWriterCouldNotReachDoesNotHideASlowOne() {
-        loseASlotThatOnlyASlowWitnessHeardOf(false, this::assertNoticed);
-    }
-
-    /** A known issue: the shard should stop. Release 0.4.0 cannot read a head that doubts a witness. */
-    @Test
-    @AtFeatureLevel(1)
-    void aWitnessThatMissedTheLastNotesHidesALostSlotAtFeatureLevelOne() {
-        loseASlotThatOnlyASlowWitnessHeardOf(false, (_, successor) -> {
-            bucket.observe(promises);
-            assertThatThrownBy(() -> assign(successor, 1)).hasMessageContaining("lacks writes acknowledged in term 1");
-        });
+        loseASlotThatOnlyASlowWitnessHeardOf(false);
     }
 
     @Test
@@ -128,7 +113,6 @@ final class WitnessesTest {
     }
 
     @Test
-    @AtFeatureLevel(1)
     void aHeadThatCannotBeReadIsWrittenInstead() {
         SimNode writer = writerWithASilentWitness();
         writer.storeFaults().refused = key -> key.endsWith("/head");
@@ -145,31 +129,6 @@ final class WitnessesTest {
         assign(writer, 0);
 
         write(writer, 1_500);
-    }
-
-    /** The read is a known issue. It takes about 25 ms here, and a wait for the witness would add 50. */
-    @Test
-    @AtFeatureLevel(1)
-    void aSilentWitnessCostsEachWriteOnlyAReadAtFeatureLevelOne() {
-        SimNode writer = writerWithASilentWitness();
-        long whileSilent = meanMillisOfAWrite(writer);
-        world.runFor(60_000);
-
-        assertThat(whileSilent - meanMillisOfAWrite(writer)).isBetween(10L, 50L);
-    }
-
-    private long meanMillisOfAWrite(SimNode writer) {
-        int writes = 100;
-        long millis = 0;
-        for (int i = 0; i < writes; i++) {
-            world.runFor(200);
-            long start = world.now();
-            CompletableFuture<Void> write =
-                    clients.write(SHARD, writer.run().primaries.get(SHARD));
-            assertThat(world.runUntil(write::isDone, 1_000)).isTrue();
-            millis += world.now() - start;
-        }
-        return millis / writes;
     }
 
     /** A known issue. Only a head can tell a takeover not to trust that witness. */
@@ -233,7 +192,7 @@ final class WitnessesTest {
         assertThat(write).isCompleted();
     }
 
-    private void loseASlotThatOnlyASlowWitnessHeardOf(boolean otherWasAway, BiConsumer<String, SimNode> takeOver) {
+    private void loseASlotThatOnlyASlowWitnessHeardOf(boolean otherWasAway) {
         SimNode writer = start("a1");
         SimNode cutOff = start("a2");
         SimNode slow = start("a3");
@@ -248,7 +207,7 @@ final class WitnessesTest {
         slow.run().fibers.pause(2_000, false);
         countOut(slow);
         if (otherWasAway) cutOff.run().view.setPresentFor(() -> 0);
-        takeOver.accept(slot, cutOff);
+        assertNoticed(slot, cutOff);
     }
 
     @Test

@@ -118,8 +118,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<FrameReader.Re
         if (hello.type() != Frame.Type.HELLO) throw new CorruptDataException("a connection must start with a greeting");
         Decoder in = new Decoder(hello.body());
         int version = in.count();
-        if (version < Formats.FIRST_WITH_LEVEL || version > Formats.CURRENT) {
-            refuse("it speaks protocol version " + Formats.CURRENT + ", not " + version);
+        if (version < Formats.OLDEST_WRITTEN || version > Formats.CURRENT) {
+            refuse("it speaks protocol versions " + Formats.OLDEST_WRITTEN + " to " + Formats.CURRENT + ", not "
+                    + version);
             return;
         }
         String from = in.string();

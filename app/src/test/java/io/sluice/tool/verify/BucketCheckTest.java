@@ -22,6 +22,7 @@ import io.sluice.format.StoredFile;
 import io.sluice.history.HistoryEntry;
 import io.sluice.history.HistoryManifest;
 import io.sluice.json.Json;
+import io.sluice.schema.UnknownFields;
 import io.sluice.shard.HistoryContext;
 import io.sluice.sim.InstantStore;
 import io.sluice.snapshot.Borrowed;
@@ -233,7 +234,8 @@ class BucketCheckTest {
                 head.entries(),
                 List.of(),
                 List.of(new Head.Unarchived(entry.shard(), entry.term(), log)),
-                null);
+                null,
+                UnknownFields.NONE);
         bucket.objects().put(Keys.head(head.writer()), keeping.encode());
         bucket.objects().remove(Keys.log(head.writer(), log.from()));
         assertDamage(Keys.log(head.writer(), log.from()) + " is missing");

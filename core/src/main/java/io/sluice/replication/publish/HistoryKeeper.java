@@ -302,7 +302,7 @@ final class HistoryKeeper {
         if (closed.size() < stored.known().entries().size()) store(queued, history -> history.with(closed));
         if (!lacksStart()) stored.blankOther(queued);
         problem.show(
-                lacksStart() || stored.isOtherInOrder()
+                lacksStart() || stored.other().isBlank()
                         ? stored.known().loss()
                         : "the blob store refuses " + stored.other().key() + ", and the history goes on without it");
     }

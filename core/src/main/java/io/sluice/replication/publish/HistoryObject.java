@@ -1,6 +1,5 @@
 package io.sluice.replication.publish;
 
-import io.sluice.binary.Formats;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Requests;
 import io.sluice.format.BegunMark;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's history in the bucket, as one primary term reads and replaces it. Its list has a <i>usual</i> place and a <i>spare</i> one, which
  * takes over while the store refuses the first, or while that may yet be put back. The one with the later term counts, and of equal terms
- * the spare. The other is made blank, so that the loss of either shows, unless release 0.4.0 may need a copy there. For one fiber at a time.
+ * the spare. The other is made blank, so that the loss of either shows. For one fiber at a time.
  */
 final class HistoryObject {
     /** Shorter than what makes the controller doubt a node's way to the store. */
@@ -97,30 +96,6 @@ final class HistoryObject {
             boolean inPlace = known.term() < term || known.equals((inSpare ? spare : usual).content());
             if ((changed.equals(known) && inPlace) || write(requests, changed)) break;
         }
-        copyToUsual(requests);
-    }
-
-    /** Release 0.4.0 may have the next term. While the start is lacking, the usual place is where that may come back. */
-    private boolean needsCopyInUsual() {
-        return !maySpare() && sentToSpare && known.term() == term && !known.lacksStart();
-    }
-
-    private boolean hasCopyInUsual() {
-        HistoryManifest copy = usual.content();
-        return copy != null && copy.withRevision(known.revision()).equals(known);
-    }
-
-    private void copyToUsual(Requests requests) {
-        while (needsCopyInUsual() && !hasCopyInUsual()) {
-            requireNoLaterTerm();
-            HistoryPlace written = usual.isKnown() ? usual.write(fibers, requests, known) : null;
-            usual = written == null ? usual.read(fibers, requests) : written;
-        }
-    }
-
-    /** Whether the other place has the blank or the copy that it should. */
-    boolean isOtherInOrder() {
-        return needsCopyInUsual() ? hasCopyInUsual() : other().isBlank();
     }
 
     /** Stores the list again if it has been damaged or lost, which the next term could not. */
@@ -136,10 +111,10 @@ final class HistoryObject {
         return other();
     }
 
-    /** It does nothing if the store refuses, or before this term has stored a list. A place that needs a copy gets that instead. */
+    /** It does nothing if the store refuses, or before this term has stored a list.  */
     void blankOther(Requests requests) {
-        copyToUsual(requests);
-        if (known.term() < term || isOtherInOrder() || !readOther(requests).isKnown()) return;
+
+        if (known.term() < term || other().isBlank() || !readOther(requests).isKnown()) return;
         briefly(
                 requests,
                 brief -> unlessRefused(brief, patient -> other().write(fibers, patient, HistoryManifest.NONE))
@@ -180,7 +155,7 @@ final class HistoryObject {
             return true;
         });
         // While the start is lacking, the other place is where that may come back.
-        if (won.isEmpty() && maySpare() && !next.lacksStart()) sentToSpare = true;
+        if (won.isEmpty() && !next.lacksStart()) sentToSpare = true;
         return won.orElse(false);
     }
 
@@ -191,7 +166,7 @@ final class HistoryObject {
         // An earlier term may be moving the list, and so have had it in neither place when that was read.
         for (HistoryPlace before = null; !spare.equals(before); spare = spare.read(fibers, requests)) {
             before = spare;
-            usual = maySpare() ? readUnlessRefused(usual, requests) : usual.read(fibers, requests);
+            usual = readUnlessRefused(usual, requests);
         }
         boolean spareCounts = spare.term() > 0 && spare.term() >= usual.term();
         if (known.term() < term) {
@@ -206,11 +181,6 @@ final class HistoryObject {
     private HistoryPlace readUnlessRefused(HistoryPlace place, Requests requests) {
         return unlessRefused(requests, patient -> place.read(fibers, patient))
                 .orElse(HistoryPlace.unknown(place.key()));
-    }
-
-    /** Release 0.4.0 reads only the usual place, and would give up a history whose list there has missed a term. */
-    private static boolean maySpare() {
-        return Formats.atLevelTwo();
     }
 
     /** Empty if the store fails it both before and after it has taken another write, so that an outage is waited out. */

@@ -1,6 +1,5 @@
 package io.sluice.replication.takeover;
 
-import io.sluice.binary.Formats;
 import io.sluice.format.Head;
 import io.sluice.runtime.Changes;
 import io.sluice.runtime.Fibers;
@@ -114,7 +113,7 @@ public final class WitnessReceipts {
     }
 
     boolean lacksOne() {
-        return !chosenHaveConfirmed(told);
+        return !witnesses.chosen().stream().allMatch(witness -> hasConfirmed(witness, told));
     }
 
     private void onReceipt(String witness, long slots, long token) {
@@ -130,9 +129,8 @@ public final class WitnessReceipts {
      */
     public void await(long slots, Runnable onHeadNeeded, BooleanSupplier tryEndIfSealed) {
         boolean mayFollowASeal = slots > Math.max(due, storedBeforeLook);
-        if (slots > due && Formats.atLevelTwo()) awaited = slots;
-        // At feature level 1 no head can excuse a witness, so a read of it stands in for each missing receipt.
-        else if (mayFollowASeal && !awaitChosen(slots)) alarms++;
+        if (slots > due) awaited = slots;
+
         while (!isWaitOver()) {
             if (needHead()) onHeadNeeded.run();
             if (!changes.await(this::isWaitOver, PATIENCE_MILLIS)) due = slots;
@@ -141,16 +139,6 @@ public final class WitnessReceipts {
         awaited = 0;
         if (alarms > alarmsRefuted || (mayFollowASeal && unsealedAt.ageMillis() >= UNSEALED_FOR_MILLIS))
             lookAtHead(onHeadNeeded, tryEndIfSealed);
-    }
-
-    /** Returns whether they all confirmed. One that still lacks an earlier slot is not waited for again. */
-    private boolean awaitChosen(long slots) {
-        changes.await(
-                () -> ended
-                        || witnesses.chosen().stream()
-                                .allMatch(witness -> hasConfirmed(witness, slots) || !hasConfirmed(witness, due)),
-                PATIENCE_MILLIS);
-        return chosenHaveConfirmed(slots);
     }
 
     /** A head that is stored shows as well as a read that none was sealed. */
@@ -174,10 +162,6 @@ public final class WitnessReceipts {
         alarmsRefuted = Math.max(alarmsRefuted, alarmsBefore);
         unsealedAt = sentAt;
         changes.announce();
-    }
-
-    private boolean chosenHaveConfirmed(long slots) {
-        return witnesses.chosen().stream().allMatch(witness -> hasConfirmed(witness, slots));
     }
 
     private boolean isWaitOver() {
@@ -218,9 +202,7 @@ public final class WitnessReceipts {
         List<String> doubted = confirmed.keySet().stream()
                 .filter(witness -> !reliable.contains(witness))
                 .toList();
-        sent = doubted.isEmpty() || !Formats.atLevelTwo()
-                ? Stance.NO_DOUBT
-                : new Stance(doubted, new Head.Testimony(told, reliable));
+        sent = doubted.isEmpty() ? Stance.NO_DOUBT : new Stance(doubted, new Head.Testimony(told, reliable));
         return sent.testimony();
     }
 

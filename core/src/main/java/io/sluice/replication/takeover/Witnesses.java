@@ -62,10 +62,8 @@ public final class Witnesses {
             return new Answer(witness, 0, false);
         }
 
-        /** A node of release 0.4.0 gives only the count. */
         static Answer readFrom(String witness, Decoder in) {
-            long slots = in.number();
-            return new Answer(witness, slots, in.remaining() > 0 ? in.flag() : slots > 0);
+            return new Answer(witness, in.number(), in.flag());
         }
 
         byte[] toBytes() {
@@ -134,13 +132,13 @@ public final class Witnesses {
         return token;
     }
 
-    /** Gives the token of the receipt. A node of release 0.4.0 has none. */
+    /** Gives the token of the receipt.  */
     CompletableFuture<Long> send(String witness, String writer, long slots) {
         Encoder message = new Encoder();
         LogLengths.writeNote(Map.entry(writer, slots), message);
         return node.transport()
                 .call(witness, Messages.SLOTS_STORED, message.toBytes(), Messages.TIMEOUT)
-                .thenApply(reply -> reply.length == 0 ? 0 : new Decoder(reply).fixedLong());
+                .thenApply(reply -> new Decoder(reply).fixedLong());
     }
 
     /** The most slots that any witness knows the writer to have stored. Its head is sealed, and their next receipts make it look. */

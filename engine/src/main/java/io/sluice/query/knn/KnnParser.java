@@ -14,8 +14,6 @@ import org.apache.lucene.search.Query;
 
 /** Reads the options of a {@code knn} query. */
 public final class KnnParser {
-    /** A gatherer of release 0.4.0 adds this option to spare a shard some work. It is ignored, since it changed the hits. */
-    private static final String QUOTA = "_quota";
 
     /** Under this name a {@code hybrid} query adds its filter, which is about whole documents. */
     public static final String AMONG = "_among";
@@ -74,7 +72,7 @@ public final class KnnParser {
                 != 1) throw options.error("requires exactly one of [k], [max_distance] and [min_score]");
         if (options.number("min_score", 1) <= 0) throw options.invalid("min_score", "must be greater than 0");
         int k = options.integer("k", MAX_K, 1, MAX_K);
-        options.integer(QUOTA, k, 1, k);
+
         int sign = byProduct ? -1 : 1;
         return new KnnQuery.Reach(
                 k,

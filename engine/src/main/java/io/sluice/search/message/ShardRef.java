@@ -41,8 +41,7 @@ public record ShardRef(
         Map<String, IndexRef> filtered = new HashMap<>();
         return out.list(shards, (shard, _) -> {
             IndexRef index = shard.index();
-            boolean repeats =
-                    index.filter() != null && out.atLevelTwo() && index.equals(filtered.put(index.uuid(), index));
+            boolean repeats = index.filter() != null && index.equals(filtered.put(index.uuid(), index));
             (repeats ? index.withFilter(AS_BEFORE) : index).writeTo(out);
             shard.writeTo(out);
         });

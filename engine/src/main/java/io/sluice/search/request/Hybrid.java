@@ -2,7 +2,6 @@ package io.sluice.search.request;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
@@ -64,8 +63,7 @@ public record Hybrid(List<JsonNode> queries, int depth, float minScore, Fusion f
         JsonNode narrowed = query.deepCopy();
         ObjectNode options = Objects.requireNonNull(vectorOptionsOf(narrowed));
         if (query.has("nested")) {
-            // A collapsed search sends this query on, and release 0.4.0 would refuse the option.
-            if (Formats.atLevelTwo()) options.set(KnnParser.AMONG, filter);
+            options.set(KnnParser.AMONG, filter);
             return both(narrowed, filter);
         }
         options.set("filter", options.hasNonNull("filter") ? both(options.get("filter"), filter) : filter);

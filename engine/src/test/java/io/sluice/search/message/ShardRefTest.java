@@ -2,7 +2,6 @@ package io.sluice.search.message;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.binary.AtFeatureLevel;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import java.util.List;
@@ -22,12 +21,6 @@ class ShardRefTest {
     @Test
     void aCallHasEachFilterOnce() {
         assertThat(sentBytes()).isLessThan(3 * FILTER_BYTES);
-    }
-
-    @Test
-    @AtFeatureLevel(1)
-    void anOlderNodeGetsItWithEveryShard() {
-        assertThat(sentBytes()).isGreaterThan(20 * FILTER_BYTES);
     }
 
     private static int sentBytes() {

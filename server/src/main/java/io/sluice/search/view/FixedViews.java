@@ -106,8 +106,7 @@ public final class FixedViews {
             long after = in.number();
             long keepAliveMillis = in.number();
             boolean totalAsInt = in.flag();
-            // A node of release 0.4.0 does not say, and shows the hidden source to any reader.
-            boolean maySeeHidden = in.remaining() == 0 || in.flag();
+            boolean maySeeHidden = in.flag();
             if (!maySeeHidden && scroll.showsHiddenSource())
                 throw new SluiceException(
                         403, "security_exception", "a scroll with [hidden_source] needs the write role");

@@ -105,7 +105,7 @@ public sealed interface ShardReply {
             }
             case Tallied tallied -> tallied.tally().writeTo(out.number(6));
             case Fed fed -> {
-                String obstacle = out.atLevelTwo() ? fed.obstacle() : null;
+                String obstacle = fed.obstacle();
                 fed.state().writeTo(out.number(obstacle == null ? 7 : 8));
                 out.flag(fed.caughtUp());
                 if (obstacle != null) out.string(obstacle);
@@ -113,7 +113,7 @@ public sealed interface ShardReply {
             case NotHere _ -> out.number(2);
             case Refused refused -> out.number(3).string(refused.reason());
             case Unknown unknown -> {
-                List<Integer> positions = out.atLevelTwo() ? unknown.withNewFields() : null;
+                List<Integer> positions = unknown.withNewFields();
                 out.number(positions == null ? 4 : 9).string(unknown.reason());
                 if (positions != null) out.list(positions, (position, _) -> out.number(position));
             }

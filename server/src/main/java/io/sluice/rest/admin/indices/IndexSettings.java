@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SnapshotTimetable;
 import io.sluice.error.SluiceException;
@@ -176,17 +177,8 @@ record IndexSettings(SortedMap<String, JsonNode> values) {
                 ? AnalysisMeter.forDefinition(Runtime.getRuntime().maxMemory())
                         .run(() -> compiler.apply(rest, index.mappings()))
                 : compiler.apply(rest, index.mappings());
-        return new IndexMetadata(
-                index.name(),
-                index.uuid(),
-                index.createdMillis(),
-                shards,
-                replicas,
-                refreshMillis,
-                rest,
-                schema.mappings(),
-                index.mappingVersion() + 1,
-                index.aliases());
+        return index.with(shards, replicas, refreshMillis)
+                .with(new Definition(index.mappingVersion() + 1, rest, schema.mappings()));
     }
 
     private String valueOrDefault(String name) {

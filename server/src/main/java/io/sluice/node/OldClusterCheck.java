@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.binary.Formats;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
@@ -11,19 +12,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this release's format out of a bucket on which release 0.3.0 is running, whose nodes remove any odd mark from their roll.
- * Safety does not rest on this, since a node refuses what it cannot read. It keeps one upgraded node from stopping all the others.
- * For fibers only.
+ * Shows that no cluster is running on a bucket below feature level 2, before a start raises the level. A running cluster removes any odd
+ * mark from its roll. Releases 0.1.0 and 0.2.0 have no roll, and go unnoticed. Safety does not rest on this check, since a node refuses
+ * what it cannot read. It keeps one upgraded node from stopping all the others. For fibers only.
  */
-record FormatGate(Fibers fibers, Bucket bucket) {
-    /** Of that release. Earlier ones have no such roll, and later ones have feature levels. */
-    static final int FORMAT = 3;
-
-    private static final Logger LOG = LoggerFactory.getLogger(FormatGate.class);
-    static final long POLL_MILLIS = 500;
+record OldClusterCheck(Fibers fibers, Bucket bucket) {
+    private static final Logger LOG = LoggerFactory.getLogger(OldClusterCheck.class);
+    private static final long POLL_MILLIS = 500;
 
     /** Reads are counted and not time, since an outage of the store keeps the old nodes from answering too. */
-    static final int POLLS = 20;
+    private static final int POLLS = 20;
 
     /** Once or twice, a late write of a node that has died may remove a mark. */
     private static final int ANSWERS_NEEDED = 3;
@@ -38,7 +36,7 @@ record FormatGate(Fibers fibers, Bucket bucket) {
         for (int stayed = 0; stayed < POLLS; fibers.sleep(POLL_MILLIS)) {
             StoredRoll.Found found = stored.read(requests);
             Roll roll = found.roll();
-            if (roll == null || !roll.predatesOffice()) return;
+            if (roll == null || roll.office().level() >= Formats.LOWEST_LEVEL) return;
             if (mark != 0 && roll.challenge() == mark) {
                 stayed++;
                 continue;
@@ -54,10 +52,11 @@ record FormatGate(Fibers fibers, Bucket bucket) {
         }
     }
 
-    static IllegalStateException inUse(List<String> nodes) {
-        return new IllegalStateException("some of the nodes "
-                + nodes
-                + " still run an older release, which cannot read this one's format."
-                + " Stop every node, and then start them on this release. The bucket was not upgraded.");
+    private static IllegalStateException inUse(List<String> nodes) {
+        return new IllegalStateException(
+                "some of the nodes " + nodes
+                        + " still run an older release below feature level 2, which this one cannot join."
+                        + " Stop every node, and then start them on this release. To upgrade with no stop from 0.4.0 or 0.5.0, first"
+                        + " bring all nodes to 0.5.0 and send PUT /_cluster/feature_level with {\"level\": 2}. The bucket was not upgraded.");
     }
 }

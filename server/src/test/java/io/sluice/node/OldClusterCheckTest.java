@@ -19,16 +19,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-final class FormatGateTest {
+@ParameterizedClass
+@ValueSource(ints = {3, 4})
+final class OldClusterCheckTest {
     private final World world = new World(1);
     private final SimBucket objects = new SimBucket();
     private final SimStore.Faults faults = new SimStore.Faults();
     private SimFibers oldNode;
 
+    /** Release 0.3.0 names no controller, and its roll has version 3. */
+    @Parameter
+    int format;
+
     @BeforeEach
     void runTheOlderRelease() {
-        oldNode = keepRoll("");
+        oldNode = keepRoll(format == 3 ? "" : "old", 1);
         world.runFor(1_000);
     }
 
@@ -37,13 +46,15 @@ final class FormatGateTest {
         world.every(
                 10,
                 () -> assertThat(Keys.ROLL)
-                        .allMatch(key -> objects.objects().get(key).bytes()[3] == FormatGate.FORMAT));
+                        .allMatch(key -> objects.objects().get(key).bytes()[3] == format));
         List<CompletableFuture<Void>> nodes =
                 Stream.generate(this::pass).limit(30).toList();
         world.runFor(30_000);
         for (CompletableFuture<Void> passed : nodes) {
             assertThat(passed).isDone();
-            assertThatThrownBy(passed::join).hasMessageContaining("the nodes [old] still run an older release");
+            assertThatThrownBy(passed::join)
+                    .hasMessageContaining("the nodes [old] still run an older release")
+                    .hasMessageContaining("Stop every node");
         }
     }
 
@@ -72,14 +83,14 @@ final class FormatGateTest {
         oldNode.kill();
         CompletableFuture<Void> passed = pass();
         world.runFor(1_000);
-        keepRoll("new");
+        keepRoll("new", 2);
         world.runFor(2_000);
         assertThat(passed).isCompleted();
     }
 
-    private SimFibers keepRoll(String controller) {
+    private SimFibers keepRoll(String controller, int level) {
         List<Roll.Entry> entries = List.of(new Roll.Entry("old", "old:1", true, 1, false, 1));
-        Roll roll = new Roll(1, 1, entries, 0, Orders.NONE, new Roll.Office(controller, false, 1));
+        Roll roll = new Roll(1, 1, entries, 0, Orders.NONE, new Roll.Office(controller, false, level));
         SimFibers fibers = new SimFibers(world);
         Requests requests = open(fibers).requests(Priority.URGENT, () -> true);
         StoredRoll stored = new StoredRoll(fibers);
@@ -95,7 +106,7 @@ final class FormatGateTest {
 
     private CompletableFuture<Void> pass() {
         SimFibers fibers = new SimFibers(world);
-        return fibers.run(new FormatGate(fibers, open(fibers))::pass);
+        return fibers.run(new OldClusterCheck(fibers, open(fibers))::pass);
     }
 
     private Bucket open(SimFibers fibers) {

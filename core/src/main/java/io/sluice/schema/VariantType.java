@@ -1,0 +1,59 @@
+package io.sluice.schema;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.Decoder;
+import io.sluice.binary.Encoder;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** A sealed interface of records. A value is its variant's {@link Tag}, and then the record. A reader refuses an unknown variant. */
+final class VariantType implements ValueType {
+    private final String name;
+    private final SortedMap<Integer, ValueType> variants = new TreeMap<>();
+
+    VariantType(Class<?> type) {
+        if (!type.isSealed()) throw new IllegalArgumentException("a schema cannot have a " + type);
+        name = Reflection.nameOf(type);
+        for (Class<?> variant : type.getPermittedSubclasses()) {
+            Tag tag = variant.getAnnotation(Tag.class);
+            if (tag == null || variants.put(tag.value(), Records.typeOf(variant)) != null)
+                throw new IllegalArgumentException(variant + " needs a tag of its own");
+        }
+    }
+
+    @Override
+    public String name() {
+        return name;
+    }
+
+    @Override
+    public List<ValueType> parts() {
+        return List.copyOf(variants.values());
+    }
+
+    @Override
+    public void write(Object value, Encoder out) {
+        Class<?> variant = value.getClass();
+        Records.typeOf(variant)
+                .write(value, out.number(variant.getAnnotation(Tag.class).value()));
+    }
+
+    @Override
+    public Object read(Decoder in) {
+        int tag = in.count();
+        ValueType variant = variants.get(tag);
+        if (variant == null) throw new CorruptDataException("a " + name + " is of the unknown kind " + tag);
+        return variant.read(in);
+    }
+
+    /** The schema, as docs/internals/schemas.md has it. */
+    @Override
+    public String toString() {
+        return variants.entrySet().stream()
+                .map(variant ->
+                        "  " + variant.getKey() + ": " + variant.getValue().name() + "\n")
+                .collect(Collectors.joining("", name + " is one of\n", ""));
+    }
+}
