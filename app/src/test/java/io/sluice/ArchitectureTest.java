@@ -44,7 +44,13 @@ final class ArchitectureTest {
             entry("probe", "blob cluster format runtime transport"),
             entry("snapshot", "blob catalog cluster format history runtime shard transport"),
             entry("replication", "blob cluster format history runtime shard snapshot transport"),
-            entry("job", "blob catalog cluster format runtime transport"),
+            entry("failure", "script"),
+            entry(
+                    "indices",
+                    "catalog cluster failure format index mapping metrics query runtime search shard transport write"),
+            entry(
+                    "job",
+                    "blob catalog cluster failure format history indices mapping runtime script shard snapshot transport write"),
             entry("vector", ""),
             entry("index", "shard vector"),
             entry("mapping", "catalog index vector"),
@@ -53,8 +59,8 @@ final class ArchitectureTest {
             entry("search", "catalog cluster index mapping query runtime script shard transport vector write"),
             entry(
                     "rest",
-                    "catalog cluster history index job mapping metrics query runtime script search security shard snapshot transport write"),
-            entry("warmup", "catalog cluster index mapping rest runtime search security shard transport write"),
+                    "catalog cluster failure history index indices job mapping metrics query runtime script search security shard snapshot transport write"),
+            entry("warmup", "catalog cluster index indices mapping rest runtime search security shard transport write"),
             entry("teststore", "blob security"),
             entry("launch", "security"),
             entry("client", "launch security"),

@@ -3,6 +3,7 @@ package io.sluice.rest;
 import io.netty.handler.codec.DecoderException;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.failure.Errors;
 import io.sluice.http.VertxInternals;
 import io.sluice.json.JsonSize;
 import io.sluice.load.Caller;

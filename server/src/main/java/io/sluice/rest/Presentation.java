@@ -3,6 +3,7 @@ package io.sluice.rest;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
+import io.sluice.failure.Errors;
 import io.sluice.json.ExactTree;
 import io.sluice.json.Json;
 import io.sluice.json.JsonSize;

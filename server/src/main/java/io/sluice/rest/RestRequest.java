@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.id.Token;
+import io.sluice.indices.metadata.Bodies;
 import io.sluice.json.Json;
 import io.sluice.json.TimeValues;
 import io.sluice.load.Caller;
@@ -62,18 +63,7 @@ public record RestRequest(
     /** A parameter with no value is true. */
     public boolean flag(String name, boolean fallback) {
         String value = params.get(name);
-        return value == null ? fallback : parseFlag(name, value.isEmpty() ? "true" : value);
-    }
-
-    /** Also for a flag in a body. The name is for the error. */
-    public static boolean parseFlag(String name, String value) {
-        return switch (value) {
-            case "true" -> true;
-            case "false" -> false;
-            default ->
-                throw SluiceException.illegalArgument("Failed to parse value [" + value + "] of [" + name
-                        + "] as only [true] or [false] are allowed.");
-        };
+        return value == null ? fallback : Bodies.parseFlag(name, value.isEmpty() ? "true" : value);
     }
 
     /** One of the choices, of which the first is the default. */

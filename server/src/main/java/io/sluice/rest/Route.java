@@ -1,6 +1,7 @@
 package io.sluice.rest;
 
 import io.sluice.capacity.Cancellable;
+import io.sluice.indices.CatalogScanThreads;
 import io.sluice.security.Role;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
+import io.sluice.failure.Errors;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.security.Role;

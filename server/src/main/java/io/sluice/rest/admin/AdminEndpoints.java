@@ -4,11 +4,20 @@ import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterAdmin;
 import io.sluice.cluster.ClusterView;
 import io.sluice.index.LocalCopies;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.health.HealthWatch;
+import io.sluice.indices.health.NodeReports;
+import io.sluice.indices.metadata.CatalogEditor;
+import io.sluice.indices.metadata.IndexLifecycle;
+import io.sluice.indices.metadata.WildcardDeletes;
 import io.sluice.job.JobService;
+import io.sluice.job.branch.BranchJobs;
+import io.sluice.job.deletion.AwaitedTargets;
+import io.sluice.job.deletion.SwitchedSources;
+import io.sluice.job.rebuild.RebuildJobs;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.TrafficTotals;
-import io.sluice.rest.IndexResolver;
 import io.sluice.rest.Route;
 import io.sluice.rest.admin.cat.CatEndpoints;
 import io.sluice.rest.admin.cluster.FeatureLevelEndpoints;
@@ -19,23 +28,16 @@ import io.sluice.rest.admin.cluster.SettingsEndpoints;
 import io.sluice.rest.admin.cluster.StalenessSetting;
 import io.sluice.rest.admin.cluster.StatsEndpoint;
 import io.sluice.rest.admin.cluster.StatusEndpoints;
-import io.sluice.rest.admin.health.HealthWatch;
-import io.sluice.rest.admin.health.NodeReports;
 import io.sluice.rest.admin.indices.AliasEndpoints;
 import io.sluice.rest.admin.indices.AnalyzeEndpoint;
-import io.sluice.rest.admin.indices.AwaitedTargets;
-import io.sluice.rest.admin.indices.CatalogEditor;
 import io.sluice.rest.admin.indices.ForceMergeEndpoint;
 import io.sluice.rest.admin.indices.HistoryEndpoints;
 import io.sluice.rest.admin.indices.IndexEndpoints;
-import io.sluice.rest.admin.indices.IndexLifecycle;
 import io.sluice.rest.admin.indices.OpenCloseEndpoints;
 import io.sluice.rest.admin.indices.PipelineEndpoints;
 import io.sluice.rest.admin.indices.ScriptEndpoints;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
-import io.sluice.rest.admin.indices.SwitchedSources;
 import io.sluice.rest.admin.indices.TemplateEndpoints;
-import io.sluice.rest.admin.indices.WildcardDeletes;
 import io.sluice.rest.admin.rebuild.RebuildEndpoints;
 import io.sluice.rest.admin.task.TaskDirectory;
 import io.sluice.rest.admin.task.TaskEndpoints;
@@ -95,15 +97,19 @@ public final class AdminEndpoints {
                         new PipelineEndpoints(resolver, editor).routes(),
                         new AliasEndpoints(resolver, editor, wildcards).routes(),
                         new SnapshotEndpoints(snapshots, resolver, editor, lifecycle, health, wildcards).routes(),
-                        new RebuildEndpoints(
+                        new RebuildEndpoints(new RebuildJobs(
                                         new Feeds.Means(catalogs, writes, Scheduler.system(), memory.requests()),
                                         jobs,
                                         editor,
                                         lifecycle,
                                         health,
-                                        snapshots.branches())
+                                        snapshots.branches()))
                                 .routes(),
-                        new HistoryEndpoints(snapshots.branches(), resolver, editor, lifecycle, health, jobs).routes(),
+                        new HistoryEndpoints(
+                                        snapshots.branches(),
+                                        resolver,
+                                        new BranchJobs(snapshots.branches(), resolver, editor, lifecycle, health, jobs))
+                                .routes(),
                         new StatsEndpoint(resolver, health, reports, writes).routes(),
                         new ForceMergeEndpoint(resolver, writes, health).routes(),
                         new OpenCloseEndpoints(editor, health).routes(),

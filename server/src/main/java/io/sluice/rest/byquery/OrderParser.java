@@ -5,17 +5,20 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexExpression;
+import io.sluice.job.byquery.MatchSource;
+import io.sluice.job.byquery.QueryOrder;
+import io.sluice.job.byquery.QueryOrder.Verb;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.json.JsonSize;
-import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
-import io.sluice.rest.byquery.QueryOrder.Verb;
-import io.sluice.rest.document.Checks;
 import io.sluice.rest.search.BodyParameters;
 import io.sluice.script.Purpose;
 import io.sluice.script.Script;
 import io.sluice.source.SourceFilter;
+import io.sluice.write.Checks;
 import io.sluice.write.WriteCondition;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +42,7 @@ final class OrderParser {
     /** Those that a reindex lacks. */
     static final List<String> BY_QUERY_PARAMS = Stream.of(
                     List.of("routing", "conflicts", "scroll_size", "request_cache"),
-                    IndexExpression.PARAMS,
+                    IndexParams.NAMES,
                     BodyParameters.QUERY_STRING)
             .flatMap(List::stream)
             .toList();
@@ -78,7 +81,7 @@ final class OrderParser {
         QueryOrder order = order(
                 verb,
                 body,
-                IndexExpression.explicit(request).withOptions(request),
+                IndexParams.withOptions(IndexParams.explicit(request), request),
                 query,
                 request.integer("scroll_size", batch),
                 null);

@@ -1,10 +1,10 @@
 package io.sluice.rest.document;
 
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexCreator;
+import io.sluice.indices.IndexResolver;
 import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.rest.IndexCreator;
-import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.Route;
 import io.sluice.write.Document;

@@ -2,10 +2,10 @@ package io.sluice.rest.document;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexCreator;
+import io.sluice.indices.IndexTarget;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.rest.IndexCreator;
-import io.sluice.rest.IndexTarget;
 import io.sluice.runtime.Deadline;
 import io.sluice.write.Outcome;
 import io.sluice.write.primary.EmptyIndex;

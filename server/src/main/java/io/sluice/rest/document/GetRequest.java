@@ -9,6 +9,7 @@ import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.RestRequest;
 import io.sluice.source.SourceFilter;
+import io.sluice.write.Checks;
 import io.sluice.write.Document;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;

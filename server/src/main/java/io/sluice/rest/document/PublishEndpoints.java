@@ -2,11 +2,12 @@ package io.sluice.rest.document;
 
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.DeletedIndexRetry;
+import io.sluice.indices.IndexExpression;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.IndexTarget;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.rest.DeletedIndexRetry;
-import io.sluice.rest.IndexExpression;
-import io.sluice.rest.IndexResolver;
-import io.sluice.rest.IndexTarget;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -34,11 +35,11 @@ final class PublishEndpoints {
     private static Route.Builder route(String name) {
         return Route.named(name, Role.WRITE)
                 .on("GET POST", "/_" + name, "/{index}/_" + name)
-                .params(IndexExpression.PARAMS);
+                .params(IndexParams.NAMES);
     }
 
     private CompletableFuture<RestResponse> refresh(RestRequest request) {
-        IndexExpression expression = IndexExpression.of(request);
+        IndexExpression expression = IndexParams.of(request);
         List<String> names = request.list("index");
         boolean onlyIndices =
                 !names.isEmpty() && resolver.cached().indices().keySet().containsAll(names);

@@ -2,8 +2,8 @@ package io.sluice.rest.document;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.metadata.Bodies;
 import io.sluice.json.RawJson;
-import io.sluice.rest.RestRequest;
 import io.sluice.script.Script;
 import io.sluice.source.SourceFilter;
 import io.sluice.write.Operation;
@@ -84,7 +84,7 @@ final class UpdateBody {
     private static boolean flag(String key, RawJson value) {
         String text = value.tree().asText();
         if (text.isEmpty()) throw malformed("[" + key + "] must be true or false");
-        return RestRequest.parseFlag(key, text);
+        return Bodies.parseFlag(key, text);
     }
 
     private static String suggestion(String key) {

@@ -2,10 +2,10 @@ package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.error.SluiceException;
+import io.sluice.failure.Errors;
 import io.sluice.id.Token;
 import io.sluice.json.RawJson;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.rest.Errors;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;

@@ -6,12 +6,14 @@ import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexTarget;
+import io.sluice.indices.metadata.Bodies;
 import io.sluice.json.JsonSize;
 import io.sluice.json.RawJson;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.rest.IndexTarget;
 import io.sluice.rest.RestRequest;
 import io.sluice.script.Script;
+import io.sluice.write.Checks;
 import io.sluice.write.Operation;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
@@ -87,7 +89,7 @@ final class WriteRequest extends DocumentRequest {
                 case "version_type" -> versionType = value.equals(INITIAL) ? value : Checks.versionType(value);
                 case "if_seq_no" -> ifSeqNo = Checks.unless(NO_SEQ_NO, RestRequest.parseNumber(name, value));
                 case "if_primary_term" -> ifPrimaryTerm = Checks.unless(NO_TERM, RestRequest.parseNumber(name, value));
-                case "require_alias" -> requireAlias = value.isEmpty() || RestRequest.parseFlag(name, value);
+                case "require_alias" -> requireAlias = value.isEmpty() || Bodies.parseFlag(name, value);
                 case "op_type" -> setOpType(value);
                 // An update reads and writes in one step, so it never has a conflict to retry.
                 case "retry_on_conflict" -> RestRequest.parseNumber(name, value);

@@ -3,14 +3,14 @@ package io.sluice.rest.search;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.IndexTarget;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.Schemas;
 import io.sluice.mapping.field.MappedField;
-import io.sluice.rest.IndexExpression;
-import io.sluice.rest.IndexResolver;
-import io.sluice.rest.IndexTarget;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -40,7 +40,7 @@ record FieldCapsEndpoint(IndexResolver resolver, Schemas schemas) {
     Route route() {
         return Route.named("field_caps", Role.READ)
                 .on("GET POST", "/_field_caps", "/{index}/_field_caps")
-                .params(IndexExpression.PARAMS)
+                .params(IndexParams.NAMES)
                 .params("fields", "include_unmapped")
                 .body()
                 .to(this::answer);
@@ -55,7 +55,7 @@ record FieldCapsEndpoint(IndexResolver resolver, Schemas schemas) {
         if (patterns.isEmpty() || patterns.size() > MAX_PATTERNS)
             throw SluiceException.invalid("[fields] must name 1 to " + MAX_PATTERNS + " fields");
         // Mappings must not be compiled on an I/O thread.
-        return resolver.resolve(IndexExpression.of(request)).thenApplyAsync(targets -> {
+        return resolver.resolve(IndexParams.of(request)).thenApplyAsync(targets -> {
             Map<String, SortedMap<String, Use>> uses = new TreeMap<>();
             for (IndexTarget target : targets) {
                 Map<String, Use> own = usesIn(target.index(), patterns);

@@ -6,7 +6,7 @@ import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
-import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -54,7 +54,7 @@ final class FixedViewEndpoints {
                         .to(this::clearScrolls),
                 Route.named("create_pit", Role.READ)
                         .on("POST", "/{index}/_search/point_in_time")
-                        .params(IndexExpression.PARAMS)
+                        .params(IndexParams.NAMES)
                         .params(
                                 "keep_alive",
                                 "routing",
@@ -147,7 +147,7 @@ final class FixedViewEndpoints {
         // The high-level Java client repeats its URL in a body, which OpenSearch does not read.
         JsonOptions repeated = Options.of("point_in_time", request.json());
         List.of("keep_alive", "allow_partial_pit_creation", "indices").forEach(repeated::get);
-        IndexExpression.PARAMS.forEach(repeated::get);
+        IndexParams.NAMES.forEach(repeated::get);
         repeated.finish();
         return open(Kind.POINT_IN_TIME, new SearchParameters(request), NOTHING, "keep_alive", (first, json) -> {
             ObjectNode answer = Json.object().put("pit_id", FixedViews.idOf(first));

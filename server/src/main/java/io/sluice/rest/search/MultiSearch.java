@@ -2,9 +2,9 @@ package io.sluice.rest.search;
 
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
+import io.sluice.failure.Errors;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.rest.Errors;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.runtime.Clock;

@@ -5,9 +5,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
+import io.sluice.failure.Errors;
 import io.sluice.json.Json;
-import io.sluice.rest.Errors;
-import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -30,7 +30,7 @@ record QueryEndpoints(Searches searches) {
                 Route.named("validate_query", Role.READ)
                         .on("GET POST", "/_validate/query", "/{index}/_validate/query")
                         .params(BodyParameters.QUERY_STRING)
-                        .params(IndexExpression.PARAMS)
+                        .params(IndexParams.NAMES)
                         .params("explain", "rewrite", "all_shards")
                         .body()
                         .to(this::validate));

@@ -2,7 +2,7 @@ package io.sluice.rest.search;
 
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
-import io.sluice.rest.DeletedIndexRetry;
+import io.sluice.indices.DeletedIndexRetry;
 import io.sluice.rest.RestResponse;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Moment;

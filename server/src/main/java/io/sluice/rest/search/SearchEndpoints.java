@@ -1,7 +1,7 @@
 package io.sluice.rest.search;
 
 import io.sluice.id.ShardId;
-import io.sluice.rest.IndexResolver;
+import io.sluice.indices.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;

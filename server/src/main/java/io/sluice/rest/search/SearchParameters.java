@@ -2,7 +2,7 @@ package io.sluice.rest.search;
 
 import io.sluice.error.SluiceException;
 import io.sluice.json.TimeValues;
-import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.search.answer.AnswerStyle;
 import io.sluice.search.gather.Preference;
@@ -28,7 +28,7 @@ record SearchParameters(
         @Nullable HeldPart heldPart) {
     /** Those that an {@code _msearch} also takes for each of its searches. */
     static final List<String> PER_SEARCH = Stream.concat(
-                    IndexExpression.PARAMS.stream(),
+                    IndexParams.NAMES.stream(),
                     Stream.of(
                             "routing",
                             "preference",

@@ -6,13 +6,14 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
+import io.sluice.indices.CatalogScanThreads;
+import io.sluice.indices.IndexExpression;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.IndexTarget;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.rest.CatalogScanThreads;
-import io.sluice.rest.IndexExpression;
-import io.sluice.rest.IndexResolver;
-import io.sluice.rest.IndexTarget;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.Sources;
 import io.sluice.runtime.Moment;
@@ -65,7 +66,7 @@ record Searches(
         if (!service.sheds() || !head.has("index")) return true;
         try {
             Preference preference = Preference.parse(head.param("preference"));
-            IndexExpression indices = IndexExpression.of(head);
+            IndexExpression indices = IndexParams.of(head);
             if (CatalogScanThreads.isNeededFor(indices, resolver.cached())) return true;
             List<IndexTarget> targets = indices.targets(resolver.cached());
             return !preference.nodes().isEmpty()
@@ -192,7 +193,7 @@ record Searches(
         Preference preference = Preference.parse(request.param("preference"));
         Duration maxStaleness = parameters.maxStaleness();
         Token token = Objects.requireNonNullElse(parameters.request().token(), Token.EMPTY);
-        return resolver.resolve(IndexExpression.of(request), maxStaleness).thenApply(targets -> {
+        return resolver.resolve(IndexParams.of(request), maxStaleness).thenApply(targets -> {
             for (IndexTarget target : targets) requireWindow(body.request(), target.index());
             List<ShardRef> shards = shards(
                     targets,

@@ -1,7 +1,7 @@
 package io.sluice.rest.search;
 
 import io.sluice.catalog.IndexMetadata;
-import io.sluice.rest.IndexResolver;
+import io.sluice.indices.IndexResolver;
 import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.message.ShardRef;
 import java.util.ArrayList;

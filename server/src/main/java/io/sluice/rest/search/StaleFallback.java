@@ -3,7 +3,7 @@ package io.sluice.rest.search;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
-import io.sluice.rest.IndexResolver;
+import io.sluice.indices.IndexResolver;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -4,7 +4,7 @@ import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
-import io.sluice.rest.IndexTarget;
+import io.sluice.indices.IndexTarget;
 import io.sluice.shard.Freshness;
 import io.sluice.write.FirstSeqNo;
 import io.sluice.write.Lineage;

@@ -2,7 +2,7 @@ package io.sluice.rest.search;
 
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
-import io.sluice.rest.Errors;
+import io.sluice.failure.Errors;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.gather.Gathered;
 import io.sluice.search.gather.ResolvedSearch;

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.sun.management.ThreadMXBean;
+import io.sluice.failure.Errors;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
-import io.sluice.rest.Errors;
 import io.sluice.rest.RestRequest;
 import io.sluice.write.Document;
 import io.sluice.write.Operations;

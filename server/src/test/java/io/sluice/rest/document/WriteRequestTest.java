@@ -8,6 +8,7 @@ import io.sluice.json.RawJson;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.RestResponse;
 import io.sluice.runtime.Deadline;
+import io.sluice.write.Checks;
 import io.sluice.write.Outcome;
 import io.sluice.write.Revision;
 import java.nio.charset.StandardCharsets;

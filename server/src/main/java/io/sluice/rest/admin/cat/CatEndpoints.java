@@ -2,18 +2,19 @@ package io.sluice.rest.admin.cat;
 
 import io.sluice.catalog.CatalogService;
 import io.sluice.error.SluiceException;
-import io.sluice.rest.IndexExpression;
-import io.sluice.rest.IndexResolver;
-import io.sluice.rest.IndexTarget;
+import io.sluice.indices.IndexExpression;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.IndexTarget;
+import io.sluice.indices.health.ClusterHealth;
+import io.sluice.indices.health.HealthWatch;
+import io.sluice.indices.health.NodeReports;
+import io.sluice.indices.health.Status;
+import io.sluice.indices.metadata.AliasChanges;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
-import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.HealthWatch;
-import io.sluice.rest.admin.health.NodeReports;
-import io.sluice.rest.admin.health.Status;
-import io.sluice.rest.admin.indices.AliasChanges;
-import io.sluice.rest.admin.indices.CatalogEditor;
+import io.sluice.rest.admin.indices.ChangeRequests;
 import io.sluice.rest.admin.indices.SnapshotEndpoints;
 import io.sluice.rest.admin.task.TaskDirectory;
 import io.sluice.rest.admin.task.TaskState;
@@ -40,7 +41,7 @@ public final class CatEndpoints {
         return List.of(
                 cat("shards", "{index}").to(this::shards),
                 cat("segment_replication", "{index}")
-                        .params(IndexExpression.PARAMS)
+                        .params(IndexParams.NAMES)
                         .params("active_only", "shards")
                         .to(this::replication),
                 cat("indices", "{index}")
@@ -63,7 +64,7 @@ public final class CatEndpoints {
         return Route.named("cat." + name, Role.READ)
                 .on("GET", "/_cat/" + name)
                 .params(Table.PARAMS)
-                .params(CatalogEditor.READ_PARAMS);
+                .params(ChangeRequests.READ_PARAMS);
     }
 
     private static Route.Builder cat(String name, String variable) {
@@ -71,7 +72,7 @@ public final class CatEndpoints {
     }
 
     private CompletableFuture<ClusterHealth> health(RestRequest request) {
-        return watch.now(IndexExpression.openOrClosed(request));
+        return watch.now(IndexParams.openOrClosed(request));
     }
 
     private CompletableFuture<RestResponse> withDocs(
@@ -85,7 +86,7 @@ public final class CatEndpoints {
         BiFunction<ClusterHealth, NodeReports.DocCounts, RestResponse> answer =
                 (health, docs) -> ShardTables.SHARDS.render(request, ShardTables.rows(health, docs));
         return ShardTables.SHARDS.uses(request, ShardTables.COUNTED)
-                ? withDocs(IndexExpression.openOrClosed(request), answer)
+                ? withDocs(IndexParams.openOrClosed(request), answer)
                 : health(request).thenApply(health -> answer.apply(health, NodeReports.DocCounts.NONE));
     }
 
@@ -117,7 +118,7 @@ public final class CatEndpoints {
     private CompletableFuture<RestResponse> indices(RestRequest request) {
         Status only = request.has("health") ? Status.parse(request.required("health")) : null;
         return withDocs(
-                IndexExpression.openOrClosed(request),
+                IndexParams.openOrClosed(request),
                 (health, docs) -> SummaryTables.INDICES.render(
                         request,
                         health.byIndex().stream()
@@ -127,13 +128,13 @@ public final class CatEndpoints {
     }
 
     private CompletableFuture<RestResponse> count(RestRequest request) {
-        for (IndexTarget target : IndexExpression.of(request).targets(catalogs.current())) {
+        for (IndexTarget target : IndexParams.of(request).targets(catalogs.current())) {
             if (target.filter() != null || !target.searchRouting(List.of()).isEmpty()) {
                 throw SluiceException.illegalArgument(
                         "_cat/count does not support an alias with a filter or routing. Use _count.");
             }
         }
-        return withDocs(IndexExpression.of(request), (health, docs) -> {
+        return withDocs(IndexParams.of(request), (health, docs) -> {
             Long count = docs.sum(health, NodeReports.Docs::live);
             if (count == null)
                 throw new SluiceException(
@@ -146,7 +147,7 @@ public final class CatEndpoints {
 
     private CompletableFuture<RestResponse> aliases(RestRequest request) {
         List<String> patterns = request.has("name") ? request.list("name") : List.of("*");
-        List<SummaryTables.AliasRow> rows = IndexExpression.openOrClosed(request).indices(catalogs.current()).stream()
+        List<SummaryTables.AliasRow> rows = IndexParams.openOrClosed(request).indices(catalogs.current()).stream()
                 .flatMap(index -> AliasChanges.matching(index, patterns).stream()
                         .map(alias -> new SummaryTables.AliasRow(
                                 alias, index.name(), index.aliases().path(alias))))

@@ -2,11 +2,11 @@ package io.sluice.rest.admin.cat;
 
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus.CopyStatus;
+import io.sluice.indices.health.ClusterHealth;
+import io.sluice.indices.health.NodeReports;
+import io.sluice.indices.health.ShardHealth;
+import io.sluice.indices.health.WantedCopy;
 import io.sluice.rest.admin.cluster.NodeEndpoints;
-import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.NodeReports;
-import io.sluice.rest.admin.health.ShardHealth;
-import io.sluice.rest.admin.health.WantedCopy;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;

@@ -1,10 +1,10 @@
 package io.sluice.rest.admin.cat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.indices.health.ClusterHealth;
+import io.sluice.indices.health.NodeReports;
+import io.sluice.indices.health.WantedCopy;
 import io.sluice.rest.admin.cluster.NodeEndpoints;
-import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.NodeReports;
-import io.sluice.rest.admin.health.WantedCopy;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;

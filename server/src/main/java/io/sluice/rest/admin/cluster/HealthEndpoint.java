@@ -4,16 +4,17 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexExpression;
+import io.sluice.indices.health.ClusterHealth;
+import io.sluice.indices.health.HealthWatch;
+import io.sluice.indices.health.Status;
+import io.sluice.indices.health.WantedCopy;
 import io.sluice.json.Json;
-import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
-import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.HealthWatch;
-import io.sluice.rest.admin.health.Status;
-import io.sluice.rest.admin.health.WantedCopy;
-import io.sluice.rest.admin.indices.CatalogEditor;
+import io.sluice.rest.admin.indices.ChangeRequests;
 import io.sluice.security.Role;
 import io.sluice.source.Wildcards;
 import java.time.Duration;
@@ -41,7 +42,7 @@ public final class HealthEndpoint {
     public List<Route> routes() {
         return List.of(Route.named("cluster.health", Role.READ)
                 .on("GET", "/_cluster/health", "/_cluster/health/{index}")
-                .params(CatalogEditor.READ_PARAMS)
+                .params(ChangeRequests.READ_PARAMS)
                 .params(
                         "expand_wildcards",
                         "level",
@@ -59,13 +60,13 @@ public final class HealthEndpoint {
         int level = LEVELS.indexOf(request.choice("level", LEVELS));
         // There is no queue of cluster events, so waiting for it to empty takes no time.
         request.choice("wait_for_events", PRIORITIES);
-        IndexExpression indices = IndexExpression.lenient(request.list("index")).withOptions(request);
+        IndexExpression indices = IndexParams.withOptions(IndexExpression.lenient(request.list("index")), request);
         List<String> names = indices.parts().stream()
                 .filter(part -> !Wildcards.isPattern(part) && !part.startsWith("-"))
                 .toList();
         Predicate<ClusterHealth> allExist = health -> names.stream().allMatch(name -> exists(health, name));
         Predicate<ClusterHealth> wanted = allExist.and(conditions(request));
-        return Cancellable.map(watch.await(indices, wanted, CatalogEditor.timeout(request)), health -> {
+        return Cancellable.map(watch.await(indices, wanted, ChangeRequests.timeout(request)), health -> {
             boolean timedOut = !wanted.test(health);
             ObjectNode json = describe(health, level).put("timed_out", timedOut);
             Duration limit = staleness.limit();

@@ -7,16 +7,16 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexExpression;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.health.HealthWatch;
+import io.sluice.indices.health.WantedCopy;
+import io.sluice.indices.metadata.Bodies;
 import io.sluice.json.Json;
-import io.sluice.rest.IndexExpression;
-import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
-import io.sluice.rest.admin.health.HealthWatch;
-import io.sluice.rest.admin.health.WantedCopy;
-import io.sluice.rest.admin.indices.Bodies;
-import io.sluice.rest.admin.indices.CatalogEditor;
+import io.sluice.rest.admin.indices.ChangeRequests;
 import io.sluice.security.Role;
 import io.sluice.shard.LogLoss;
 import java.time.Duration;
@@ -46,7 +46,7 @@ public final class PlacementEndpoints {
         return List.of(
                 Route.named("cluster.reroute", Role.ADMIN)
                         .on("POST", "/_cluster/reroute")
-                        .params(CatalogEditor.TIMEOUTS)
+                        .params(ChangeRequests.TIMEOUTS)
                         .params("retry_failed")
                         .body()
                         .to(this::reroute),

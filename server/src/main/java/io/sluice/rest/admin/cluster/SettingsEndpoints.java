@@ -8,7 +8,7 @@ import io.sluice.json.TimeValues;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
-import io.sluice.rest.admin.indices.CatalogEditor;
+import io.sluice.rest.admin.indices.ChangeRequests;
 import io.sluice.security.Role;
 import io.sluice.shard.Freshness;
 import java.time.Duration;
@@ -27,12 +27,12 @@ public record SettingsEndpoints(StalenessSetting staleness) {
         return List.of(
                 Route.named("cluster.get_settings", Role.READ)
                         .on("GET", "/_cluster/settings")
-                        .params(CatalogEditor.TIMEOUTS)
+                        .params(ChangeRequests.TIMEOUTS)
                         .params("flat_settings", "include_defaults")
                         .to(request -> CompletableFuture.completedFuture(describe(request, Json.object()))),
                 Route.named("cluster.put_settings", Role.ADMIN)
                         .on("PUT", "/_cluster/settings")
-                        .params(CatalogEditor.TIMEOUTS)
+                        .params(ChangeRequests.TIMEOUTS)
                         .params("flat_settings")
                         .body()
                         .to(this::change));
@@ -52,7 +52,7 @@ public record SettingsEndpoints(StalenessSetting staleness) {
         if (!values.stream().allMatch(values.getFirst()::equals))
             throw SluiceException.illegalArgument("setting [" + NAME + "] is given two values");
         return staleness
-                .set(parse(values.getFirst()), CatalogEditor.terms(request).deadline())
+                .set(parse(values.getFirst()), ChangeRequests.terms(request).deadline())
                 .thenApply(everywhere -> describe(request, Json.object().put("acknowledged", everywhere)));
     }
 

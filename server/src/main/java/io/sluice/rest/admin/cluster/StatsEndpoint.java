@@ -4,16 +4,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
+import io.sluice.indices.IndexExpression;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.health.ClusterHealth;
+import io.sluice.indices.health.HealthWatch;
+import io.sluice.indices.health.NodeReports;
+import io.sluice.indices.health.WantedCopy;
 import io.sluice.json.Json;
-import io.sluice.rest.IndexExpression;
-import io.sluice.rest.IndexResolver;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
-import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.HealthWatch;
-import io.sluice.rest.admin.health.NodeReports;
-import io.sluice.rest.admin.health.WantedCopy;
 import io.sluice.search.insight.SearchCounts;
 import io.sluice.security.Role;
 import io.sluice.write.ShardStats;
@@ -67,7 +68,7 @@ public final class StatsEndpoint {
         return List.of(Route.named("indices.stats", Role.READ)
                 .surveys()
                 .on("GET", "/_stats", "/_stats/{metric}", "/{index}/_stats", "/{index}/_stats/{metric}")
-                .params(IndexExpression.PARAMS)
+                .params(IndexParams.NAMES)
                 .params("level", "forbid_closed_indices")
                 .to(this::stats));
     }
@@ -77,7 +78,7 @@ public final class StatsEndpoint {
                 .map(name -> name.equals("merge") ? "merges" : name)
                 .toList();
         String level = request.choice("level", List.of("indices", "cluster", "shards"));
-        IndexExpression expression = IndexExpression.of(request);
+        IndexExpression expression = IndexParams.of(request);
         return resolver.lookUp(expression::indices)
                 .thenCompose(indices -> watch.now(expression)
                         .thenCompose(health -> gather(indices, health.nodes().keySet(), sections)

@@ -3,9 +3,14 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.metadata.AliasChanges;
+import io.sluice.indices.metadata.Bodies;
+import io.sluice.indices.metadata.CatalogEditor;
+import io.sluice.indices.metadata.Narrowing;
+import io.sluice.indices.metadata.WildcardDeletes;
 import io.sluice.json.Json;
-import io.sluice.rest.IndexExpression;
-import io.sluice.rest.IndexResolver;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -57,7 +62,7 @@ public final class AliasEndpoints {
     }
 
     private static Route.Builder changing(String name) {
-        return Route.named(name, Role.ADMIN).params(CatalogEditor.TIMEOUTS);
+        return Route.named(name, Role.ADMIN).params(ChangeRequests.TIMEOUTS);
     }
 
     private CompletableFuture<RestResponse> put(RestRequest request) {
@@ -76,13 +81,13 @@ public final class AliasEndpoints {
     }
 
     private CompletableFuture<RestResponse> edit(RestRequest request, AliasChanges changes) {
-        return editor.edit(request, new Narrowing(changes::apply, changes::repeated));
+        return ChangeRequests.edit(editor, request, new Narrowing(changes::apply, changes::repeated));
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {
         List<String> patterns = request.list("name");
         boolean asksExistence = request.method().equals("HEAD") && !patterns.isEmpty();
-        return resolver.lookUp(IndexExpression.openOrClosed(request)::indices).thenApply(indices -> {
+        return resolver.lookUp(IndexParams.openOrClosed(request)::indices).thenApply(indices -> {
             ObjectNode answer = Json.object();
             Set<String> found = new HashSet<>();
             for (IndexMetadata index : indices) {

@@ -4,16 +4,17 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.DeletedIndexRetry;
+import io.sluice.indices.IndexExpression;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.IndexTarget;
+import io.sluice.indices.health.HealthWatch;
+import io.sluice.indices.health.LongWait;
 import io.sluice.json.Json;
-import io.sluice.rest.DeletedIndexRetry;
-import io.sluice.rest.IndexExpression;
-import io.sluice.rest.IndexResolver;
-import io.sluice.rest.IndexTarget;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
-import io.sluice.rest.admin.health.HealthWatch;
-import io.sluice.rest.admin.health.LongWait;
 import io.sluice.security.Role;
 import io.sluice.write.route.WriteRouter;
 import java.util.List;
@@ -28,7 +29,7 @@ public record ForceMergeEndpoint(IndexResolver resolver, WriteRouter router, Hea
     public List<Route> routes() {
         return List.of(Route.named("forcemerge", Role.ADMIN)
                 .on("POST", "/_forcemerge", "/{index}/_forcemerge")
-                .params(IndexExpression.PARAMS)
+                .params(IndexParams.NAMES)
                 .params("max_num_segments", "only_expunge_deletes", "flush", "primary_only", "wait_for_completion")
                 .to(this::forceMerge));
     }
@@ -43,7 +44,7 @@ public record ForceMergeEndpoint(IndexResolver resolver, WriteRouter router, Hea
             throw SluiceException.invalid(
                     "cannot set only_expunge_deletes and max_num_segments at the same time, those two parameters are mutually exclusive");
         }
-        IndexExpression expression = IndexExpression.of(request);
+        IndexExpression expression = IndexParams.of(request);
         return resolver.resolve(expression).thenCompose(targets -> {
             List<IndexMetadata> indices =
                     targets.stream().map(IndexTarget::index).toList();

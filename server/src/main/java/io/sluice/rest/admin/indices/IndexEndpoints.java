@@ -8,10 +8,22 @@ import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexExpression;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.metadata.CatalogEditor;
+import io.sluice.indices.metadata.CopiedSettings;
+import io.sluice.indices.metadata.HintMistakes;
+import io.sluice.indices.metadata.IndexLifecycle;
+import io.sluice.indices.metadata.IndexSettings;
+import io.sluice.indices.metadata.Narrowing;
+import io.sluice.indices.metadata.PassedSettings;
+import io.sluice.indices.metadata.Setting;
+import io.sluice.indices.metadata.WildcardDeletes;
+import io.sluice.job.deletion.AwaitedTargets;
+import io.sluice.job.deletion.SwitchedSources;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schemas;
-import io.sluice.rest.IndexExpression;
-import io.sluice.rest.IndexResolver;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -29,8 +41,6 @@ import java.util.function.UnaryOperator;
 
 /** Creating, reading and deleting indices, their mappings and their settings. */
 public final class IndexEndpoints {
-    /** Shown among a target's settings until it is whole, since only an admin sees the task. It is not stored. */
-    static final String REBUILD_SOURCE = "rebuild.source";
 
     private static final List<String> SETTINGS_FORM = List.of("flat_settings", "include_defaults");
 
@@ -63,7 +73,7 @@ public final class IndexEndpoints {
         return List.of(
                 Route.named("indices.create", Role.ADMIN)
                         .on("PUT", "/{index}")
-                        .params(CatalogEditor.TIMEOUTS)
+                        .params(ChangeRequests.TIMEOUTS)
                         .params("wait_for_active_shards")
                         .body()
                         .to(this::create),
@@ -96,14 +106,11 @@ public final class IndexEndpoints {
     }
 
     static Route.Builder reading(String name) {
-        return Route.named(name, Role.READ)
-                .surveys()
-                .params(IndexExpression.PARAMS)
-                .params(CatalogEditor.READ_PARAMS);
+        return Route.named(name, Role.READ).surveys().params(IndexParams.NAMES).params(ChangeRequests.READ_PARAMS);
     }
 
     static Route.Builder changing(String name) {
-        return Route.named(name, Role.ADMIN).params(IndexExpression.PARAMS).params(CatalogEditor.TIMEOUTS);
+        return Route.named(name, Role.ADMIN).params(IndexParams.NAMES).params(ChangeRequests.TIMEOUTS);
     }
 
     private CompletableFuture<RestResponse> create(RestRequest request) {
@@ -113,8 +120,8 @@ public final class IndexEndpoints {
                         name,
                         request.json(),
                         request.param("wait_for_active_shards", "1"),
-                        CatalogEditor.terms(request),
-                        CatalogEditor.timeout(request))
+                        ChangeRequests.terms(request),
+                        ChangeRequests.timeout(request))
                 .thenApply(outcome -> RestResponse.ok(Json.object()
                         .put("acknowledged", outcome.acknowledged())
                         .put("shards_acknowledged", outcome.shardsAcknowledged())
@@ -123,28 +130,28 @@ public final class IndexEndpoints {
 
     private CompletableFuture<RestResponse> delete(RestRequest request) {
         IndexExpression expression =
-                IndexExpression.explicit(request).andClosed().withOptions(request);
+                IndexParams.withOptions(IndexParams.explicit(request).andClosed(), request);
         wildcards.check(expression.parts(), "indices");
         UnaryOperator<Catalog> deletion = catalog -> {
             Catalog next = catalog;
             for (IndexMetadata index : expression.concreteIndices(catalog))
-                next = RebuildOrder.beforeDeleting(index, next).without(CatalogEditor.changeable(index));
+                next = CatalogEditor.withDeleted(next, index);
             return next;
         };
-        ChangeTerms terms = CatalogEditor.terms(request);
+        ChangeTerms terms = ChangeRequests.terms(request);
         return switched.awaitUnneeded(expression.parts(), resolver.cached())
                 .thenCompose(_ -> awaited.forestall(expression, resolver.cached(), deletion, terms))
-                .thenCompose(_ -> editor.edit(request, deletion));
+                .thenCompose(_ -> ChangeRequests.edit(editor, request, deletion));
     }
 
     private CompletableFuture<RestResponse> exists(RestRequest request) {
-        IndexExpression expression =
-                IndexExpression.strict(request.list("index")).andClosed().withOptions(request);
+        IndexExpression expression = IndexParams.withOptions(
+                IndexExpression.strict(request.list("index")).andClosed(), request);
         return resolver.lookUp(expression::indices).thenApply(_ -> RestResponse.empty(200));
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {
-        return describeEach(request, IndexExpression.of(request), (index, catalog) -> {
+        return describeEach(request, IndexParams.of(request), (index, catalog) -> {
             ObjectNode json = Json.object();
             json.set("aliases", index.aliases());
             json.setAll(mappings(index, request));
@@ -153,12 +160,12 @@ public final class IndexEndpoints {
     }
 
     private CompletableFuture<RestResponse> getMapping(RestRequest request) {
-        return describeEach(request, IndexExpression.of(request), (index, _) -> mappings(index, request));
+        return describeEach(request, IndexParams.of(request), (index, _) -> mappings(index, request));
     }
 
     private CompletableFuture<RestResponse> getSettings(RestRequest request) {
         return describeEach(
-                request, IndexExpression.openOrClosed(request), (index, catalog) -> settings(index, catalog, request));
+                request, IndexParams.openOrClosed(request), (index, catalog) -> settings(index, catalog, request));
     }
 
     /** With {@code local=false} it also shows a change that is stored, and of which this node has yet to be told. */
@@ -191,7 +198,7 @@ public final class IndexEndpoints {
         Rebuild rebuild = catalog.rebuildInto(index.uuid());
         if (rebuild != null)
             settings = settings.with(
-                    REBUILD_SOURCE,
+                    CopiedSettings.REBUILD_SOURCE,
                     Objects.requireNonNull(catalog.byUuid(rebuild.source())).name());
         ObjectNode json = Json.object().set("settings", settings.filter(wanted).toJson(flat));
         if (request.flag("include_defaults", false))
@@ -202,12 +209,10 @@ public final class IndexEndpoints {
     private CompletableFuture<RestResponse> putMapping(RestRequest request) {
         request.requiredBody();
         ObjectNode addition = IndexLifecycle.untyped(request.json());
-        IndexExpression expression = IndexExpression.strict(
-                        IndexExpression.explicit(request).parts())
-                .andClosed()
-                .withOptions(request);
+        IndexExpression expression = IndexParams.withOptions(
+                IndexExpression.strict(IndexParams.explicit(request).parts()).andClosed(), request);
         boolean writeIndexOnly = request.flag("write_index_only", false);
-        return editor.edit(request, catalog -> {
+        return ChangeRequests.edit(editor, request, catalog -> {
             List<IndexMetadata> indices = writeIndexOnly
                     ? expression.parts().stream()
                             .map(name -> IndexResolver.forWrite(catalog, name).index())
@@ -229,7 +234,7 @@ public final class IndexEndpoints {
                 IndexSettings.parse(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
         HintMistakes.refuse(changes);
         if (changes.values().isEmpty()) throw SluiceException.invalid("no settings to update");
-        IndexExpression expression = IndexExpression.openOrClosed(request);
+        IndexExpression expression = IndexParams.openOrClosed(request);
         boolean preserveExisting = request.flag("preserve_existing", false);
         boolean setsBlock = changes.values().containsKey(Setting.READ_ONLY);
         UnaryOperator<IndexMetadata> change = index -> {
@@ -241,7 +246,8 @@ public final class IndexEndpoints {
             return changed;
         };
         boolean namesBlock = changes.values().keySet().stream().anyMatch(name -> name.startsWith("blocks."));
-        return editor.edit(
+        return ChangeRequests.edit(
+                editor,
                 request,
                 new Narrowing(
                         catalog -> PassedSettings.afterChange(

@@ -3,13 +3,18 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.indices.IndexExpression;
+import io.sluice.indices.health.ClusterHealth;
+import io.sluice.indices.health.HealthWatch;
+import io.sluice.indices.metadata.CatalogEditor;
+import io.sluice.indices.metadata.IndexLifecycle;
+import io.sluice.indices.metadata.Narrowing;
+import io.sluice.job.rebuild.RebuildOrder;
 import io.sluice.json.Json;
-import io.sluice.rest.IndexExpression;
+import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
-import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.HealthWatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,9 +48,9 @@ public final class OpenCloseEndpoints {
 
     private CompletableFuture<RestResponse> change(RestRequest request, boolean close) {
         IndexExpression expression =
-                IndexExpression.explicit(request).andClosed().withOptions(request);
+                IndexParams.withOptions(IndexParams.explicit(request).andClosed(), request);
         String activeCopies = request.param("wait_for_active_shards", close ? "0" : "1");
-        Duration timeout = CatalogEditor.timeout(request);
+        Duration timeout = ChangeRequests.timeout(request);
         Map<String, Integer> needed = new ConcurrentSkipListMap<>();
         UnaryOperator<Catalog> change = catalog -> {
             needed.clear();
@@ -66,7 +71,7 @@ public final class OpenCloseEndpoints {
                         >= needed.getOrDefault(shard.primary().index().name(), 0));
         return editor.store(
                         close ? new Narrowing(change, expression::indices) : new Narrowing(change),
-                        CatalogEditor.terms(request))
+                        ChangeRequests.terms(request))
                 .thenCompose(stored -> health.await(IndexExpression.EVERYTHING, enough, timeout)
                         .thenCombine(editor.acknowledgment(stored, timeout), (last, acknowledged) -> {
                             ObjectNode answer = Json.object()

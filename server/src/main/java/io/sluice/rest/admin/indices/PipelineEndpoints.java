@@ -6,8 +6,9 @@ import io.sluice.catalog.StoredTemplates;
 import io.sluice.catalog.StoredTemplates.TemplateKind;
 import io.sluice.catalog.StoredTemplates.TemplateName;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.metadata.CatalogEditor;
 import io.sluice.json.Json;
-import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -37,18 +38,19 @@ public final class PipelineEndpoints {
         return List.of(
                 Route.named("put_search_pipeline", Role.ADMIN)
                         .on("PUT", ONE)
-                        .params(CatalogEditor.TIMEOUTS)
+                        .params(ChangeRequests.TIMEOUTS)
                         .body()
                         .to(this::put),
                 Route.named("get_search_pipeline", Role.READ)
                         .surveys()
                         .on("GET", ALL, ONE)
-                        .params(CatalogEditor.READ_PARAMS)
+                        .params(ChangeRequests.READ_PARAMS)
                         .to(request -> resolver.lookUp(catalog -> get(request.list("id"), catalog.templates()))),
                 Route.named("delete_search_pipeline", Role.ADMIN)
                         .on("DELETE", ONE)
-                        .params(CatalogEditor.TIMEOUTS)
-                        .to(request -> editor.edit(
+                        .params(ChangeRequests.TIMEOUTS)
+                        .to(request -> ChangeRequests.edit(
+                                editor,
                                 request,
                                 catalog -> catalog.with(without(request.required("id"), catalog.templates())))));
     }
@@ -61,7 +63,8 @@ public final class PipelineEndpoints {
         ObjectNode definition = request.json();
         PipelineParser.parse(definition);
         TemplateName key = new TemplateName(TemplateKind.SEARCH_PIPELINE, id);
-        return editor.edit(request, catalog -> catalog.with(catalog.templates().with(key, definition.toString())));
+        return ChangeRequests.edit(
+                editor, request, catalog -> catalog.with(catalog.templates().with(key, definition.toString())));
     }
 
     private static RestResponse get(List<String> patterns, StoredTemplates stored) {

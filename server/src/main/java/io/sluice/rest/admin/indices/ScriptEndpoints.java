@@ -3,9 +3,10 @@ package io.sluice.rest.admin.indices;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.metadata.CatalogEditor;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
-import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -49,17 +50,17 @@ public final class ScriptEndpoints {
         return List.of(
                 Route.named("put_script", Role.ADMIN)
                         .on("PUT POST", "/_scripts/{id}", "/_scripts/{id}/{context}")
-                        .params(CatalogEditor.TIMEOUTS)
+                        .params(ChangeRequests.TIMEOUTS)
                         .params("context")
                         .body()
                         .to(this::put),
                 Route.named("get_script", Role.READ)
                         .on("GET", "/_scripts/{id}")
-                        .params(CatalogEditor.READ_PARAMS)
+                        .params(ChangeRequests.READ_PARAMS)
                         .to(this::get),
                 Route.named("delete_script", Role.ADMIN)
                         .on("DELETE", "/_scripts/{id}")
-                        .params(CatalogEditor.TIMEOUTS)
+                        .params(ChangeRequests.TIMEOUTS)
                         .to(this::delete));
     }
 
@@ -82,8 +83,10 @@ public final class ScriptEndpoints {
         return CompletableFuture.runAsync(() -> {
                     if (purpose != null) script.compile(purpose);
                 })
-                .thenCompose(_ -> editor.edit(
-                        request, catalog -> catalog.with(catalog.scripts().with(id, script.source()))));
+                .thenCompose(_ -> ChangeRequests.edit(
+                        editor,
+                        request,
+                        catalog -> catalog.with(catalog.scripts().with(id, script.source()))));
     }
 
     private CompletableFuture<RestResponse> get(RestRequest request) {
@@ -98,6 +101,7 @@ public final class ScriptEndpoints {
 
     private CompletableFuture<RestResponse> delete(RestRequest request) {
         String id = request.param("id", "");
-        return editor.edit(request, catalog -> catalog.with(catalog.scripts().without(id)));
+        return ChangeRequests.edit(
+                editor, request, catalog -> catalog.with(catalog.scripts().without(id)));
     }
 }

@@ -10,15 +10,25 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.RetentionHolds;
 import io.sluice.catalog.SnapshotEntry;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexExpression;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.health.ClusterHealth;
+import io.sluice.indices.health.HealthWatch;
+import io.sluice.indices.health.LongWait;
+import io.sluice.indices.metadata.AliasChanges;
+import io.sluice.indices.metadata.Bodies;
+import io.sluice.indices.metadata.CatalogEditor;
+import io.sluice.indices.metadata.IndexLifecycle;
+import io.sluice.indices.metadata.Names;
+import io.sluice.indices.metadata.Narrowing;
+import io.sluice.indices.metadata.TemplateRules;
+import io.sluice.indices.metadata.WildcardDeletes;
+import io.sluice.job.Overtaking;
+import io.sluice.job.branch.BranchJob;
 import io.sluice.json.Json;
-import io.sluice.rest.IndexExpression;
-import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
-import io.sluice.rest.admin.health.ClusterHealth;
-import io.sluice.rest.admin.health.HealthWatch;
-import io.sluice.rest.admin.health.LongWait;
 import io.sluice.security.Role;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.source.Wildcards;
@@ -76,7 +86,7 @@ public record SnapshotEndpoints(
     }
 
     private static Route.Builder route(String name, Role role) {
-        return Route.named("snapshot." + name, role).params(CatalogEditor.TIMEOUTS);
+        return Route.named("snapshot." + name, role).params(ChangeRequests.TIMEOUTS);
     }
 
     /** Throws a 404 for any other name or pattern. */
@@ -113,7 +123,7 @@ public record SnapshotEndpoints(
                 catalog -> wholeAmong(indices, catalog),
                 metadata.toString(),
                 global,
-                CatalogEditor.terms(request));
+                ChangeRequests.terms(request));
         if (!waits) return taking.listed().thenApply(_ -> accepted());
         return LongWait.unlessHeldUp(health, indices, "the snapshot", taking.ended())
                 .thenApply(entry -> {
@@ -154,7 +164,7 @@ public record SnapshotEndpoints(
         requireRepository(request);
         List<String> names = request.list("snapshot");
         wildcards.check(names, "snapshots");
-        return editor.edit(request, catalog -> {
+        return ChangeRequests.edit(editor, request, catalog -> {
             RetentionHolds holds = catalog.holds();
             for (SnapshotEntry entry : SnapshotNames.matching(catalog.holds().snapshots(), names, false))
                 holds = holds.without(entry);
@@ -167,8 +177,8 @@ public record SnapshotEndpoints(
         String name = request.required("snapshot");
         RestoreRequest restore = new RestoreRequest(request.json());
         boolean waits = request.flag("wait_for_completion", false);
-        Duration timeout = CatalogEditor.timeout(request);
-        ChangeTerms terms = CatalogEditor.terms(request);
+        Duration timeout = ChangeRequests.timeout(request);
+        ChangeTerms terms = ChangeRequests.terms(request);
         return resolver.latest()
                 .thenCompose(catalog -> restore(
                         restorable(catalog, name),

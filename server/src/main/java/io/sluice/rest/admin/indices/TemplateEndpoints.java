@@ -7,8 +7,11 @@ import io.sluice.catalog.StoredTemplates;
 import io.sluice.catalog.StoredTemplates.TemplateKind;
 import io.sluice.catalog.StoredTemplates.TemplateName;
 import io.sluice.error.SluiceException;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.metadata.CatalogEditor;
+import io.sluice.indices.metadata.Template;
+import io.sluice.indices.metadata.TemplateRules;
 import io.sluice.json.Json;
-import io.sluice.rest.IndexResolver;
 import io.sluice.rest.RestRequest;
 import io.sluice.rest.RestResponse;
 import io.sluice.rest.Route;
@@ -50,7 +53,7 @@ public final class TemplateEndpoints {
         return Stream.of(
                 Route.named("put_" + noun(kind), Role.ADMIN)
                         .on("PUT POST", one)
-                        .params(CatalogEditor.TIMEOUTS)
+                        .params(ChangeRequests.TIMEOUTS)
                         .params("create", "cause")
                         .params(kind == TemplateKind.LEGACY ? List.of("order") : List.of())
                         .body()
@@ -59,13 +62,13 @@ public final class TemplateEndpoints {
                         .surveys()
                         .on("GET", all, one)
                         .on("HEAD", one)
-                        .params(CatalogEditor.READ_PARAMS)
+                        .params(ChangeRequests.READ_PARAMS)
                         .params("flat_settings")
                         .to(request -> resolver.lookUp(catalog -> catalog.templates())
                                 .thenApplyAsync(stored -> get(kind, request, stored))),
                 Route.named("delete_" + noun(kind), Role.ADMIN)
                         .on("DELETE", one)
-                        .params(CatalogEditor.TIMEOUTS)
+                        .params(ChangeRequests.TIMEOUTS)
                         .to(request ->
                                 edit(request, stored -> TemplateRules.delete(stored, kind, request.required("name")))));
     }
@@ -87,9 +90,10 @@ public final class TemplateEndpoints {
             } catch (SluiceException e) {
                 if (!ChangeTerms.findsItDone(e)) throw e;
                 // That holds only once no earlier change can land.
-                return editor.edit(request, catalog -> catalog.with(change.apply(catalog.templates())));
+                return ChangeRequests.edit(editor, request, catalog -> catalog.with(change.apply(catalog.templates())));
             }
-            return editor.edit(
+            return ChangeRequests.edit(
+                    editor,
                     request,
                     catalog -> catalog.with(
                             catalog.templates().equals(seen.templates()) ? next : change.apply(catalog.templates())));

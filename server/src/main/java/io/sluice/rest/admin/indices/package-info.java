@@ -1,6 +1,5 @@
 /**
- * Indices, their mappings, settings and aliases. A change is a pure function of the catalog, stored with one conditional write, so it
- * happens whole or not at all. Read {@link io.sluice.rest.admin.indices.CatalogEditor} first.
+ * The requests about indices, aliases, templates, scripts and snapshots. {@link io.sluice.indices.metadata} carries out their changes.
  */
 @NullMarked
 package io.sluice.rest.admin.indices;

@@ -1,6 +1,5 @@
 /**
- * A rebuild as users see it: its requests, and the job that watches over the feeds of {@link io.sluice.write.rebuild}. Start with {@link
- * RebuildEndpoints}.
+ * The requests and tasks of the jobs in {@link io.sluice.job.rebuild}.
  */
 @NullMarked
 package io.sluice.rest.admin.rebuild;

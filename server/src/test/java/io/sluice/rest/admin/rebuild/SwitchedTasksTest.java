@@ -3,9 +3,10 @@ package io.sluice.rest.admin.rebuild;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.catalog.Rebuild;
+import io.sluice.indices.IndexResolver;
+import io.sluice.job.rebuild.RebuildOrder;
+import io.sluice.job.rebuild.RebuildProgress;
 import io.sluice.json.Json;
-import io.sluice.rest.IndexResolver;
-import io.sluice.rest.admin.indices.RebuildOrder;
 import io.sluice.rest.admin.task.TaskFilter;
 import io.sluice.rest.admin.task.TaskSource;
 import io.sluice.rest.admin.task.TaskState;

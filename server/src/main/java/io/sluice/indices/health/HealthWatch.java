@@ -1,0 +1,77 @@
+package io.sluice.indices.health;
+
+import io.sluice.catalog.CatalogService;
+import io.sluice.cluster.ClusterAdmin;
+import io.sluice.indices.IndexExpression;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/** Looks at the cluster's health, once or until it is good enough. It uses the cached catalog, so it works while the store is down. */
+public final class HealthWatch {
+    private static final long MIN_PAUSE_MILLIS = 15;
+    private static final long MAX_PAUSE_MILLIS = 1_000;
+
+    private final CatalogService catalogs;
+    private final ClusterAdmin admin;
+    private volatile boolean stopped;
+
+    public HealthWatch(CatalogService catalogs, ClusterAdmin admin) {
+        this.catalogs = catalogs;
+        this.admin = admin;
+    }
+
+    public CompletableFuture<ClusterHealth> now(IndexExpression indices) {
+        return admin.status()
+                .thenApplyAsync(status -> ClusterHealth.of(status, indices.indices(catalogs.current()))
+                        .whileFilling(catalogs.current()));
+    }
+
+    /** Completes with the first health that is good enough, or with the last one. Cancelling it ends the watch. */
+    public CompletableFuture<ClusterHealth> await(
+            IndexExpression indices, Predicate<ClusterHealth> goodEnough, Duration timeout) {
+        Watch watch = new Watch(indices, goodEnough, timeout);
+        watch.look();
+        return watch.result;
+    }
+
+    /** Ends every wait with its next look, as if its time were up. */
+    public void stop() {
+        stopped = true;
+    }
+
+    private final class Watch {
+        final CompletableFuture<ClusterHealth> result = new CompletableFuture<>();
+        private final long startNanos = System.nanoTime();
+        private final IndexExpression indices;
+        private final Predicate<ClusterHealth> goodEnough;
+        private final Duration timeout;
+
+        Watch(IndexExpression indices, Predicate<ClusterHealth> goodEnough, Duration timeout) {
+            this.indices = indices;
+            this.goodEnough = goodEnough;
+            this.timeout = timeout;
+        }
+
+        void look() {
+            if (result.isDone()) return;
+            now(indices).thenAccept(this::judge).whenComplete((_, failure) -> {
+                if (failure != null) result.completeExceptionally(failure);
+            });
+        }
+
+        private void judge(ClusterHealth health) {
+            long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            long leftMillis = timeout.toMillis() - waitedMillis;
+            if (leftMillis <= 0 || stopped || goodEnough.test(health)) {
+                result.complete(health);
+                return;
+            }
+            // Each look asks every node, so a long wait looks seldom.
+            long pauseMillis = Math.min(leftMillis, Math.clamp(waitedMillis / 8, MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS));
+            CompletableFuture.delayedExecutor(pauseMillis, TimeUnit.MILLISECONDS)
+                    .execute(this::look);
+        }
+    }
+}

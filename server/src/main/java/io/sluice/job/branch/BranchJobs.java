@@ -1,0 +1,230 @@
+package io.sluice.job.branch;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CreatedIndices;
+import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.SluiceException;
+import io.sluice.history.HistorySummary;
+import io.sluice.history.WriteSeries;
+import io.sluice.indices.IndexResolver;
+import io.sluice.indices.health.HealthWatch;
+import io.sluice.indices.metadata.CatalogEditor;
+import io.sluice.indices.metadata.HintMistakes;
+import io.sluice.indices.metadata.IndexLifecycle;
+import io.sluice.indices.metadata.Narrowing;
+import io.sluice.job.DeletedNames;
+import io.sluice.job.JobRecord;
+import io.sluice.job.JobRequest;
+import io.sluice.job.JobService;
+import io.sluice.job.Overtaking;
+import io.sluice.json.Json;
+import io.sluice.snapshot.Branches;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Starts clones and rewinds. Calls block. */
+public final class BranchJobs {
+    public static final String REWIND = "indices:admin/rewind";
+    public static final String CLONE = "indices:admin/clone";
+
+    /** Longer than a client goes on sending a request again. */
+    private static final Duration REPEATS_WITHIN = Duration.ofMinutes(5);
+
+    private final Branches branches;
+    private final IndexResolver resolver;
+    private final CatalogEditor editor;
+    private final JobService jobs;
+    private final BranchJob kind;
+
+    /** What a client asks for. The body has the new index's {@code settings} and {@code aliases}. */
+    public record Submission(String source, String target, ObjectNode body, JobRequest request) {}
+
+    private record Running(JobService.Started job, Overtaking overtaking) {
+        ObjectNode result() {
+            return job.ending().get().result();
+        }
+
+        JobRecord.Label taskUnlessDropped() {
+            overtaking.onNamingTask(this::result);
+            return job.label();
+        }
+    }
+
+    private record Plan(BranchOrder order, IndexMetadata source, Catalog catalog) {}
+
+    public BranchJobs(
+            Branches branches,
+            IndexResolver resolver,
+            CatalogEditor editor,
+            IndexLifecycle lifecycle,
+            HealthWatch health,
+            JobService jobs) {
+        this.branches = branches;
+        this.resolver = resolver;
+        this.editor = editor;
+        this.jobs = jobs;
+        this.kind = new BranchJob(branches, resolver, editor, lifecycle, health);
+        jobs.register(REWIND, kind);
+        jobs.register(CLONE, kind);
+    }
+
+    /** The one index that the name stands for, or a 4xx if a copy of it would not be whole. */
+    public static IndexMetadata source(String name, Catalog catalog) {
+        return BranchJob.requireWhole(IndexResolver.single(catalog, name).index(), catalog);
+    }
+
+    public static IndexMetadata requireHistory(IndexMetadata index) {
+        if (index.retentionMillis() > 0) return index;
+        throw SluiceException.illegalArgument("index [" + index.name() + "] keeps no history. Set [index."
+                + IndexMetadata.HISTORY_RETENTION + "], and it will from then on.");
+    }
+
+    /** The first instant to which the index can be rewound. */
+    public static long earliest(IndexMetadata index, List<HistorySummary> shards) {
+        return shards.stream()
+                .mapToLong(HistorySummary::earliestMillis)
+                .reduce(System.currentTimeMillis() - index.retentionMillis(), Math::max);
+    }
+
+    /** A rewind that is sent again, with no settings or aliases, gets the first one's task. */
+    public JobRecord.Label startRewind(Submission submission, long instantMillis) {
+        Plan plan = plan(submission, instantMillis);
+        JobRecord.Label repeated = submission.body().size() > 1 ? null : repeatedBy(plan.order(), submission.request());
+        return repeated != null
+                ? repeated
+                : rewind(plan, instantMillis, submission.request()).taskUnlessDropped();
+    }
+
+    public ObjectNode rewindToEnd(Submission submission, long instantMillis) {
+        return rewind(plan(submission, instantMillis), instantMillis, submission.request())
+                .result();
+    }
+
+    public JobRecord.Label startClone(Submission submission, String activeCopies) {
+        return cloneIndex(submission, activeCopies).taskUnlessDropped();
+    }
+
+    /** The clone's result, or one that says that it has not finished by the timeout. */
+    public ObjectNode cloneWithin(Submission submission, String activeCopies, Duration timeout) {
+        Running clone = cloneIndex(submission, activeCopies);
+        return resultWithin(timeout, JobService.aside(clone::result), submission.target(), clone.overtaking());
+    }
+
+    private Plan plan(Submission submission, @Nullable Long instantMillis) {
+        Catalog catalog = BranchJob.await(resolver.latest());
+        IndexMetadata source = source(submission.source(), catalog);
+        if (instantMillis != null) requireHistory(source);
+        HintMistakes.refuseIn(submission.body());
+        return new Plan(
+                new BranchOrder(
+                        source.name(),
+                        source.uuid(),
+                        source.shards(),
+                        submission.target(),
+                        instantMillis,
+                        submission.body()),
+                source,
+                catalog);
+    }
+
+    private void check(Plan plan, JobRequest request) {
+        editor.checkAhead(request.terms(), plan.catalog(), latest -> kind.check(plan.order(), plan.source(), latest));
+    }
+
+    private Running rewind(Plan plan, long instantMillis, JobRequest request) {
+        check(plan, request);
+        IndexMetadata source = plan.source();
+        long earliest = earliest(
+                source,
+                BranchJob.await(branches.summarys(source, new HistorySummary.Span(0, 0, WriteSeries.MINUTE_MILLIS))));
+        if (instantMillis < earliest)
+            throw SluiceException.illegalArgument("cannot rewind [" + source.name() + "] to "
+                    + Instants.print(instantMillis) + ": its history begins at " + Instants.print(earliest));
+        return start(REWIND, plan, request);
+    }
+
+    private Running cloneIndex(Submission submission, String activeCopies) {
+        Plan plan = plan(submission, null);
+        check(plan, submission.request());
+        var _ = IndexLifecycle.neededCopies(activeCopies, plan.order().shape(plan.source()));
+        return start(CLONE, plan, submission.request());
+    }
+
+    private Running start(String action, Plan plan, JobRequest request) {
+        BranchOrder order = plan.order();
+        // A branch's first change keeps cleanup away from its source's files.
+        Overtaking overtaking = Overtaking.ofJob(plan.catalog(), 1, request.isAwaited());
+        JobService.Started job = jobs.start(
+                action,
+                order.description(),
+                request.caller(),
+                request.deadline(),
+                request.isAwaited(),
+                JobRecord.Wishes.UNLIMITED,
+                order.toBytes(ThreadLocalRandom.current().nextLong()),
+                BranchJob.status("preparing", 0, order.shards()),
+                (stored, run) -> kind.run(stored, run, overtaking));
+        return new Running(job, overtaking);
+    }
+
+    /** It waits beyond the timeout if the clone may yet be dropped, since a 200 says that it goes on. */
+    public static ObjectNode resultWithin(
+            Duration timeout, CompletableFuture<ObjectNode> result, String target, Overtaking overtaking) {
+        var _ = BranchJob.await(
+                result.copy().completeOnTimeout(Json.object(), timeout.toMillis(), TimeUnit.MILLISECONDS));
+        overtaking.onNamingTask(() -> BranchJob.await(result));
+        if (result.isDone()) return BranchJob.await(result);
+        ObjectNode late = Json.object();
+        late.putObject("response")
+                .put("acknowledged", false)
+                .put("shards_acknowledged", false)
+                .put("index", target);
+        return late;
+    }
+
+    /** A recent rewind to the same instant that is making the target, or has made it. */
+    private JobRecord.@Nullable Label repeatedBy(BranchOrder order, JobRequest request) {
+        try {
+            return jobs.startedWithin(REPEATS_WITHIN).stream()
+                    .filter(job -> carriesOut(job, order) && keepFromBeingDropped(job, order, request))
+                    .map(JobRecord::label)
+                    .findFirst()
+                    .orElse(null);
+        } catch (CancellationException _) {
+            throw new SluiceException(
+                    503,
+                    "blob_store_exception",
+                    "the blob store did not list the jobs in time, so no rewind was begun");
+        }
+    }
+
+    private boolean carriesOut(JobRecord job, BranchOrder order) {
+        return job.label().description().equals(order.description())
+                && !job.wishes().cancelled()
+                && (job.ending() == null
+                        ? !DeletedNames.include(resolver.cached(), job.label().id(), order.target())
+                        : hasMade(job.ending(), resolver.cached().indices().get(order.target())));
+    }
+
+    /** Its first client may have left unanswered. False if it is too late. */
+    private boolean keepFromBeingDropped(JobRecord job, BranchOrder order, JobRequest request) {
+        long id = job.label().id();
+        if (job.ending() != null || CreatedIndices.uuidOf(resolver.cached(), id, order.target()) != null)
+            return carriesOut(job, order);
+        var _ = BranchJob.await(
+                editor.store(new Narrowing(catalog -> CreatedIndices.noteRepeat(catalog, id)), request.terms()));
+        // The record is read last, since a job's notes go once it has ended.
+        return carriesOut(job, order)
+                && jobs.find(id).filter(now -> carriesOut(now, order)).isPresent();
+    }
+
+    private static boolean hasMade(JobRecord.Ending ending, @Nullable IndexMetadata index) {
+        return index != null && ending.result().path(BranchJob.MADE).asText().equals(index.uuid());
+    }
+}

@@ -1,8 +1,0 @@
-/**
- * The cluster's state at one instant: the controller's orders, compared with what each node says about itself when asked. Read
- * {@link io.sluice.rest.admin.health.ShardHealth} first.
- */
-@NullMarked
-package io.sluice.rest.admin.health;
-
-import org.jspecify.annotations.NullMarked;
