@@ -17,6 +17,7 @@ written. The [manual](../docs/README.md) describes the product, and [performance
 - [History](history.md): rewinding to any instant, by chapters and waypoints.
 - [Requests of an idle cluster](idle-requests.md): what cleanup costs at rest.
 - [Protocol code runs on fibers](fibers.md): blocking code that a simulator can schedule.
+- [A second region](second-region.md): following a bucket, and changing the lead by plan or by force. Modelled, and not yet built.
 
 ## The blob store
 
