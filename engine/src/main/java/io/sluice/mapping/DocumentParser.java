@@ -283,7 +283,7 @@ public final class DocumentParser {
             List<IndexableField> fields = block.fieldsFor(field);
             int before = fields.size();
             if (token == JsonToken.START_ARRAY && field instanceof MappedVector vector) vector.index(json, fields);
-            else field.index(token, text, fields);
+            else if (field.index(token, text, fields)) block.list(field);
             values += fields.size() - before;
             // No suggester reads a nested completion, whose copies in its parent would count as values.
             if (field instanceof MappedCompletion completion

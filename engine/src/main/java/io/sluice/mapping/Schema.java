@@ -3,6 +3,7 @@ package io.sluice.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
+import io.sluice.index.document.MetadataFields;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Analyzers;
@@ -197,6 +198,16 @@ public final class Schema {
     public void refuseOtherMetadata(String name, String use) {
         if (isReserved(name) && field(name) == null)
             throw SluiceException.illegalArgument(use + " does not support the metadata field [" + name + "]");
+    }
+
+    /**
+     * Throws a 400 for the one metadata field that only the whole document has, if the level is that of a nested object. The field
+     * would seem to have no value.
+     */
+    public static void refuseInNested(String name, String level) {
+        if (name.equals(MetadataFields.SEQ_NO) && !level.isEmpty())
+            throw SluiceException.illegalArgument("the objects of [" + level
+                    + "] cannot be searched, sorted or aggregated by [" + name + "], which only their document has");
     }
 
     /** Equal under two schemas only if they index a document alike. The fields are those that this one made of it. */

@@ -1,7 +1,6 @@
 package io.sluice.query;
 
 import io.sluice.json.JsonOptions;
-import io.sluice.mapping.field.MappedField;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.pattern.Fuzziness;
@@ -10,7 +9,6 @@ import io.sluice.query.text.FieldWeights;
 import io.sluice.query.text.MatchType;
 import io.sluice.query.text.MinimumShouldMatch;
 import io.sluice.query.text.TextMatcher;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
@@ -26,8 +24,7 @@ final class MatchQueries {
     private MatchQueries() {}
 
     static Query match(QueryScope scope, MatchType type, String name, JsonOptions options) {
-        MappedField field = scope.field(name);
-        return compile(scope, type, new FieldWeights(field == null ? Map.of() : Map.of(field, 1f), false), 0, options);
+        return compile(scope, type, FieldWeights.only(scope.field(name)), 0, options);
     }
 
     static Query multiMatch(QueryScope scope, JsonOptions options) {

@@ -50,6 +50,7 @@ public final class QueryCompiler {
     private QueryCompiler(QueryScope scope) {
         this.scope = scope;
         this.nested = new NestedQueries(this, scope.schema());
+        scope.trackLevel(nested::level);
     }
 
     /** Whatever is wrong with the query is a 400. The same JSON and schema give equal queries. */

@@ -191,7 +191,7 @@ final class QueryString extends QueryParser {
             if (name == null ? defaultFields.everything() : name.equals("*"))
                 return matcher.leaf(() -> MatchAllDocsQuery.INSTANCE);
             return name == null
-                    ? matcher.each(defaultFields, tieBreaker, MappedField::existsQuery)
+                    ? matcher.each(defaultFields, tieBreaker, new TermQueries(matcher.scope())::exists)
                     : new TermQueries(matcher.scope()).exists(name);
         }
         if (!getAllowLeadingWildcard() && (pattern.startsWith("*") || pattern.startsWith("?"))) {
@@ -201,8 +201,7 @@ final class QueryString extends QueryParser {
         return matcher.each(
                 fields(name),
                 tieBreaker,
-                field -> Patterns.wildcard(
-                        field, Patterns.mapLiterals(pattern, literal -> literals.normalize(field, literal)), false));
+                field -> Patterns.wildcard(field, pattern, literals.analyzer(field, false), false));
     }
 
     @Override
@@ -210,7 +209,8 @@ final class QueryString extends QueryParser {
         return matcher.each(
                 fields(name),
                 tieBreaker,
-                field -> Regexps.compile(field, matcher.normalizeRegexp(field, pattern), RegExp.ALL, false));
+                field -> Regexps.compile(
+                        field, pattern, matcher.analyzer(field, false), RegExp.ALL, false, Integer.MAX_VALUE));
     }
 
     @Override

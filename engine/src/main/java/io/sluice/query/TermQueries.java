@@ -34,7 +34,7 @@ record TermQueries(QueryScope scope) {
         return on(
                 name,
                 field -> ignoreCase && !field.type().equals("boolean")
-                        ? Patterns.wildcard(field, Patterns.escape(value), true)
+                        ? Patterns.wildcard(field, Patterns.escape(value), null, true)
                         : field.termQuery(value, scope::now));
     }
 
@@ -79,7 +79,7 @@ record TermQueries(QueryScope scope) {
         return on(
                 name,
                 field -> ignoreCase
-                        ? Patterns.wildcard(field, Patterns.escape(value) + "*", true)
+                        ? Patterns.wildcard(field, Patterns.escape(value) + "*", null, true)
                         : Patterns.prefix(field, value));
     }
 
@@ -87,7 +87,7 @@ record TermQueries(QueryScope scope) {
         String pattern = options.requireText(options.get("wildcard") == null ? "value" : "wildcard");
         boolean ignoreCase = options.flag("case_insensitive", false);
         options.onlyDefault("rewrite", "constant_score");
-        return on(name, field -> Patterns.wildcard(field, pattern, ignoreCase));
+        return on(name, field -> Patterns.wildcard(field, pattern, null, ignoreCase));
     }
 
     Query regexp(String name, JsonOptions options) {
@@ -95,9 +95,8 @@ record TermQueries(QueryScope scope) {
         int syntax = Regexps.syntax(options);
         boolean ignoreCase = options.flag("case_insensitive", false);
         options.onlyDefault("rewrite", "constant_score");
-        // A pattern that needs more than Lucene's default is refused, whatever this allows.
-        options.integer("max_determinized_states", 1, 1, Integer.MAX_VALUE);
-        return on(name, field -> Regexps.compile(field, pattern, syntax, ignoreCase));
+        int workLimit = options.integer("max_determinized_states", Integer.MAX_VALUE, 1, Integer.MAX_VALUE);
+        return on(name, field -> Regexps.compile(field, pattern, null, syntax, ignoreCase, workLimit));
     }
 
     Query fuzzy(String name, JsonOptions options) {
@@ -109,14 +108,18 @@ record TermQueries(QueryScope scope) {
 
     /** The name may be a pattern, or an object, which exists if one of its fields does. */
     Query exists(String name) {
-        if (name.equals("_index") || name.equals("_version")) return exists("_seq_no");
+        if (List.of("_index", "_version", "_seq_no").contains(name)) return exists("_id");
         if (name.equals("_routing")) return on(name, field -> Patterns.prefix(field, ""));
         List<MappedField> fields = scope.schema().fieldsMatching(name);
         if (fields.isEmpty() && scope.field(name) == null)
             fields = scope.schema().fieldsMatching(name + ".*");
         for (int i = 0; i < Math.max(1, fields.size()); i++) scope.countClause();
-        List<Query> queries = fields.stream().map(MappedField::existsQuery).toList();
+        List<Query> queries = fields.stream().map(this::exists).toList();
         return new ConstantScoreQuery(queries.size() == 1 ? queries.getFirst() : Queries.any(queries));
+    }
+
+    Query exists(MappedField field) {
+        return UnlistedExistsQuery.ifNeeded(scope.schema(), field);
     }
 
     private Query anyOf(String name, List<String> values) {

@@ -27,8 +27,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexableField;
 
 /** A real shard whose checkpoints a test publishes by hand. It counts the views that are open. */
 public final class RigShard implements Closeable {
@@ -52,10 +54,15 @@ public final class RigShard implements Closeable {
 
     /** Returns the operation's sequence number. */
     public long put(String id, String json) throws IOException {
+        return put(id, json, UnaryOperator.identity());
+    }
+
+    /** With other Lucene fields than the schema makes of it, as an earlier release or mapping would have made. */
+    public long put(String id, String json, UnaryOperator<List<IndexableField>> change) throws IOException {
         byte[] source = json.getBytes(StandardCharsets.UTF_8);
         writer.put(
                 Unmapped.document(id, null, 1, ++seqNo, 1, source),
-                DocumentParser.parseLenient(schema, id, source),
+                change.apply(DocumentParser.parseLenient(schema, id, source)),
                 false);
         unpublished.add(id);
         return seqNo;

@@ -4,6 +4,8 @@ import static io.sluice.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
@@ -37,6 +39,8 @@ final class SearchRig implements Closeable {
     final Schema schema;
     final List<RigShard> shards = new ArrayList<>();
 
+    private final Path root;
+    private final Map<ShardId, RigShard> ofOtherIndices = new LinkedHashMap<>();
     private final IndexResources resources;
     private final Map<String, RigNode> nodes = new LinkedHashMap<>();
     private final Layout layout = new Layout(1, 1, "p", new TreeMap<>(), new TreeMap<>());
@@ -60,6 +64,7 @@ final class SearchRig implements Closeable {
     }
 
     SearchRig(Path root, int groups, IndexResources resources, FakeCatalog catalog) throws IOException {
+        this.root = root;
         this.resources = resources;
         this.catalog = catalog;
         schema = Schema.of(catalog.index().settings(), catalog.index().mappings());
@@ -80,6 +85,16 @@ final class SearchRig implements Closeable {
 
     private static List<String> replicas(int group) {
         return List.of((char) ('a' + group) + "1", (char) ('a' + group) + "2");
+    }
+
+    /** Adds an index of one shard, which has its replicas on {@code b1} and {@code b2}. */
+    RigShard addIndex(String name, ObjectNode mappings) throws IOException {
+        var index = new IndexMetadata(name, name + "-uuid", 0, 1, 0, 1000, Json.object(), mappings, 1, Json.object());
+        var shard = new RigShard(root.resolve(name), resources, Schema.of(index.settings(), mappings));
+        ofOtherIndices.put(index.shard(0), shard);
+        layout.shards().put(index.shard(0), new Layout.Assignment("p", 0, false, replicas(1), List.of()));
+        catalog.update(old -> old.with(index)).join();
+        return shard;
     }
 
     static JsonNode json(String singleQuoted) {
@@ -130,7 +145,7 @@ final class SearchRig implements Closeable {
     }
 
     RigShard shard(ShardId id) {
-        return shards.get(id.number());
+        return ofOtherIndices.getOrDefault(id, shards.get(id.number()));
     }
 
     Layout layout() {
@@ -147,6 +162,7 @@ final class SearchRig implements Closeable {
         nodes.values().forEach(RigNode::close);
         awaitNoOpenView();
         for (RigShard shard : shards) shard.close();
+        for (RigShard shard : ofOtherIndices.values()) shard.close();
         resources.close();
     }
 }

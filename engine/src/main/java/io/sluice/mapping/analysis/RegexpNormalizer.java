@@ -1,45 +1,99 @@
 package io.sluice.mapping.analysis;
 
-import java.util.List;
-import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 
-/** Changes the case and accents of a regular expression as an analyzer would, and spares its syntax. */
+/** Changes the text of one of Lucene's regular expressions as an analyzer changes a value. The analyzer never sees the syntax. */
 public final class RegexpNormalizer {
-    private static final Pattern ESCAPE = Pattern.compile("\\\\.", Pattern.DOTALL);
-    private static final Pattern CHARACTER_CLASS = Pattern.compile("\\\\[dDsSwW]");
+    private static final String OPERATORS = ".?+*|{}[]()\"\\#@&<>~";
+    private static final String QUANTIFIERS = "?+*{";
 
-    private RegexpNormalizer() {}
+    /** A part that is no plain character. Group 1 has brackets, and group 2 is a quoted text. */
+    private static final Pattern SYNTAX = Pattern.compile(
+            "(\\[\\^?+.(?:\\\\.|[^\\]\\\\])*+\\]|\\{[^}]*+\\}|<[^>]*+>)|\"([^\"]*+)\"|\\\\[a-zA-Z]|\\\\$|[.?+*|{}\\[\\]()\"#@&<>~]",
+            Pattern.DOTALL);
 
-    public static String normalize(Analyzer analyzer, String field, String pattern) {
-        String normalized = normalizeWhole(analyzer, field, pattern);
-        List<MatchResult> written = classesOf(pattern);
-        List<MatchResult> changed = classesOf(normalized);
-        // A character filter has rewritten them.
-        if (written.size() != changed.size()) return normalized;
-        // In the other case, a class means its opposite.
-        StringBuilder restored = new StringBuilder(normalized);
-        for (int i = 0; i < written.size(); i++)
-            restored.replace(
-                    changed.get(i).start(), changed.get(i).end(), written.get(i).group());
-        return restored.toString();
+    private final String pattern;
+    private final PatternText text;
+    private final StringBuilder normalized = new StringBuilder();
+
+    private RegexpNormalizer(String pattern, PatternText text) {
+        this.pattern = pattern;
+        this.text = text;
     }
 
-    /** The start of an expression is another expression, so it is never cut short. */
-    private static String normalizeWhole(Analyzer analyzer, String field, String pattern) {
-        if (!Trait.TRUNCATES.isOf(analyzer))
-            return analyzer.normalize(field, pattern).utf8ToString();
-        try (Analyzer whole =
-                ((Chain.Built) analyzer).chain().withoutTruncation().toAnalyzer()) {
-            return whole.normalize(field, pattern).utf8ToString();
+    /** A malformed expression stays malformed. */
+    public static String normalize(Analyzer analyzer, String field, String pattern) {
+        try (var text = new PatternText(analyzer, field)) {
+            return new RegexpNormalizer(pattern, text).normalize();
         }
     }
 
-    private static List<MatchResult> classesOf(String pattern) {
-        return ESCAPE.matcher(pattern)
-                .results()
-                .filter(escape -> CHARACTER_CLASS.matcher(escape.group()).matches())
-                .toList();
+    private String normalize() {
+        Matcher syntax = SYNTAX.matcher(pattern);
+        var run = new StringBuilder();
+        int runStart = 0;
+        for (int at = 0; at < pattern.length(); ) {
+            if (!syntax.region(at, pattern.length()).lookingAt()) {
+                if (pattern.charAt(at) == '\\') at++;
+                run.append(pattern.charAt(at++));
+                continue;
+            }
+            addRun(run.toString(), runStart, at);
+            run.setLength(0);
+            if (syntax.group(1) != null) addBracketed(syntax.group());
+            else if (syntax.group(2) != null) addAsOneAtom(normalize(syntax.group(2), at, syntax.end()));
+            else normalized.append(syntax.group());
+            at = syntax.end();
+            runStart = at;
+        }
+        addRun(run.toString(), runStart, pattern.length());
+        return normalized.toString();
+    }
+
+    private String normalize(String run, int start, int end) {
+        return text.normalize(run, start > 0, end < pattern.length());
+    }
+
+    /** A quantifier repeats only the last character of a run, whatever that becomes. */
+    private void addRun(String run, int start, int end) {
+        if (run.isEmpty()) return;
+        if (end == pattern.length() || QUANTIFIERS.indexOf(pattern.charAt(end)) < 0) {
+            String changed = normalize(run, start, end);
+            if (changed.isEmpty()) addAsOneAtom(changed);
+            else addEscaped(changed);
+            return;
+        }
+        int last = run.offsetByCodePoints(run.length(), -1);
+        addEscaped(normalize(run.substring(0, last), start, end));
+        addAsOneAtom(normalize(run.substring(last), start + last, end));
+    }
+
+    private void addAsOneAtom(String plain) {
+        boolean isOneCharacter = plain.codePointCount(0, plain.length()) == 1;
+        if (!isOneCharacter) normalized.append('(');
+        addEscaped(plain);
+        if (!isOneCharacter) normalized.append(')');
+    }
+
+    private void addEscaped(String plain) {
+        for (int i = 0; i < plain.length(); i++) {
+            if (OPERATORS.indexOf(plain.charAt(i)) >= 0) normalized.append('\\');
+            normalized.append(plain.charAt(i));
+        }
+    }
+
+    /** Only a letter that becomes one other letter changes. An escaped one names a class, which in the other case means its opposite. */
+    private void addBracketed(String part) {
+        boolean escaped = false;
+        for (int character : part.codePoints().toArray()) {
+            String written = Character.toString(character);
+            String changed = !escaped && Character.isLetter(character) ? text.normalize(written, true, true) : written;
+            boolean isOneLetter =
+                    changed.codePointCount(0, changed.length()) == 1 && Character.isLetter(changed.codePointAt(0));
+            normalized.append(isOneLetter ? changed : written);
+            escaped = !escaped && character == '\\';
+        }
     }
 }

@@ -16,6 +16,7 @@ import org.apache.lucene.util.StringHelper;
  * The index settings that bear on mappings and queries.
  *
  * @param corrected whether date patterns are read as they have been since {@link Edition#SINCE_0_3}
+ * @param listsUnindexedValues whether every document lists the fields whose values exist without making a Lucene field
  */
 public record IndexRules(
         Analyzers analyzers,
@@ -31,7 +32,8 @@ public record IndexRules(
         List<String> defaultFields,
         IndexOrder order,
         Similarities similarities,
-        boolean corrected) {
+        boolean corrected,
+        boolean listsUnindexedValues) {
     public static IndexRules of(ObjectNode settings) {
         JsonOptions index = group(settings, "");
         JsonOptions mapping = group(settings, "/mapping");
@@ -57,7 +59,8 @@ public record IndexRules(
                 defaultFields.isEmpty() ? List.of("*") : defaultFields,
                 IndexOrder.of(group(settings, "/sort")),
                 new Similarities(settings.path("similarity")),
-                edition.includes(Edition.SINCE_0_3));
+                edition.includes(Edition.SINCE_0_3),
+                false);
     }
 
     private static JsonOptions group(ObjectNode settings, String pointer) {

@@ -39,6 +39,11 @@ public final class MappedAddress extends MappedField {
     }
 
     @Override
+    public boolean mayHoldUnindexedValues() {
+        return false;
+    }
+
+    @Override
     public boolean ignoresMalformed() {
         return ignoresMalformed;
     }

@@ -21,6 +21,11 @@ final class MappedBinary extends MappedOpaque {
     }
 
     @Override
+    public boolean mayHoldUnindexedValues() {
+        return false;
+    }
+
+    @Override
     void indexValue(JsonToken token, String text, List<IndexableField> out) {
         if (!kept) return;
         if (token != JsonToken.VALUE_STRING) throw new IllegalArgumentException("the value is not Base64 text");

@@ -13,8 +13,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -24,10 +26,16 @@ import org.apache.lucene.document.Field;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.SmallFloat;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Weighted texts that a prefix completes to. Each is one ordinary term: a byte for its weight's <i>grade</i>, the heaviest first, then
@@ -88,7 +96,7 @@ public final class MappedCompletion extends MappedOpaque {
     }
 
     MappedCompletion(FieldSpec spec) {
-        super(spec, "can be searched only with a [completion] suggester");
+        super(spec, "can be searched only by a whole input, or with a [completion] suggester");
         JsonOptions options = spec.options();
         String name = options.text("analyzer", "simple");
         analyzer = spec.rules().analyzers().requireAnalyzer(name, SluiceException::mapping);
@@ -119,6 +127,38 @@ public final class MappedCompletion extends MappedOpaque {
     @Override
     public boolean takesObjects() {
         return true;
+    }
+
+    /** The analyzer may leave no word of an input, as the default one does with a number. */
+    @Override
+    public boolean mayHoldUnindexedValues() {
+        return true;
+    }
+
+    /** The value is an input as it is analyzed, with U+001F between its words. */
+    @Override
+    public Query termQuery(String value, LongSupplier nowMillis) {
+        // A zero would end the form within a term.
+        return value.indexOf(0) < 0 ? new CompletionQuery(name(), new BytesRef(value)) : MatchNoDocsQuery.INSTANCE;
+    }
+
+    @Override
+    public Query termsQuery(List<String> values, LongSupplier nowMillis) {
+        var any = new BooleanQuery.Builder();
+        for (String value : values) any.add(termQuery(value, nowMillis), BooleanClause.Occur.SHOULD);
+        return new ConstantScoreQuery(any.build());
+    }
+
+    /**
+     * At most so many analyzed forms of a query's text, for {@link #termQuery}. Synonyms give it several.
+     *
+     * @param given the query's analyzer, or null for the field's
+     */
+    public List<String> formsOfText(String text, @Nullable Analyzer given, int most, AnalysisMeter meter) {
+        Analyzer used = Objects.requireNonNullElse(given, searchAnalyzer);
+        return meter.run(() -> forms(used, shortened(text, MAX_INPUT_LENGTH + 1), most, meter)).stream()
+                .map(BytesRef::utf8ToString)
+                .toList();
     }
 
     @Override

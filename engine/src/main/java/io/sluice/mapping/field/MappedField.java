@@ -155,12 +155,37 @@ public abstract non-sealed class MappedField implements Mapped {
         return "field [" + name + "] of type [" + type + "]";
     }
 
-    /** Adds the Lucene fields for one JSON value, which may be null. Subfields and copies are the caller's job. */
-    public final void index(JsonToken token, String text, List<IndexableField> out) {
+    /**
+     * Adds the Lucene fields for one JSON value, which may be null. Subfields and copies are the caller's job.
+     *
+     * @return whether the value exists although it made no field. The caller then lists the field's name in {@link #FIELD_NAMES}
+     */
+    public final boolean index(JsonToken token, String text, List<IndexableField> out) {
+        if (!isNull(token, text)) return indexAndList(token, text, out);
+        return nullValue != null && indexAndList(nullValue.asToken(), nullValue.asText(), out);
+    }
+
+    private boolean indexAndList(JsonToken token, String text, List<IndexableField> out) {
         int before = out.size();
-        if (!isNull(token, text)) indexValue(token, text, out);
-        else if (nullValue != null) indexValue(nullValue.asToken(), nullValue.asText(), out);
-        if (out.size() > before && !showsExistence()) out.add(new StringField(FIELD_NAMES, name, Field.Store.NO));
+        indexValue(token, text, out);
+        if (out.size() == before) return mayHoldUnindexedValues() && !isTooLong(text);
+        if (!showsExistence()) out.add(listing(name));
+        return false;
+    }
+
+    /** The Lucene field that says that a document has a value for the field of that name. */
+    public static IndexableField listing(String name) {
+        return new StringField(FIELD_NAMES, name, Field.Store.NO);
+    }
+
+    /** Whether a value can exist without making a Lucene field, as one that is only stored does. */
+    public boolean mayHoldUnindexedValues() {
+        return stored && !searchable();
+    }
+
+    /** Whether {@code ignore_above} leaves the value out. */
+    public boolean isTooLong(String text) {
+        return false;
     }
 
     /** The text that {@link #index} takes a source's value for, or null if it leaves the value out. */

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
-import io.sluice.mapping.analysis.RegexpNormalizer;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.lucene.analysis.Analyzer;
@@ -61,8 +60,8 @@ public final class MappedKeyword extends MappedTerms {
     }
 
     @Override
-    public String regexp(String pattern) {
-        return normalizer == null ? super.regexp(pattern) : RegexpNormalizer.normalize(normalizer, name(), pattern);
+    public @Nullable Analyzer normalizer() {
+        return normalizer;
     }
 
     @Override
@@ -89,7 +88,7 @@ public final class MappedKeyword extends MappedTerms {
         else out.add(new KeywordField(name(), term, Field.Store.NO));
     }
 
-    /** Whether {@code ignore_above} keeps the value out of the index. */
+    @Override
     public boolean isTooLong(String text) {
         return text.length() > ignoreAbove;
     }

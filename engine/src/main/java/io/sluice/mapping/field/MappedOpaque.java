@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.apache.lucene.search.Query;
 
-/** A field with no values that a term or range query, a sort or an aggregation could use. */
+/** A field with no values that a range query, a sort or an aggregation could use. Most cannot answer a term query either. */
 abstract class MappedOpaque extends MappedField {
     private final String complaint;
 
@@ -20,12 +20,12 @@ abstract class MappedOpaque extends MappedField {
     }
 
     @Override
-    public final Query termQuery(String value, LongSupplier nowMillis) {
+    public Query termQuery(String value, LongSupplier nowMillis) {
         throw unsearchable();
     }
 
     @Override
-    public final Query termsQuery(List<String> values, LongSupplier nowMillis) {
+    public Query termsQuery(List<String> values, LongSupplier nowMillis) {
         throw unsearchable();
     }
 

@@ -38,9 +38,9 @@ public abstract class MappedTerms extends MappedField {
         return new BytesRef(value);
     }
 
-    /** The regular expression that a term-level query runs. */
-    public String regexp(String pattern) {
-        return term(pattern).utf8ToString();
+    /** What even a term-level query puts its text through, if anything. */
+    public @Nullable Analyzer normalizer() {
+        return null;
     }
 
     /** How a query over many terms must run here: on the index, or on doc values if there is none. */

@@ -18,10 +18,8 @@ import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.StopwordAnalyzerBase;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
-import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
 import org.apache.lucene.document.SortedSetDocValuesField;
-import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexableField;
@@ -123,7 +121,7 @@ public final class MappedText extends MappedTerms {
 
     @Override
     boolean showsExistence() {
-        return !luceneType.omitNorms() && !keepsTerms;
+        return indexed && !luceneType.omitNorms() && !keepsTerms;
     }
 
     @Override
@@ -147,10 +145,7 @@ public final class MappedText extends MappedTerms {
         });
         for (BytesRef term : terms) out.add(new SortedSetDocValuesField(name(), term));
         // Lucene wants doc values wherever the field is, so a text without terms only shows that it exists.
-        out.add(
-                terms.isEmpty()
-                        ? new StringField(FIELD_NAMES, name(), Field.Store.NO)
-                        : indexingAnalyzer.field(name(), text, luceneType));
+        out.add(terms.isEmpty() ? listing(name()) : indexingAnalyzer.field(name(), text, luceneType));
     }
 
     private void measure(String text, AnalysisMeter meter, Consumer<BytesRef> onTerm) {

@@ -36,6 +36,7 @@ public final class QueryScope {
     private final long nowMillis;
     private final AnalysisMeter meter = AnalysisMeter.forTexts(RequestWork::claim);
     private @Nullable MappedIndexName indexField;
+    private Supplier<String> level = () -> "";
     private boolean usedNow;
     private int clauses;
     private int fuzzyWords;
@@ -100,9 +101,15 @@ public final class QueryScope {
         return usedNow;
     }
 
+    /** The supplier gives the path of the nested objects that the clause being compiled is about, or an empty one */
+    public void trackLevel(Supplier<String> current) {
+        level = current;
+    }
+
     /** Null if the field is unmapped, and so matches nothing. */
     @Nullable
     public MappedField field(String name) {
+        Schema.refuseInNested(name, level.get());
         MappedField field = schema.field(name);
         if (field == null && name.equals(MappedIndexName.NAME) && !indexNames.isEmpty()) return indexField();
         if (field == null && Schema.isReserved(name)) throw failure("queries on [" + name + "] are not supported");

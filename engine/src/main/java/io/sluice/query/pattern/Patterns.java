@@ -1,5 +1,7 @@
 package io.sluice.query.pattern;
 
+import io.sluice.mapping.analysis.Analyzers;
+import io.sluice.mapping.analysis.WildcardNormalizer;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedIndexName;
 import io.sluice.mapping.field.MappedTerms;
@@ -9,9 +11,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
@@ -19,26 +22,39 @@ import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.AttributeSource;
 import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
+import org.jspecify.annotations.Nullable;
 
 /** Queries that match many terms of a text or keyword field. */
 public final class Patterns {
     /** Each is compiled to an automaton, whose cost grows faster than its length. */
     private static final int MAX_BYTES = 999;
 
+    /** A normalizer may shorten a pattern, but it need not go through one of any length. */
+    private static final int MAX_LENGTH_AS_WRITTEN = 64_000;
+
+    private static final Pattern ESCAPED = Pattern.compile("\\\\(.)", Pattern.DOTALL);
     private static final int WORK_LIMIT = Operations.DEFAULT_DETERMINIZE_WORK_LIMIT;
     private static final Pattern WILDCARD_PART = Pattern.compile("\\\\.?|[*?]|([^\\\\*?]+)", Pattern.DOTALL);
 
     private Patterns() {}
 
     public static Query prefix(MappedField field, String prefix) {
+        return prefix(field, prefix, null);
+    }
+
+    /** The analyzer is a query string's, which normalizes the text before the field's own normalizer does. */
+    public static Query prefix(MappedField field, String prefix, @Nullable Analyzer analyzer) {
         if (field instanceof MappedIndexName index) return index.matching(List.of(prefix + "*"));
         MappedTerms terms = terms(field, "prefix");
-        return new PrefixQuery(term(terms, prefix), terms.rewriteMethod()) {
+        List<String> patterns = normalized(terms, escape(prefix) + "*", analyzer);
+        if (patterns.size() > 1) return anyOf(patterns, false, terms);
+        String start = patterns.getFirst().substring(0, patterns.getFirst().length() - 1);
+        Term term = limited(new Term(field.name(), ESCAPED.matcher(start).replaceAll("$1")));
+        return new PrefixQuery(term, terms.rewriteMethod()) {
             @Override
             protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {
                 return RequestWork.checkingIn(super.getTermsEnum(all, attributes));
@@ -46,21 +62,54 @@ public final class Patterns {
         };
     }
 
-    public static Query wildcard(MappedField field, String pattern, boolean ignoreCase) {
+    /** The analyzer is as for a prefix. */
+    public static Query wildcard(MappedField field, String pattern, @Nullable Analyzer analyzer, boolean ignoreCase) {
         if (field instanceof MappedIndexName index)
             return index.matching(List.of(ignoreCase ? pattern.toLowerCase(Locale.ROOT) : pattern));
         MappedTerms terms = terms(field, "wildcard");
-        String normalized = mapLiterals(pattern, literal -> terms.term(literal).utf8ToString());
-        Term term = limited(new Term(field.name(), normalized));
+        return anyOf(normalized(terms, pattern, analyzer), ignoreCase, terms);
+    }
+
+    private static List<String> normalized(MappedTerms field, String pattern, @Nullable Analyzer analyzer) {
+        if (pattern.length() > MAX_LENGTH_AS_WRITTEN) throw tooLong();
+        List<String> patterns = List.of(pattern);
+        for (Analyzer each : normalizers(field, analyzer))
+            patterns = patterns.stream()
+                    .flatMap(one -> WildcardNormalizer.normalize(each, field.name(), one).stream())
+                    .distinct()
+                    .toList();
+        return patterns;
+    }
+
+    /** A keyword's normalizer is its search analyzer too. It applies once, since a second pass may change the text again. */
+    static List<Analyzer> normalizers(MappedTerms field, @Nullable Analyzer analyzer) {
+        return Stream.concat(Stream.ofNullable(analyzer), Stream.ofNullable(field.normalizer()))
+                .filter(each -> !each.equals(Analyzers.KEYWORD))
+                .distinct()
+                .toList();
+    }
+
+    private static Query anyOf(List<String> patterns, boolean ignoreCase, MappedTerms field) {
+        List<Automaton> each = patterns.stream()
+                .map(pattern -> automatonOf(limited(new Term(field.name(), pattern)), ignoreCase))
+                .toList();
+        return matching(
+                new Term(field.name(), String.join("|", patterns)),
+                each.size() == 1 ? each.getFirst() : Operations.determinize(Operations.union(each), WORK_LIMIT),
+                field);
+    }
+
+    private static Automaton automatonOf(Term pattern, boolean ignoreCase) {
         Automatons.spend((double) WILDCARD_PART
-                .matcher(normalized)
+                .matcher(pattern.text())
                 .results()
                 .filter(part -> part.group().equals("*"))
                 .count());
-        if (!ignoreCase) return matching(term, WildcardQuery.toAutomaton(term, WORK_LIMIT), terms);
+        Function<String, Automaton> text = ignoreCase ? Automata::makeCaseInsensitiveString : Automata::makeString;
+        // Lucene's own automaton for the empty pattern would not match the empty term.
         List<Automaton> parts = new ArrayList<>(List.of(Automata.makeEmptyString()));
         WILDCARD_PART
-                .matcher(normalized)
+                .matcher(pattern.text())
                 .results()
                 .forEach(part -> parts.add(
                         switch (part.group()) {
@@ -68,11 +117,9 @@ public final class Patterns {
                             case "?" -> Automata.makeAnyChar();
                             // With nothing left to escape, it stands for itself.
                             case "\\" -> Automata.makeChar('\\');
-                            default ->
-                                Automata.makeCaseInsensitiveString(
-                                        part.group().substring(part.group(1) == null ? 1 : 0));
+                            default -> text.apply(part.group().substring(part.group(1) == null ? 1 : 0));
                         }));
-        return matching(term, Operations.determinize(Operations.concatenate(parts), WORK_LIMIT), terms);
+        return Operations.determinize(Operations.concatenate(parts), WORK_LIMIT);
     }
 
     private static Query matching(Term pattern, Automaton automaton, MappedTerms terms) {
@@ -108,14 +155,6 @@ public final class Patterns {
         return text.replaceAll("[\\\\*?]", "\\\\$0");
     }
 
-    /** Changes the plain text between a pattern's wildcards. */
-    public static String mapLiterals(String pattern, UnaryOperator<String> change) {
-        return WILDCARD_PART
-                .matcher(pattern)
-                .replaceAll(part ->
-                        Matcher.quoteReplacement(part.group(1) == null ? part.group() : change.apply(part.group())));
-    }
-
     static MappedTerms terms(MappedField field, String type) {
         if (field instanceof MappedTerms terms) return terms;
         throw new IllegalArgumentException(
@@ -127,8 +166,11 @@ public final class Patterns {
     }
 
     private static Term limited(Term term) {
-        if (term.bytes().length > MAX_BYTES)
-            throw new IllegalArgumentException("a pattern may have at most " + MAX_BYTES + " bytes");
+        if (term.bytes().length > MAX_BYTES) throw tooLong();
         return term;
+    }
+
+    private static IllegalArgumentException tooLong() {
+        return new IllegalArgumentException("a pattern may have at most " + MAX_BYTES + " bytes");
     }
 }

@@ -1,12 +1,14 @@
 package io.sluice.query.pattern;
 
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.analysis.RegexpNormalizer;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedTerms;
 import io.sluice.query.limit.Automatons;
 import io.sluice.query.limit.RequestWork;
 import java.io.IOException;
 import java.util.Locale;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
@@ -29,9 +31,24 @@ public final class Regexps {
 
     private Regexps() {}
 
-    public static Query compile(MappedField field, String pattern, int syntax, boolean ignoreCase) {
+    /**
+     * Matches the terms that the whole pattern describes.
+     *
+     * @param analyzer a query string's, which normalizes the pattern before the field's own normalizer does
+     * @param workLimit for making its automaton deterministic. More than Lucene's default is never allowed
+     */
+    public static Query compile(
+            MappedField field,
+            String pattern,
+            @Nullable Analyzer analyzer,
+            int syntax,
+            boolean ignoreCase,
+            int workLimit) {
         MappedTerms terms = Patterns.terms(field, "regexp");
-        String normalized = terms.regexp(pattern);
+        requireShort(pattern);
+        String normalized = pattern;
+        for (Analyzer each : Patterns.normalizers(terms, analyzer))
+            normalized = RegexpNormalizer.normalize(each, field.name(), normalized);
         int matching = ignoreCase ? RegExp.CASE_INSENSITIVE : 0;
         parse(normalized, syntax);
         return new RegexpQuery(
@@ -39,7 +56,7 @@ public final class Regexps {
                 syntax,
                 matching,
                 RegexpQuery.DEFAULT_PROVIDER,
-                Operations.DEFAULT_DETERMINIZE_WORK_LIMIT,
+                Math.min(workLimit, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT),
                 terms.rewriteMethod()) {
             @Override
             protected TermsEnum getTermsEnum(Terms all, AttributeSource attributes) throws IOException {
@@ -50,8 +67,7 @@ public final class Regexps {
 
     /** One that is malformed, or too large to be made into an automaton, is an {@link IllegalArgumentException}. */
     public static RegExp parse(String pattern, int syntax) {
-        if (pattern.length() > MAX_LENGTH)
-            throw new IllegalArgumentException("the pattern is longer than " + MAX_LENGTH + " characters");
+        requireShort(pattern);
         if (pattern.chars().filter(character -> character == '(').count() > MAX_GROUPS)
             throw new IllegalArgumentException("the pattern opens more than " + MAX_GROUPS + " parentheses");
         RegExp parsed = new RegExp(pattern, syntax);
@@ -60,6 +76,11 @@ public final class Regexps {
                     "with its repetitions written out the pattern is longer than " + MAX_PARTS + " characters");
         Automatons.spend(optionalParts(parsed));
         return parsed;
+    }
+
+    private static void requireShort(String pattern) {
+        if (pattern.length() > MAX_LENGTH)
+            throw new IllegalArgumentException("the pattern is longer than " + MAX_LENGTH + " characters");
     }
 
     /** The operators that {@code flags} turn on. OpenSearch's Java builders send their bits in {@code flags_value}. */

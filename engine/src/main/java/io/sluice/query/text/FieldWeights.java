@@ -3,6 +3,7 @@ package io.sluice.query.text;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.field.MappedCompletion;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedGeoPoint;
 import io.sluice.mapping.field.MappedTerms;
@@ -11,13 +12,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.search.IndexSearcher;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields that a list such as {@code ["title^3", "tag*"]} names, with their boosts.
  *
+ * @param completions those that a pattern names. Only a search for whole words includes them, since any other would have to refuse
  * @param everything whether the list asked for all fields, so that a value need not fit each of them
  */
-public record FieldWeights(Map<MappedField, Float> boosts, boolean everything) {
+public record FieldWeights(Map<MappedField, Float> boosts, Map<MappedField, Float> completions, boolean everything) {
+    /** One field, or none for null. */
+    public static FieldWeights only(@Nullable MappedField field) {
+        return new FieldWeights(field == null ? Map.of() : Map.of(field, 1f), Map.of(), false);
+    }
+
     /** An empty list means the index's default fields. */
     public static FieldWeights of(QueryScope scope, List<String> given) {
         if (given.size() > IndexSearcher.getMaxClauseCount()) throw new IndexSearcher.TooManyClauses();
@@ -38,6 +46,7 @@ public record FieldWeights(Map<MappedField, Float> boosts, boolean everything) {
 
     private static FieldWeights matching(QueryScope scope, Map<String, Float> patterns) {
         Map<MappedField, Float> boosts = new LinkedHashMap<>();
+        Map<MappedField, Float> completions = new LinkedHashMap<>();
         patterns.forEach((pattern, boost) -> {
             boolean wildcard = pattern.contains("*");
             MappedField named = wildcard ? null : scope.field(pattern);
@@ -45,15 +54,24 @@ public record FieldWeights(Map<MappedField, Float> boosts, boolean everything) {
             for (MappedField field : wildcard ? scope.schema().fieldsMatching(pattern) : alone) {
                 if (!wildcard || (field.searchable() && !(field instanceof MappedGeoPoint || field.takesObjects())))
                     boosts.merge(field, boost, (one, other) -> one * other);
+                else if (field instanceof MappedCompletion)
+                    completions.merge(field, boost, (one, other) -> one * other);
             }
         });
-        return new FieldWeights(boosts, patterns.containsKey("*"));
+        return new FieldWeights(boosts, completions, patterns.containsKey("*"));
     }
 
     public FieldWeights ofStrings() {
         Map<MappedField, Float> strings = new LinkedHashMap<>(boosts);
         strings.keySet().removeIf(field -> !(field instanceof MappedTerms));
-        return new FieldWeights(strings, everything);
+        return new FieldWeights(strings, Map.of(), everything);
+    }
+
+    Map<MappedField, Float> withCompletions() {
+        if (completions.isEmpty()) return boosts;
+        Map<MappedField, Float> all = new LinkedHashMap<>(boosts);
+        completions.forEach((field, boost) -> all.merge(field, boost, (one, other) -> one * other));
+        return all;
     }
 
     public static FieldWeights read(QueryScope scope, String type, JsonOptions options) {

@@ -2,7 +2,7 @@ package io.sluice.query.text;
 
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Analyzers;
-import io.sluice.mapping.analysis.RegexpNormalizer;
+import io.sluice.mapping.field.MappedCompletion;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedTerms;
@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -74,21 +75,42 @@ public record TextMatcher(
     /** One query for each field, or across fields, one for each group of fields that share an analyzer. */
     public List<Query> match(
             MatchType type, FieldWeights fields, String text, int slop, float tieBreaker, Finisher finisher) {
+        boolean matchesWholeWords =
+                type != MatchType.PHRASE_PREFIX && type != MatchType.BOOL_PREFIX && fuzziness == null;
         Map<Object, Map<MappedField, Float>> groups = new LinkedHashMap<>();
-        fields.boosts()
+        (matchesWholeWords ? fields.withCompletions() : fields.boosts())
                 .forEach((field, boost) -> groups.computeIfAbsent(
-                                type == MatchType.CROSS_FIELDS ? analyzer(field, false) : field,
+                                type == MatchType.CROSS_FIELDS && !(field instanceof MappedCompletion)
+                                        ? analyzer(field, false)
+                                        : field,
                                 _ -> new LinkedHashMap<>())
                         .put(field, boost));
         List<Query> queries = new ArrayList<>();
         for (Map<MappedField, Float> group : groups.values()) {
             MappedField first = group.keySet().iterator().next();
-            var builder = new FieldQueryBuilder(this, first, analyzer(first, type.isPhrase()), group, tieBreaker);
-            Query query = finisher.finish(leniently(() -> builder.build(type, text, slop)));
+            Query built = leniently(() -> first instanceof MappedCompletion completion
+                    ? matchInput(completion, text, matchesWholeWords)
+                    : new FieldQueryBuilder(this, first, analyzer(first, type.isPhrase()), group, tieBreaker)
+                            .build(type, text, slop));
+            // A completion's default analyzer leaves nothing of a number, and zero_terms_query must not then match
+            // everything.
+            if (built == null && fields.completions().containsKey(first)) continue;
+            Query query = finisher.finish(built);
             if (query != null)
                 queries.add(group.size() == 1 ? Queries.boost(query, group.getOrDefault(first, 1f)) : query);
         }
         return queries;
+    }
+
+    /** As in OpenSearch, the whole text must be one of a document's inputs. Null if it has no words. */
+    private @Nullable Query matchInput(MappedCompletion field, String text, boolean matchesWholeWords) {
+        if (!matchesWholeWords)
+            throw new IllegalArgumentException("Cannot use a prefix or fuzziness on " + field + ". Use a suggester");
+        List<Query> forms =
+                field.formsOfText(text, analyzer, IndexSearcher.getMaxClauseCount() + 1, scope.meter()).stream()
+                        .map(form -> leaf(() -> field.termQuery(form, scope::now)))
+                        .toList();
+        return forms.isEmpty() ? null : Queries.best(forms, 0);
     }
 
     /** For the query strings: null if the text has no terms in any field, so that it adds no clause. */
@@ -112,7 +134,7 @@ public record TextMatcher(
             Query query = leniently(() -> analyzed && field.type().equals("text")
                     ? new FieldQueryBuilder(this, field, analyzer(field, false), Map.of(field, 1f), 0)
                             .buildWildcard(text)
-                    : Patterns.prefix(field, normalize(field, text)));
+                    : Patterns.prefix(field, text, analyzer(field, false)));
             if (query != null) queries.add(Queries.boost(leaf(() -> query), boost));
         });
         return bestIfAny(queries, fields, tieBreaker);
@@ -127,10 +149,6 @@ public record TextMatcher(
         // The case of a date's text has a meaning: 1M is a month, and 1m a minute.
         if (!(field instanceof MappedTerms)) return text;
         return analyzer(field, false).normalize(field.name(), text).utf8ToString();
-    }
-
-    public String normalizeRegexp(MappedField field, String pattern) {
-        return RegexpNormalizer.normalize(analyzer(field, false), field.name(), pattern);
     }
 
     /** For the patterns in which, as in OpenSearch, the query's analyzer does not touch a keyword. */
@@ -156,7 +174,8 @@ public record TextMatcher(
         }
     }
 
-    private Analyzer analyzer(MappedField field, boolean phrase) {
+    /** What analyzes or normalizes the text for that field. */
+    public Analyzer analyzer(MappedField field, boolean phrase) {
         if (analyzer != null && (analyzesKeywords || !(field instanceof MappedKeyword))) return analyzer;
         Analyzer own = field instanceof MappedTerms terms ? terms.searchAnalyzer(phrase) : null;
         return own != null ? own : Analyzers.KEYWORD;

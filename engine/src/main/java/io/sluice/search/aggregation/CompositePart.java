@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.MappedField;
-import io.sluice.mapping.field.ValueFormat;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import java.io.IOException;
@@ -76,22 +75,28 @@ final class CompositePart {
         return Scalars.key(key);
     }
 
-    /** The inverse of {@link #renderAfter}. */
+    /**
+     * The inverse of {@link #renderAfter}. The key may come from an index that gives the field another type, so it is taken as it is
+     * written, and not as this column would hold it. A date's number is in milliseconds, whatever the field's format.
+     */
     @Nullable
     Object keyIn(JsonNode after, Column column) {
         JsonNode value = after.path(name);
         if (!value.isValueNode() || (value.isNull() && !keepsMissing))
             throw SluiceException.illegalArgument("[after] needs a value for the source [" + name + "]");
         if (value.isNull()) return null;
-        // A date's number is in milliseconds, whatever the field's format.
-        return column instanceof NumberColumn numbers && (grid != null || !numbers.blurs(numbers.parse(value)))
-                ? Scalars.key(numbers.parse(value))
-                : column.keyOf(value);
+        if (!(column instanceof NumberColumn numbers)) return value.asText();
+        if (value.isIntegralNumber())
+            return value.canConvertToLong() ? (Number) value.longValue() : value.bigIntegerValue();
+        if (value.isNumber()) return Scalars.key(value.doubleValue());
+        if (value.isBoolean()) return value.booleanValue() ? 1L : 0L;
+        double parsed = numbers.parse(value);
+        return grid == null && numbers.blurs(parsed) ? numbers.keyOf(value) : Scalars.key(parsed);
     }
 
-    /** As {@link #render}, but a key that its format cannot tell from another stays a number, or the next page would begin elsewhere. */
+    /** As {@link #render}, but a key stays a number unless every index reads its text as that key. The next page would begin elsewhere. */
     void renderAfter(@Nullable Object key, Output output) throws IOException {
-        if (formatted && key instanceof Number number && !readsBack(number, source.format(output))) {
+        if (formatted && key instanceof Number number && !readsBack(number, output)) {
             output.json.writeFieldName(name);
             Scalars.render(key, output.json);
         } else {
@@ -99,22 +104,34 @@ final class CompositePart {
         }
     }
 
-    private static boolean readsBack(Number key, ValueFormat format) {
-        String text = format.exactText(key);
+    private boolean readsBack(Number key, Output output) {
+        String text = source.format(output).exactText(key);
+        if (text == null) return true;
         try {
-            return text == null || format.parse(TextNode.valueOf(text), () -> 0) == key.doubleValue();
+            return fitsADouble(key)
+                    && source.formats(output).stream()
+                            .allMatch(format ->
+                                    Double.compare(format.parse(TextNode.valueOf(text), () -> 0), key.doubleValue())
+                                            == 0);
         } catch (SluiceException | IllegalArgumentException _) {
             return false;
         }
+    }
+
+    /** Whether it is so small that a double tells it from its whole neighbours. */
+    private static boolean fitsADouble(Number key) {
+        return Math.abs(key.doubleValue()) < 0x1p53;
     }
 
     void render(@Nullable Object key, Output output) throws IOException {
         JsonGenerator json = output.json;
         json.writeFieldName(name);
         if (!(key instanceof Number number)) Scalars.render(key, json);
-        else if (source.shown(output).type().equals("boolean")) json.writeBoolean(number.intValue() != 0);
+        else if (grid == null && source.shown(output).type().equals("boolean"))
+            json.writeBoolean(number.intValue() != 0);
         else if (formatted) json.writeString(source.format(output).exactText(number));
-        else if (grid instanceof EvenGrid || source.keyKind(output) == MappedField.DocValues.DOUBLE)
+        else if (fitsADouble(number)
+                && (grid instanceof EvenGrid || source.keyKind(output) == MappedField.DocValues.DOUBLE))
             json.writeNumber(number.doubleValue());
         else Scalars.render(key, json);
     }

@@ -3,6 +3,7 @@ package io.sluice.search.aggregation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedField.DocValues;
 import io.sluice.mapping.field.ValueFormat;
@@ -10,7 +11,9 @@ import io.sluice.script.Script;
 import io.sluice.search.syntax.Options;
 import io.sluice.search.syntax.Scalars;
 import io.sluice.search.syntax.StandIns;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where an aggregation's values come from: a field or a script or both, and what stands in for it in documents and indices that lack it. */
@@ -67,6 +70,7 @@ final class FieldSource {
     private Column column(String name, @Nullable JsonNode missing, Scope scope) {
         if (name.equals("_index")) return new KeywordColumn(null, scope.indexName(), scope.terms());
         scope.schema().refuseOtherMetadata(name, "[" + aggregationType + "]");
+        Schema.refuseInNested(name, scope.level());
         MappedField mapped = scope.schema().field(name);
         MappedField field = mapped == null ? standIn : mapped;
         if (field.requireDocValues() == DocValues.KEYWORD) {
@@ -88,7 +92,7 @@ final class FieldSource {
                 "Field [" + name + "] of type [keyword] is not supported for aggregation [" + aggregationType + "]");
     }
 
-    /** The field as an answer shows it. Whole numbers give way to fractions where the indices differ. */
+    /** The field as an answer shows it. Where the indices differ, booleans give way to numbers, and whole numbers to fractions. */
     MappedField shown(Output output) {
         MappedField field = asText || name == null ? null : mapped(name, output);
         return script != null ? scripted(field) : field == null ? standIn : field;
@@ -99,7 +103,7 @@ final class FieldSource {
         for (MappedField field : output.fieldsNamed(name)) {
             if (shown != null && (shown.docValues() == DocValues.KEYWORD) != (field.docValues() == DocValues.KEYWORD))
                 throw Scalars.mixedTypes();
-            if (shown == null || field.docValues() == DocValues.DOUBLE) shown = field;
+            if (shown == null || shown.type().equals("boolean") || field.docValues() == DocValues.DOUBLE) shown = field;
         }
         return shown;
     }
@@ -115,5 +119,15 @@ final class FieldSource {
 
     ValueFormat format(Output output) {
         return shown(output).format(pattern, timeZone);
+    }
+
+    /** By which the indices read a request's text. */
+    List<ValueFormat> formats(Output output) {
+        if (name == null) return List.of(format(output));
+        return Stream.concat(
+                        Stream.of(shown(output)),
+                        output.fieldsNamed(name).stream().map(field -> script == null ? field : scripted(field)))
+                .map(field -> field.format(pattern, timeZone))
+                .toList();
     }
 }

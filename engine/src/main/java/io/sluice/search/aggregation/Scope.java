@@ -21,6 +21,7 @@ import org.apache.lucene.search.Query;
  * @param candidates at most how many documents of a segment they will be shown
  * @param queries compiles a filter for this shard's index
  * @param checkCancelled throws if the search is to stop
+ * @param level the path of the nested objects that are counted, or empty for whole documents
  */
 public record Scope(
         String indexName,
@@ -33,7 +34,8 @@ public record Scope(
         SegmentTerms terms,
         Workspace workspace,
         Runnable checkCancelled,
-        Function<SearchRequest, HitPicker> pickers) {
+        Function<SearchRequest, HitPicker> pickers,
+        String level) {
     public IndexSearcher searcher() {
         return conditions.searcher();
     }
@@ -52,19 +54,20 @@ public record Scope(
     }
 
     /** For aggregations about the documents of a level of nesting. */
-    Scope within(String level) {
+    Scope within(String inner) {
         return new Scope(
                 indexName,
                 schema,
                 query,
                 conditions,
                 candidates,
-                json -> queries.apply(NestedQueries.within(level, json)),
+                json -> queries.apply(NestedQueries.within(inner, json)),
                 nowMillis,
                 terms,
                 workspace,
                 checkCancelled,
-                pickers);
+                pickers,
+                inner);
     }
 
     Scope withBlankConditions() {
@@ -73,6 +76,17 @@ public record Scope(
 
     public Scope with(Conditions other, long fewer, LongSupplier clock) {
         return new Scope(
-                indexName, schema, query, other, fewer, queries, clock, terms, workspace, checkCancelled, pickers);
+                indexName,
+                schema,
+                query,
+                other,
+                fewer,
+                queries,
+                clock,
+                terms,
+                workspace,
+                checkCancelled,
+                pickers,
+                level);
     }
 }

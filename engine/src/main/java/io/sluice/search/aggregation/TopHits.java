@@ -7,6 +7,7 @@ import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
 import io.sluice.json.JsonOptions;
+import io.sluice.mapping.Schema;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
 import io.sluice.search.request.SearchRequest;
@@ -69,6 +70,7 @@ final class TopHits implements Aggregation {
 
     @Override
     public Binding bind(Scope scope) {
+        for (SortKey key : request.sort()) Schema.refuseInNested(key.field(), scope.level());
         HitPicker picker = scope.pickers().apply(request);
         return segment -> (doc, tally) -> ((Best) tally).list(picker, segment.docBase + doc);
     }

@@ -3,8 +3,10 @@ package io.sluice.search.hit;
 import io.sluice.search.request.Hybrid;
 import io.sluice.search.request.SearchRequest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,22 +29,43 @@ public record Matches(long total, boolean atLeast, float maxScore, List<Hit> hit
         if (parts.size() == 1) return parts.getFirst();
         long total = 0;
         float maxScore = Float.NaN;
-        List<Hit> all = new ArrayList<>();
         for (Matches part : parts) {
             total += part.total;
             if (Float.isNaN(maxScore) || part.maxScore > maxScore) maxScore = part.maxScore;
-            all.addAll(part.hits);
         }
         boolean atLeast = parts.stream().anyMatch(Matches::atLeast);
         Hybrid hybrid = request.fusing();
-        if (hybrid != null) return new Matches(total, atLeast, maxScore, Candidates.best(all, hybrid));
-        all.sort(Hit.order(request.sort()));
+        if (hybrid != null) {
+            List<Hit> all = new ArrayList<>();
+            for (Matches part : parts) all.addAll(part.hits);
+            return new Matches(total, atLeast, maxScore, Candidates.best(all, hybrid));
+        }
+        return new Matches(total, atLeast, maxScore, mergeHits(parts, request));
+    }
+
+    /**
+     * Always takes the best of the parts' next hits, so each part keeps its own order. After a {@code rescore} that is not the order
+     * of the scores, and sorting by them would make the order depend on how many hits each part has offered.
+     */
+    private static List<Hit> mergeHits(List<Matches> parts, SearchRequest request) {
+        var next = new PriorityQueue<>(Comparator.comparing(Cursor::hit, Hit.order(request.sort())));
+        for (Matches part : parts) {
+            if (!part.hits.isEmpty()) next.add(new Cursor(part.hits, 0));
+        }
         Set<@Nullable Object> groups = new HashSet<>();
-        List<Hit> best = all.stream()
-                .filter(hit -> request.collapse() == null || groups.add(hit.group()))
-                .limit(request.window())
-                .toList();
-        return new Matches(total, atLeast, maxScore, best);
+        List<Hit> best = new ArrayList<>();
+        while (best.size() < request.window() && !next.isEmpty()) {
+            Cursor first = next.remove();
+            if (request.collapse() == null || groups.add(first.hit().group())) best.add(first.hit());
+            if (first.place + 1 < first.hits.size()) next.add(new Cursor(first.hits, first.place + 1));
+        }
+        return best;
+    }
+
+    private record Cursor(List<Hit> hits, int place) {
+        Hit hit() {
+            return hits.get(place);
+        }
     }
 
     public long memoryBytes() {

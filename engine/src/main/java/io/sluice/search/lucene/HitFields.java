@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DoubleNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.index.document.MetadataFields;
 import io.sluice.json.ExactTree;
 import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
@@ -88,14 +89,20 @@ final class HitFields {
         return !stored.isEmpty() || !fromSource.isEmpty();
     }
 
-    /** The values by field name. A field that has none is left out. Only stored fields are read from the whole source. */
-    ObjectNode read(LeafReader segment, int doc, byte[] visible, byte[] whole, GrowingHold memory) throws IOException {
+    /**
+     * The values by field name. A field that has none is left out. Only stored fields are read from the whole source.
+     *
+     * @param root the document itself, unless that is a nested object
+     */
+    ObjectNode read(LeafReader segment, int doc, int root, byte[] visible, byte[] whole, GrowingHold memory)
+            throws IOException {
         ObjectNode fields = Json.object();
         for (ShownField wanted : fromDocValues) {
             // A field that is asked for again, in another format, gets both.
             ArrayNode values =
                     fields.get(wanted.field().name()) instanceof ArrayNode earlier ? earlier : fields.arrayNode();
-            forEachDocValue(wanted, segment, doc, value -> add(value, values, memory));
+            int holder = wanted.field().name().equals(MetadataFields.SEQ_NO) ? root : doc;
+            forEachDocValue(wanted, segment, holder, value -> add(value, values, memory));
             put(fields, wanted, values);
         }
         if (!stored.isEmpty()) read(stored.values(), ExactTree.withDecimalsAsText(whole), fields, memory);

@@ -118,7 +118,8 @@ final class HitRenderer {
             out.raw(source);
         }
         if (!fields.isEmpty() || !contents.scriptFields().isEmpty()) {
-            ObjectNode values = fields.read(segment.reader(), hit.doc() - segment.docBase, visible, whole, memory);
+            ObjectNode values = fields.read(
+                    segment.reader(), hit.doc() - segment.docBase, root - segment.docBase, visible, whole, memory);
             scriptFields.addTo(values, segment.reader(), hit.doc() - segment.docBase, memory, cancellation);
             if (!values.isEmpty()) json.writeObjectField("fields", values);
         }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.json.Json;
 import io.sluice.json.RawJson;
+import io.sluice.mapping.Schema;
 import io.sluice.query.nested.NestedQuery;
 import io.sluice.search.best.ListScorer;
 import io.sluice.search.hit.Hit;
@@ -13,6 +14,7 @@ import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.request.InnerRequest;
 import io.sluice.search.request.SearchRequest;
+import io.sluice.search.request.SortKey;
 import io.sluice.search.syntax.JsonOutput;
 import java.io.IOException;
 import java.util.Arrays;
@@ -55,6 +57,7 @@ final class InnerHits {
     private void add(NestedQuery query, NestedQuery.Shown shown, CompiledRequest search) {
         InnerRequest wanted = InnerRequest.parse(shown.options(), shown.query());
         wanted.requireWindowWithin(search.schema.rules().maxInnerWindow());
+        for (SortKey key : wanted.request().sort()) Schema.refuseInNested(key.field(), query.path());
         String name = Objects.requireNonNullElse(wanted.name(), query.path());
         CompiledRequest plan = search.ofInnerHits(wanted.request(), query.path());
         Entry entry = new Entry(name, query, plan, new InnerHits(query.children(), search));

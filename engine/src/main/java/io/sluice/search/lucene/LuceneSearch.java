@@ -2,6 +2,7 @@ package io.sluice.search.lucene;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.binary.Encoder;
+import io.sluice.index.document.Families;
 import io.sluice.index.document.StoredDocuments;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.OpenClauses;
@@ -319,7 +320,8 @@ public final class LuceneSearch {
                     terms,
                     workspace,
                     cancellation::check,
-                    hits -> new BucketHits(new CompiledRequest(hits, plan), counted, part.scanner, cancellation));
+                    hits -> new BucketHits(new CompiledRequest(hits, plan), counted, part.scanner, cancellation),
+                    Families.ROOT);
         }
 
         void suggest(Encoder out) throws IOException {

@@ -14,7 +14,11 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
 
-/** Applies a search's {@code rescore}s to the best hits of one shard. */
+/**
+ * Applies a search's {@code rescore}s to the best hits of one shard. Only the hits in the largest window change places. Those after
+ * it stay after it, in their first order, even if they now score higher: how many of them were found depends on the page, and the
+ * order must not.
+ */
 final class RescorePhase {
     private static final Comparator<Hit> BY_DOC = Comparator.comparingInt(Hit::doc);
     private static final Comparator<Hit> BEST_FIRST =
@@ -26,12 +30,14 @@ final class RescorePhase {
     static Matches of(Matches found, CompiledRequest plan, ShardScanner shard, int wanted) throws IOException {
         if (plan.rescorers.isEmpty() || found.hits().isEmpty()) return found;
         List<Hit> hits = new ArrayList<>(found.hits());
-        for (int i = 0; i < plan.rescorers.size(); i++) {
-            Rescore rescore = plan.request.refinements().rescores().get(i);
+        List<Rescore> rescores = plan.request.refinements().rescores();
+        int largestWindow = rescores.stream().mapToInt(Rescore::window).max().orElse(0);
+        for (int i = 0; i < rescores.size(); i++) {
+            Rescore rescore = rescores.get(i);
             int window = Math.min(rescore.window(), hits.size());
             rescore(hits.subList(0, window), rescore, plan.rescorers.get(i), shard);
             hits.subList(window, hits.size()).replaceAll(hit -> hit.withScore(hit.score() * rescore.firstWeight()));
-            hits.sort(BEST_FIRST);
+            hits.subList(0, Math.min(largestWindow, hits.size())).sort(BEST_FIRST);
         }
         return new Matches(
                 found.total(),

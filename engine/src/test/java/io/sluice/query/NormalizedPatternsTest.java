@@ -1,0 +1,160 @@
+package io.sluice.query;
+
+import static io.sluice.compare.Dice.clause;
+import static io.sluice.compare.Dice.json;
+import static io.sluice.compare.Dice.object;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sluice.mapping.Schema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Wildcards, prefixes and regular expressions on a keyword with a normalizer, and on a text with such an analyzer. */
+class NormalizedPatternsTest {
+    private static final String FILTERS = """
+            {'alphanumeric':{'type':'pattern_replace','pattern':'[^a-zA-Z0-9]','replacement':''},
+             'dashless':{'type':'pattern_replace','pattern':'-','replacement':''},
+             'zeros':{'type':'pattern_replace','pattern':'^0+','replacement':''},
+             'once':{'type':'pattern_replace','pattern':'aa','replacement':'a'},
+             'six':{'type':'truncate','length':6}}""";
+
+    private static final List<String> CHARACTERS =
+            List.of("a", "a", "B", "é", " ", " ", "-", "*", "?", "\\", "＊", "😀");
+
+    /** @param eachCharacter what the filters but {@code trim} do */
+    private record Normalizer(String filters, UnaryOperator<String> eachCharacter) {
+        boolean trims() {
+            return filters.contains("trim");
+        }
+    }
+
+    private static final List<Normalizer> NORMALIZERS = List.of(
+            new Normalizer("trim", text -> text),
+            new Normalizer("trim lowercase", text -> text.toLowerCase(Locale.ROOT)),
+            new Normalizer("uppercase trim", text -> text.toUpperCase(Locale.ROOT)),
+            new Normalizer("asciifolding", text -> text.replace('é', 'e').replace('＊', '*')),
+            new Normalizer("dashless", text -> text.replace("-", "")),
+            new Normalizer("alphanumeric", text -> text.replaceAll("[^a-zA-Z0-9]", "")));
+
+    private static MemoryIndex index(String filters, List<String> values) {
+        List<String> names = List.of(filters.split(" ", -1));
+        ObjectNode analysis = object(
+                "filter", json(FILTERS),
+                "normalizer", clause("own", "filter", names),
+                "analyzer", clause("own", "tokenizer", "keyword", "filter", names));
+        ObjectNode mappings = json("""
+                {'properties':{'k':{'type':'keyword','normalizer':'own'},'t':{'type':'text','analyzer':'own'},
+                  'v':{'type':'keyword','normalizer':'own','index':false}}}""");
+        return new MemoryIndex(
+                Schema.of(object("analysis", analysis), mappings),
+                values.stream()
+                        .map(value -> object("k", value, "t", value, "v", value))
+                        .toList());
+    }
+
+    private static List<String> found(MemoryIndex index, List<String> values, ObjectNode query) throws IOException {
+        return index.search(query).keySet().stream()
+                .map(id -> Integer.parseInt(id.substring(1)))
+                .sorted()
+                .map(values::get)
+                .toList();
+    }
+
+    @Test
+    void randomPatternsFindWhatTheModelFinds() throws IOException {
+        var random = new Random(49);
+        for (Normalizer normalizer : NORMALIZERS) {
+            List<String> values = IntStream.range(0, 400)
+                    .mapToObj(_ -> String.join("", characters(random, 5)))
+                    .toList();
+            MemoryIndex index = index(normalizer.filters, values);
+            for (int round = 0; round < 300; round++) check(normalizer, index, values, random);
+        }
+    }
+
+    private static List<String> characters(Random random, int most) {
+        return random.ints(1 + random.nextInt(most), 0, CHARACTERS.size())
+                .mapToObj(CHARACTERS::get)
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    /** The parts of a pattern are single characters, and the two wildcards as a regular expression has them. */
+    private static void check(Normalizer normalizer, MemoryIndex index, List<String> values, Random random)
+            throws IOException {
+        List<String> parts = characters(random, 3);
+        boolean isPrefix = random.nextInt(4) == 0;
+        String plain = String.join("", parts);
+        if (isPrefix) parts.add(".*");
+        for (int left = isPrefix ? 0 : random.nextInt(3); left > 0; left--)
+            parts.add(random.nextInt(parts.size() + 1), random.nextBoolean() ? ".*" : ".");
+        String wildcard = spelled(parts, true, part -> part.replaceAll("[\\\\*?]", "\\\\$0"));
+        String regexp = spelled(parts, false, part -> part.replaceAll("[\\\\*?]", "\\\\$0"));
+        String inString = spelled(parts, true, part -> part.replaceAll("[\\\\*? -]", "\\\\$0"));
+        List<String> trimmed = new ArrayList<>(parts);
+        while (normalizer.trims() && !trimmed.isEmpty() && trimmed.getFirst().equals(" ")) trimmed.removeFirst();
+        while (normalizer.trims() && !trimmed.isEmpty() && trimmed.getLast().equals(" ")) trimmed.removeLast();
+        String model = spelled(trimmed, false, part -> "\\Q" + normalizer.eachCharacter.apply(part) + "\\E");
+        List<String> expected = values.stream()
+                .filter(value -> normalizer
+                        .eachCharacter
+                        .apply(normalizer.trims() ? value.strip() : value)
+                        .matches(model))
+                .toList();
+        String keyword = random.nextBoolean() ? "k" : "v";
+        List<ObjectNode> queries = new ArrayList<>(List.of(
+                clause("wildcard", keyword, wildcard),
+                clause("wildcard", keyword, object("value", wildcard, "case_insensitive", true)),
+                clause("regexp", keyword, regexp)));
+        if (isPrefix) queries.add(clause("prefix", keyword, plain));
+        if (!wildcard.equals(regexp)) {
+            queries.add(clause("query_string", "query", keyword + ":" + inString));
+            // An analyzer's pattern_replace filter is for whole words only.
+            if (normalizer.trims()) queries.add(clause("query_string", "query", "t:" + inString));
+        }
+        for (ObjectNode query : queries)
+            assertThat(found(index, values, query))
+                    .as("%s after %s", query, normalizer.filters)
+                    .isEqualTo(expected);
+    }
+
+    private static String spelled(List<String> parts, boolean asWildcard, UnaryOperator<String> escape) {
+        return parts.stream()
+                .map(part -> switch (part) {
+                    case ".*" -> asWildcard ? "*" : part;
+                    case "." -> asWildcard ? "?" : part;
+                    default -> escape.apply(part);
+                })
+                .collect(Collectors.joining());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            zeros;              wildcard; 1?00;          1200,12;                          1200
+            zeros;              wildcard; *007*;         007,10075,17;                     007,10075
+            elision;            wildcard; *l'avion*;     l'avion,de l'avion,un avion;      l'avion,de l'avion
+            six;                wildcard; tele?ision;    television,telex;                 television
+            six;                wildcard; *television*;  television,telex;                 television
+            six;                prefix;   televis;       television,telex;                 television
+            dashless lowercase; regexp;   [A-C]-?1{1,2}; B-11,b1,d1,b111;                  B-11,b1
+            alphanumeric;       regexp;   (ab|cd).+\\d;  a-b-x-1,cdx2,ab1,abcd;            a-b-x-1,cdx2
+            asciifolding;       regexp;   straß+e;       straße,strassse,straßße;          straße,straßße
+            lowercase;          regexp;   "A.B"\\D;      a.bc,axbc,a.b1;                   a.bc
+            once;               query_string; k:aaaa?;   aaaab,ab;                         aaaab
+            """)
+    void filtersThatLookAtNeighboursSeeTheWholePattern(
+            String filters, String type, String pattern, String written, String expected) throws IOException {
+        List<String> values = List.of(written.split(",", -1));
+        ObjectNode query = clause(type, type.equals("query_string") ? "query" : "k", pattern);
+        assertThat(found(index(filters, values), values, query)).containsExactly(expected.split(",", -1));
+    }
+}
