@@ -3,7 +3,7 @@
  * started must tell a lost key from one that never existed. It follows RollKey. roll.pml has the rest of the register, and
  * roll-repair.pml has the steps of a repair, which here is one step.
  *
- * A key is created without a vote, under a random number. It votes only once its creation record holds that number. Each round
+ * A key is created without a vote, under a random number. It votes only once its mark holds that number. Each round
  * proposes one value, and two that win must agree. Any round may miss any key. Each BREAK_ flag removes one rule.
  */
 #define KEYS  3
@@ -12,7 +12,7 @@
 typedef Key { bool exists; byte creator; byte promised; byte bidder; byte ballot; byte value }
 
 Key keys[KEYS];
-byte record;    /* the number under which the first key was first created */
+byte mark;    /* the number under which the first key was first created */
 byte chosen;
 
 inline first() { if :: k = 0 :: k = 1 :: k = 2 fi }
@@ -48,7 +48,7 @@ inline open() {
 #ifdef BREAK_MISSING_KEY_NEVER_EXISTED
     :: else -> keys[k].exists = true
 #else
-    :: !keys[k].exists && record != 0 -> rebuild()
+    :: !keys[k].exists && mark != 0 -> rebuild()
     :: else -> creates = true
 #endif
     fi
@@ -60,12 +60,12 @@ inline open() {
     fi;
     number = (creates -> keys[k].creator : number); creates = false
   }
-#ifndef BREAK_VOTES_BEFORE_THE_RECORD
+#ifndef BREAK_VOTES_BEFORE_THE_MARK
   atomic {
     if
-    :: number != 0 && record == 0 -> record = number
+    :: number != 0 && mark == 0 -> mark = number
 #ifndef BREAK_LATE_CREATION_PASSES_FOR_THE_FIRST
-    :: number != 0 && record != 0 && record != number -> rebuild(); number = 0
+    :: number != 0 && mark != 0 && mark != number -> rebuild(); number = 0
 #endif
     :: else
     fi

@@ -75,6 +75,11 @@ public final class Keys {
         return BEGUN + shard;
     }
 
+    /** Tells a lost key of the roll from one that has never voted. */
+    public static String rollKeyBegun(String rollKey) {
+        return BEGUN + rollKey;
+    }
+
     /** The prefix of a shard's owner record and files. */
     public static String shard(ShardId shard) {
         return SHARDS + shard + "/";

@@ -12,6 +12,9 @@ final class Quorum {
     /** A key that takes longer is not waited for, if the others can do without it. */
     static final long SLOW_MILLIS = 250;
 
+    /** A repair reads a key that took no fence {@link #SLOW_MILLIS} after the loss, so it misses no step or read that took less. */
+    static final long QUICK_STEP_MILLIS = SLOW_MILLIS * 96 / 100;
+
     private Quorum() {}
 
     static List<RollKey> answers(List<CompletableFuture<RollKey>> requests) {

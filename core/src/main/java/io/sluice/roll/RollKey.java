@@ -15,7 +15,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
-/** One of the roll's keys, as it was at some time after {@code sentAt}. For fibers only. */
+/**
+ * One of the roll's keys, as it was at some time after {@code sentAt}. For fibers only.
+ *
+ * <p>A key is created with no vote and a random bidder, and votes only once its {@linkplain Keys#rollKeyBegun mark} is a copy of that
+ * first state. So a missing key without a mark has never voted. {@code model/roll-creation.pml} checks this.
+ */
 record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKeys seen) {
     /** A ballot is one above a promise that its node has seen, so none is this far ahead of two keys. */
     private static final long FENCE_BALLOTS = 1 << 20;
@@ -26,7 +31,11 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
         Requests.Dated<Blob> read = requests.getDated(key);
         if (read == null) {
             RollKey blank = new RollKey(key, Vote.BLANK, Condition.ABSENT, firstSentAt, seen);
-            return existed ? blank.rebuilt(fibers, requests) : blank;
+            if (existed) return blank.rebuilt(fibers, requests);
+            if (requests.get(Keys.rollKeyBegun(key)) == null) return blank;
+            // It was lost, or has been created since the read. Another read tells which.
+            seen.onFound(key);
+            return fetch(fibers, requests, key, seen);
         }
         seen.onFound(key);
         return whole(fibers, requests, key, read.value(), read.sentAt(), seen);
@@ -50,7 +59,9 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
     /** Applies a rule to the key in one atomic step. A rule that leaves a vote alone must leave all later ones alone too. */
     RollKey update(Fibers fibers, Requests requests, UnaryOperator<Vote> rule) {
         Vote next = rule.apply(vote);
-        return next.equals(vote) ? this : write(fibers, requests, next).update(fibers, requests, rule);
+        if (next.equals(vote)) return this;
+        if (isMissing()) next = new Vote(0, fibers.random().nextLong() | 1, Vote.BLANK.accepted());
+        return write(fibers, requests, next).update(fibers, requests, rule);
     }
 
     /** Returns what the key then holds, which may be another node's vote. */
@@ -58,7 +69,7 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
         return switch (requests.write(key, next.encode(), unchanged)) {
             case Requests.Outcome.Won won -> {
                 seen.onWhole(key, next.promised());
-                yield new RollKey(key, next, new Condition.Matches(won.etag()), sentAt, seen);
+                yield new RollKey(key, next, new Condition.Matches(won.etag()), sentAt, seen).marked(fibers, requests);
             }
             case Requests.Outcome.Lost lost -> whole(fibers, requests, key, lost.stored(), sentAt, seen);
         };
@@ -70,7 +81,19 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
         RollKey found = new RollKey(key, vote.orElse(Vote.BLANK), new Condition.Matches(blob.etag()), sentAt, seen);
         if (vote.isEmpty()) return found.rebuilt(fibers, requests);
         seen.onWhole(key, found.vote().promised());
-        return found;
+        return found.marked(fibers, requests);
+    }
+
+    private boolean isJustCreated() {
+        return vote.promised() == 0 && vote.bidder() != 0;
+    }
+
+    /** Stores the mark of a key that was just created. A different mark shows that the key has been lost, and created again. */
+    private RollKey marked(Fibers fibers, Requests requests) {
+        if (!isJustCreated()) return this;
+        return requests.write(Keys.rollKeyBegun(key), vote.encode(), Condition.ABSENT) instanceof Requests.Outcome.Won
+                ? this
+                : rebuilt(fibers, requests);
     }
 
     /**
@@ -78,16 +101,25 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
      * that is under way may still count on that vote, so they first promise a ballot that ends it. {@code model/roll-repair.pml} checks this.
      */
     private RollKey rebuilt(Fibers fibers, Requests requests) {
-        List<String> names =
-                Keys.ROLL.stream().filter(other -> !other.equals(key)).toList();
-        List<RollKey> others = fibers.map(names, names.size(), other -> readIfWhole(requests, other)).stream()
-                .flatMap(Optional::stream)
-                .toList();
+        List<RollKey> others = readOthers(fibers, requests);
+        if (others.size() < Keys.ROLL.size() - 1) {
+            // A key that is not there takes no fence, so it is read again as late as one that is slow to take it.
+            fibers.sleep(Quorum.SLOW_MILLIS);
+            others = readOthers(fibers, requests);
+        }
         if (others.isEmpty()) return isMissing() ? this : write(fibers, requests, Vote.BLANK);
         long fence = seen.fenceFor(
                 key, furthest(others.stream().map(RollKey::vote).toList()).promised() + FENCE_BALLOTS);
         List<Vote> votes = fibers.map(others, others.size(), other -> other.voteAfterFence(fibers, requests, fence));
         return write(fibers, requests, furthest(votes));
+    }
+
+    private List<RollKey> readOthers(Fibers fibers, Requests requests) {
+        List<String> names =
+                Keys.ROLL.stream().filter(other -> !other.equals(key)).toList();
+        return fibers.map(names, names.size(), other -> readIfWhole(requests, other)).stream()
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** A key that is slow to take it is only read again. The repair must end with the round that began it, or each would end the next. */
@@ -107,7 +139,8 @@ record RollKey(String key, Vote vote, Condition unchanged, Moment sentAt, SeenKe
         return blob == null
                 ? Optional.empty()
                 : decode(blob)
-                        .map(found -> new RollKey(other, found, new Condition.Matches(blob.etag()), sentAt, seen));
+                        .map(found -> new RollKey(other, found, new Condition.Matches(blob.etag()), sentAt, seen))
+                        .filter(found -> !found.isJustCreated());
     }
 
     private static Optional<Vote> decode(Blob blob) {

@@ -1,6 +1,7 @@
 package io.sluice.roll;
 
 import static io.sluice.roll.Quorum.MAJORITY;
+import static io.sluice.roll.Quorum.QUICK_STEP_MILLIS;
 import static io.sluice.roll.Quorum.SLOW_MILLIS;
 
 import io.sluice.blob.Requests;
@@ -21,9 +22,6 @@ import java.util.function.UnaryOperator;
 
 /** The two steps of Paxos, with the roll's keys as acceptors. Each key takes them at its own pace. For fibers only. */
 final class Round implements AutoCloseable {
-    /** A repair reads a key that took no fence {@link Quorum#SLOW_MILLIS} after the loss, so it misses no step that took less. */
-    private static final long QUICK_STEP_MILLIS = SLOW_MILLIS * 96 / 100;
-
     private final Fibers fibers;
     private final SeenKeys seenKeys;
     private final Requests requests;

@@ -1,6 +1,7 @@
 package io.sluice.roll;
 
 import static io.sluice.roll.Quorum.MAJORITY;
+import static io.sluice.roll.Quorum.QUICK_STEP_MILLIS;
 import static io.sluice.roll.Quorum.SLOW_MILLIS;
 import static io.sluice.roll.Quorum.answers;
 
@@ -73,6 +74,9 @@ public final class StoredRoll {
     /** The highest promise that a bid has met. It may be under the key that reads leave out. */
     private long outbidBy;
 
+    /** The last version that this node has found under two keys, or has written to them. */
+    private @Nullable Version lastAgreed;
+
     public StoredRoll(Fibers fibers) {
         this.fibers = fibers;
     }
@@ -80,6 +84,7 @@ public final class StoredRoll {
     public Found read(Requests requests) {
         while (true) {
             boolean knewAllKeys = seenKeys.allExisted();
+            Version agreedBefore = lastAgreed;
             List<RollKey> copies = readEnough(requests);
             List<RollKey> agreeing = agreeing(copies);
             if (!agreeing.isEmpty()) {
@@ -87,8 +92,13 @@ public final class StoredRoll {
                         .distinct()
                         .toList();
                 Version agreed = agreeing.getFirst().vote().accepted();
+                Found found = new Found(agreed, agreeing);
+                boolean isRepeated = agreed.equals(agreedBefore);
+                lastAgreed = agreed;
+                // The first key may have been lost, and rebuilt without its vote, before the second was read.
+                if (!isRepeated && found.at().ageMillis() >= QUICK_STEP_MILLIS) continue;
                 if (++readCount % READS_PER_MENDING == 0) passOn(requests, agreed, copies);
-                return new Found(agreed, agreeing);
+                return found;
             }
             // The next read knows the missing key for lost, and rebuilds it.
             if (!knewAllKeys && copies.stream().anyMatch(RollKey::isMissing) && seenKeys.allExisted()) continue;
@@ -110,7 +120,9 @@ public final class StoredRoll {
             if (Objects.equals(present.roll(), found.roll())) {
                 Version changed = new Version(present.ballot(), next);
                 List<RollKey> takers = round.takersOf(changed);
-                return takers.isEmpty() ? null : new Found(changed, takers);
+                if (takers.isEmpty()) return null;
+                lastAgreed = changed;
+                return new Found(changed, takers);
             }
             // That change may be half made, and would then stand in the way of every later try without ever being read.
             round.offer(present);

@@ -356,11 +356,71 @@ final class StoredRollTest {
         assertThat(readAfterACopyVanished(false)).isEqualTo(2);
     }
 
-    /** A known issue: it should be 2. The key that is left dates from before any node had seen all three. */
+    /** The key that is left dates from before any node had seen all three. */
     @Test
-    void aNewNodeTakesAVanishedCopyOfANewRollForOneThatNeverWas() {
+    void aNewNodeTellsAVanishedCopyOfANewRollFromOneThatNeverWas() {
         write(1);
-        assertThat(readAfterACopyVanished(false)).isEqualTo(1);
+        assertThat(readAfterACopyVanished(false)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void itDoesSoWhicheverKeyFailedAtTheFirstStart(int key) {
+        fail(key);
+        write(1);
+        assertThat(readAfterACopyVanished(false)).isEqualTo(2);
+    }
+
+    /** It looks just like the last case, apart from the missing key's mark. */
+    @Test
+    void aKeyThatNeverWasStandsInAtOnceForOneThatFails() {
+        fail(1);
+        write(1);
+        fail(2);
+        assertThat(read()).isEqualTo(1);
+        write(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aFirstStartNeedsOnlyTwoOfTheMarks(int key) {
+        faults.refused = faults.unwritable = ("begun/" + Keys.ROLL.get(key))::equals;
+        write(1);
+        assertThat(read()).isEqualTo(1);
+    }
+
+    @Test
+    void aNodeThatSawNoKeysLongAgoCannotBringALostOneBackEmpty() {
+        StoredRoll.Found none = run(StoredRoll::read);
+        fail(0);
+        write(1);
+        objects.objects().remove(Keys.ROLL.get(1));
+        fail(2);
+        CompletableFuture<Boolean> late = start((stored, requests) -> stored.replace(requests, none, roll(2)));
+        world.runFor(5_000);
+        faults.refused = faults.unwritable = _ -> false;
+        assertThat(world.runUntil(late::isDone, 10_000)).isTrue();
+        assertThat(late.join()).isFalse();
+        assertThat(read()).isEqualTo(1);
+    }
+
+    /** It reads the first key before that is lost and rebuilt without version 2, and the second after a late write of that version. */
+    @Test
+    void aSlowReadDoesNotCountAVoteThatIsGone() {
+        write(1);
+        BlobStore.Blob old = objects.objects().get(Keys.ROLL.get(0));
+        Roll.Version next = new Roll.Version(Roll.Vote.decode(old.bytes()).promised() + 1, roll(2));
+        BlobStore.Blob halfMade = new BlobStore.Blob(Roll.Vote.accepting(next).encode(), "half made");
+        objects.objects().put(Keys.ROLL.get(0), halfMade);
+        faults.refused = Keys.ROLL.subList(1, 3)::contains;
+        CompletableFuture<StoredRoll.Found> found = start(StoredRoll::read);
+        world.runFor(1_000);
+        objects.objects().put(Keys.ROLL.get(0), old);
+        objects.objects().put(Keys.ROLL.get(1), halfMade);
+        fail(2);
+        assertThat(world.runUntil(found::isDone, 5_000)).isTrue();
+        fail(1);
+        assertThat(read()).isEqualTo(found.join().roll().version());
     }
 
     /** One key missed version 2, another is deleted, and the third fails for a while. */
