@@ -3,10 +3,13 @@ package io.sluice.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.bench.shop.InventedGoods;
+import io.sluice.bench.shop.ShopCatalog;
 import io.sluice.launch.Script;
 import io.sluice.launch.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 class BenchIT {
     @RegisterExtension
@@ -111,6 +115,39 @@ class BenchIT {
         assertThat(run.path("passed").asBoolean()).isTrue();
         assertThat(run.at("/changes/doc/per_second").asLong()).isPositive();
         assertThat(run.at("/changes/script/per_second").asLong()).isPositive();
+    }
+
+    @Test
+    void feedsAndProductPagesAreTimedAndPassTheirChecks() {
+        String options = " --short=0 --long=2000 --rounds=1 --merge-wait=0 --duration=100ms";
+        JsonNode run = Script.run(("bench feeds --side=only=" + CLUSTER.directory() + options).split(" "))
+                .succeeded()
+                .lastLine();
+
+        for (String row : List.of("load_long", "reindex_long", "change_long", "write", "get", "stale_multi_get"))
+            assertThat(run.at("/rows/" + row + "/only/per_second/0").asDouble())
+                    .as(row)
+                    .isPositive();
+        assertThat(run.at("/rows/write/only/store_p50/0").asDouble()).isPositive();
+    }
+
+    @Test
+    void aFeedThatLostOneChangeOrAllOfThemIsCaught() throws Exception {
+        BenchSide.Options options =
+                CommandLine.populateCommand(new BenchSide.Options(), "--side=only=" + CLUSTER.directory());
+        ShopIndex index = new ShopIndex(options.connect().getFirst().client(), "fed");
+        FeedListings loaded = new FeedListings(new ShopCatalog(new InventedGoods(1), 1, 300), false, 0);
+        FeedListings changed = loaded.rewritten();
+        loaded.createIn(index, 1);
+        FeedListings.bulks(index).send(loaded.lines(), false);
+        index.refresh();
+
+        assertThat(loaded.mistakesOf(index, new SplittableRandom(1))).isEmpty();
+        assertThat(changed.mistakesOf(index, new SplittableRandom(1))).hasSizeGreaterThan(100);
+
+        FeedListings.bulks(index).send(changed.lines().subList(1, 300), false);
+        index.refresh();
+        assertThat(changed.mistakesOf(index, new SplittableRandom(1))).isNotEmpty();
     }
 
     @Test

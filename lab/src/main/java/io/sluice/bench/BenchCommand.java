@@ -30,6 +30,8 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         subcommands = {
             SearchBoxCommand.class,
+            HeavyMixCommand.class,
+            FeedsCommand.class,
             VectorsCommand.class,
             OffersCommand.class,
             SaleDayCommand.class,

@@ -54,11 +54,7 @@ final class SearchBoxCommand implements Callable<Integer> {
     @Option(names = "--replicas", description = "Replicas of each shard.")
     private int replicas;
 
-    /** A Sluice shard starts the last merge of a load about 10 s after it. */
-    @Option(
-            names = "--merge-wait",
-            defaultValue = "15s",
-            description = "A load has ended once no merge has run for this long.")
+    @Option(names = "--merge-wait", defaultValue = "15s", description = ShopIndex.MERGE_WAIT)
     private Duration mergeWait = Duration.ZERO;
 
     @Option(names = "--load-only", description = "Load and age the index, then stop.")
@@ -175,14 +171,7 @@ final class SearchBoxCommand implements Callable<Integer> {
             throws IOException, InterruptedException, ExecutionException {
         ShopCatalog catalog = new ShopCatalog(shop.goods(shop.seed), shop.seed, shop.items);
         Making making = new Making(catalog.goods().fingerprint(), shop.seed, shop.items, shop.shards, -1, -1, 0);
-        ObjectNode definition = shop.definition();
-        ObjectNode settings = definition.withObjectProperty("settings").put("number_of_replicas", replicas);
-        // Without a given interval, OpenSearch does not refresh what nobody searches.
-        if (!settings.has("refresh_interval") && !settings.has("index.refresh_interval"))
-            settings.put("refresh_interval", "1s");
-        BenchIndex.requireNodes(index.client(), replicas);
-        index.create(definition, making);
-        BenchIndex.awaitGreen(index.client(), name);
+        index.createReady(shop.definition(), replicas, making);
         PatientBulks<ShopWrite> bulks = index.bulks(catalog);
         report.add("load", index.measureLoad(shop.items, ShopWrite::load, bulks, sampler, mergeWait));
         making = making.withWrites(0, 0, bulks.doubled());

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.bench.measure.ServerSampler;
 import io.sluice.bench.shop.ShopCatalog;
+import io.sluice.bench.shop.ShopListing;
 import io.sluice.bench.shop.ShopWrite;
 import io.sluice.client.Client;
 import io.sluice.client.Reply;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -21,9 +23,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
-/** The index of the search-box or the vector traffic. Its mapping records its making, so that a later run knows every listing in it. */
+/** The index of a benchmark of generated listings. Its mapping records its making, so that a later run knows every listing in it. */
 record ShopIndex(Client client, String name) {
+    /** The help of an option, whose default is 15 s since a Sluice shard starts the last merge of a load about 10 s after it. */
+    static final String MERGE_WAIT = "A load has ended once no merge has run for this long.";
+
     private static final String META_KEY = "sluice_search_box";
     private static final int LOAD_BULK_SIZE = 1_000;
     private static final int LOAD_THREADS = 12;
@@ -39,6 +45,10 @@ record ShopIndex(Client client, String name) {
         }
     }
 
+    interface Writing {
+        void run() throws IOException, InterruptedException, ExecutionException;
+    }
+
     Optional<Making> find() throws IOException {
         Optional<JsonNode> meta = BenchIndex.ownMeta(client, name, META_KEY);
         return meta.isEmpty() ? Optional.empty() : Optional.of(Json.MAPPER.treeToValue(meta.get(), Making.class));
@@ -51,10 +61,25 @@ record ShopIndex(Client client, String name) {
     }
 
     void create(ObjectNode definition, Making making) throws IOException, InterruptedException {
-        if (find().isPresent()) call("DELETE", "", "");
+        if (find().isPresent()) delete();
         definition.withObjectProperty("mappings").setAll(meta(making));
         Reply created = client.callPatiently(Request.of("PUT", "/" + name, definition.toString()));
         if (!created.ok()) throw new IOException("cannot create " + name + ": " + created.summary());
+    }
+
+    /** Returns once all its copies have started. */
+    void createReady(ObjectNode definition, int replicas, Making making) throws IOException, InterruptedException {
+        ObjectNode settings = definition.withObjectProperty("settings").put("number_of_replicas", replicas);
+        // Without a given interval, OpenSearch does not refresh what nobody searches.
+        if (!settings.has("refresh_interval") && !settings.has("index.refresh_interval"))
+            settings.put("refresh_interval", "1s");
+        BenchIndex.requireNodes(client, replicas);
+        create(definition, making);
+        BenchIndex.awaitGreen(client, name);
+    }
+
+    void delete() throws IOException, InterruptedException {
+        call("DELETE", "", "");
     }
 
     void note(Making making) throws IOException, InterruptedException {
@@ -68,10 +93,14 @@ record ShopIndex(Client client, String name) {
     }
 
     PatientBulks<ShopWrite> bulks(ShopCatalog catalog) {
-        return new PatientBulks<>(client, name, writes -> ShopWrite.bulk(catalog, writes), Duration.ofMillis(100));
+        return bulks(catalog, catalog::source);
     }
 
-    /** Its CPU includes the merges that follow. */
+    PatientBulks<ShopWrite> bulks(ShopCatalog catalog, Function<ShopListing, ObjectNode> sources) {
+        return new PatientBulks<>(
+                client, name, writes -> ShopWrite.bulk(catalog, sources, writes), Duration.ofMillis(100));
+    }
+
     <W> ObjectNode measureLoad(
             int size,
             BiFunction<Integer, Integer, List<W>> between,
@@ -79,18 +108,27 @@ record ShopIndex(Client client, String name) {
             ServerSampler sampler,
             Duration mergeWait)
             throws IOException, InterruptedException, ExecutionException {
+        return measure(size, () -> load(size, between, bulks), sampler, mergeWait);
+    }
+
+    /** Its CPU includes the merges that follow. */
+    ObjectNode measure(int size, Writing writing, ServerSampler sampler, Duration mergeWait)
+            throws IOException, InterruptedException, ExecutionException {
         var _ = sampler.growth();
         long start = System.nanoTime();
-        load(size, between, bulks);
+        writing.run();
         double seconds = (System.nanoTime() - start) / 1e9;
         refresh();
         awaitMerges(mergeWait);
-        double cpuMicros = ServerSampler.cpuMillis(sampler.growth(), "node") * 1e3;
-        return Json.object()
+        Map<String, Long> growth = sampler.growth();
+        double cpuMicros = ServerSampler.cpuMillis(growth, "node") * 1e3;
+        long stored = ServerSampler.ofStore(growth, "bytes_up");
+        ObjectNode figures = Json.object()
                 .put("seconds", ShopReport.round(seconds))
                 .put("seconds_until_merged", Math.round((System.nanoTime() - start - mergeWait.toNanos()) / 1e9))
                 .put("per_second", Math.round(size / seconds))
                 .put("cpu_us_per_listing", Math.round(cpuMicros / size));
+        return stored == 0 ? figures : figures.put("store_bytes_per_listing", stored / size);
     }
 
     /** Sends the listings as fast as they are taken. */

@@ -59,6 +59,11 @@ final class QueryLog {
         return new Wish(wanted, words, matching);
     }
 
+    /** What a shopper might type for some listing of that category. */
+    List<String> wordsFor(int category, int count, RandomGenerator random) {
+        return spell(choose(goods.pitch(category, random).title(), count, category, random));
+    }
+
     /** Draws by appeal without replacement, as a race of exponential times, and keeps the title's order. */
     private int[] choose(int[] title, int count, int category, RandomGenerator random) {
         double[] times = Arrays.stream(title)
@@ -76,7 +81,7 @@ final class QueryLog {
     }
 
     /** Drops, doubles, replaces or swaps a letter in one word. */
-    private static List<String> misspell(List<String> words, RandomGenerator random) {
+    static List<String> misspell(List<String> words, RandomGenerator random) {
         int which = random.nextInt(words.size());
         String word = words.get(which);
         if (word.length() < SHORTEST_MISSPELLED || !word.matches("[a-z]+")) return words;

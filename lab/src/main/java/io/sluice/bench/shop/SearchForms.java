@@ -84,7 +84,7 @@ final class SearchForms {
     }
 
     /** Mostly one category, and sometimes a few neighbours or a whole department. */
-    private ShopFilter shelfOf(ShopListing wanted) {
+    ShopFilter shelfOf(ShopListing wanted) {
         int categories = catalog.goods().categories();
         if (chance(3)) return new OneOf(ShopKeyword.DEPARTMENT, List.of(wanted.department()));
         int count = chance(8) ? Math.min(categories, random.nextInt(2, 9)) : 1;
@@ -95,7 +95,7 @@ final class SearchForms {
                         .toList());
     }
 
-    private void addBroad(List<ShopFilter> filters) {
+    void addBroad(List<ShopFilter> filters) {
         if (chance(90)) filters.add(new OneOf(ShopKeyword.SHIPS_TO, List.of(ShopCatalog.COUNTRIES.next(random))));
         if (chance(88))
             filters.add(chance(85) ? new ShopFilter.InStock() : new Within(ShopNumber.STOCK, 1, Within.OPEN));
@@ -109,7 +109,7 @@ final class SearchForms {
     }
 
     /** A value of the wanted listing, or of another in its category, and sometimes a second. */
-    private OneOf like(ShopListing wanted, ShopKeyword keyword) {
+    OneOf like(ShopListing wanted, ShopKeyword keyword) {
         IntStream.Builder values = IntStream.builder();
         for (int value : keyword.of(wanted)) values.add(value);
         for (int i = 0; i < 4; i++)

@@ -4,12 +4,21 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.json.Json;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One aggregation beside the hits. */
 public sealed interface ShopFacet {
     String name();
 
     ObjectNode json();
+
+    /** With a filter, it goes inside a filter aggregation of its own name. */
+    default void addTo(ObjectNode body, @Nullable ShopFilter narrowing, Goods goods) {
+        ObjectNode parent = body;
+        if (narrowing != null)
+            parent = body.withObjectProperty("aggs").putObject(name()).set("filter", narrowing.json(goods));
+        parent.withObjectProperty("aggs").set(name(), json());
+    }
 
     record Commonest(ShopKeyword keyword, int size) implements ShopFacet {
         @Override

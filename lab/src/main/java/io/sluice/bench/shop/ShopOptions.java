@@ -80,12 +80,18 @@ public final class ShopOptions {
 
     /** The body that creates the index. */
     public ObjectNode definition() {
-        ObjectNode definition = Json.object();
-        ObjectNode settings = definition.putObject("settings").put("number_of_shards", shards);
+        ObjectNode definition = definition(shards);
+        ObjectNode settings = definition.withObjectProperty("settings");
         indexSettings.forEach((name, value) -> {
             if (value.contains(",")) List.of(value.split(",")).forEach(settings.putArray(name)::add);
             else settings.put(name, value);
         });
+        return definition;
+    }
+
+    public static ObjectNode definition(int shards) {
+        ObjectNode definition = Json.object();
+        definition.putObject("settings").put("number_of_shards", shards);
         definition
                 .putObject("mappings")
                 .put("dynamic", "strict")

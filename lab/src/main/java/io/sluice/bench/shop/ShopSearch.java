@@ -38,12 +38,7 @@ public record ShopSearch(
         for (ShopFilter filter : filters) bool.withArray("filter").add(filter.json(goods));
         for (ShopFilter exclusion : exclusions) bool.withArray("must_not").add(exclusion.json(goods));
         if (chosen != null) body.set("post_filter", chosen.json(goods));
-        for (ShopFacet facet : facets) {
-            ObjectNode parent = body;
-            if (chosen != null && narrowed.contains(facet))
-                parent = body.withObjectProperty("aggs").putObject(facet.name()).set("filter", chosen.json(goods));
-            parent.withObjectProperty("aggs").set(facet.name(), facet.json());
-        }
+        for (ShopFacet facet : facets) facet.addTo(body, narrowed.contains(facet) ? chosen : null, goods);
         if (!facets.isEmpty()) body.put("track_total_hits", true);
         else if (counted != COUNTED) body.put("track_total_hits", counted);
         page.addTo(body);

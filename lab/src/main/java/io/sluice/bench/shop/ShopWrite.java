@@ -2,6 +2,7 @@ package io.sluice.bench.shop;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +27,16 @@ public record ShopWrite(int number, Change change, @Nullable ListingVersion vers
     }
 
     public static String bulk(ShopCatalog catalog, List<ShopWrite> writes) {
+        return bulk(catalog, catalog::source, writes);
+    }
+
+    public static String bulk(ShopCatalog catalog, Function<ShopListing, ObjectNode> sources, List<ShopWrite> writes) {
         StringBuilder body = new StringBuilder();
-        for (ShopWrite write : writes) write.appendTo(body, catalog);
+        for (ShopWrite write : writes) write.appendTo(body, catalog, sources);
         return body.toString();
     }
 
-    private void appendTo(StringBuilder body, ShopCatalog catalog) {
+    private void appendTo(StringBuilder body, ShopCatalog catalog, Function<ShopListing, ObjectNode> sources) {
         String action = switch (change) {
             case WHOLE -> "index";
             case PRICE, STOCK -> "update";
@@ -40,7 +45,7 @@ public record ShopWrite(int number, Change change, @Nullable ListingVersion vers
         body.append("{\"" + action + "\":{\"_id\":\"" + ShopListing.sku(number) + "\",\"routing\":\""
                 + ShopCatalog.sellerKey(catalog.sellerOf(number)) + "\"}}\n");
         if (version == null) return;
-        ObjectNode source = catalog.source(catalog.listing(number, version));
+        ObjectNode source = sources.apply(catalog.listing(number, version));
         switch (change) {
             case PRICE -> body.append("{\"doc\":" + source.retain("price") + "}\n");
             case STOCK -> body.append("{\"doc\":" + source.retain("in_stock", "stock") + "}\n");

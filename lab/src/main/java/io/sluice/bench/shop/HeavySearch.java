@@ -1,0 +1,4 @@
+package io.sluice.bench.shop;
+
+/** One request of the heavy mix. */
+public record HeavySearch(HeavyKind kind, String body) {}
