@@ -1,5 +1,7 @@
 package io.sluice.catalog;
 
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -68,6 +70,12 @@ public final class SharedCatalog implements CatalogService {
         }
     }
 
+    /** An encoded {@link CatalogDelta}, with fingerprints of the names and addresses of the nodes that its sender counts as live. */
+    private record Announcement(long audience, byte[] delta, long addresses) {}
+
+    /** How the nodes took the catalog of that version from a relay. */
+    private record Relayed(long version, boolean acknowledged, boolean missesAbsent) {}
+
     /** Changes that were stored together are told together. */
     private record Telling(CatalogDelta delta, CompletableFuture<Change> outcome) {
         @SuppressWarnings("ReferenceEquality") // An equal delta of a later call is a wish to tell the nodes again.
@@ -119,7 +127,7 @@ public final class SharedCatalog implements CatalogService {
         transport.register(
                 READ,
                 (_, _) -> fibers.supply(
-                        () -> new Encoder().number(stored.refresh().version()).toBytes()));
+                        () -> OneField.of(stored.refresh().version())));
         transport.register(RELAY, (_, _) -> fibers.supply(this::relay));
     }
 
@@ -192,7 +200,7 @@ public final class SharedCatalog implements CatalogService {
                         .call(node, READ, new byte[0], Duration.ofMillis(RETRY_MILLIS))
                         .thenAcceptAsync(
                                 latest -> {
-                                    if (current().version() >= new Decoder(latest).number())
+                                    if (current().version() >= OneField.number(latest))
                                         caughtUp = Math.max(caughtUp, join);
                                 },
                                 fibers::start);
@@ -270,8 +278,8 @@ public final class SharedCatalog implements CatalogService {
             var _ = transport
                     .call(node, RELAY, new byte[0], Duration.ofMillis(RELAY_PATIENCE_MILLIS))
                     .thenAccept(reply -> {
-                        Decoder in = new Decoder(reply);
-                        if (in.number() >= version && in.flag()) relayed.complete(new Change(true, in.flag()));
+                        Relayed told = Records.fromBytes(reply, Relayed.class);
+   if (told.version() >= version && told.acknowledged()) relayed.complete(new Change(true, told.missesAbsent()));
                     });
         }
         fibers.waitFor(relayed, RELAY_PATIENCE_MILLIS);
@@ -281,11 +289,7 @@ public final class SharedCatalog implements CatalogService {
     private byte[] relay() {
         long version = current().version();
         Change told = tellOfCurrent();
-        return new Encoder()
-                .number(version)
-                .flag(told.acknowledged())
-                .flag(told.missesAbsent())
-                .toBytes();
+        return Records.toBytes(new Relayed(version, told.acknowledged(), told.missesAbsent()));
     }
 
     private Change tellOfCurrent() {
@@ -313,10 +317,9 @@ public final class SharedCatalog implements CatalogService {
      */
     private boolean learn(byte[] message) {
         try {
-            Decoder in = new Decoder(message);
-            long sendersAudience = in.number();
-            stored.learn(fibers.call(() -> CatalogDelta.fromBytes(in.bytes())));
-            return fingerprint(audience.get().live()) == sendersAudience && in.number() == addressesFingerprint();
+            Announcement sent = Records.fromBytes(message, Announcement.class);
+  stored.learn(fibers.call(() -> CatalogDelta.fromBytes(sent.delta())));
+  return sent.audience() == fingerprint(audience.get().live()) && sent.addresses() == addressesFingerprint();
         } catch (SluiceException _) {
             return false;
         }
@@ -333,11 +336,7 @@ public final class SharedCatalog implements CatalogService {
     private Change tell(CatalogDelta delta) {
         Audience nodes = audience.get();
         long addresses = addressesFingerprint();
-        byte[] message = fibers.call(() -> new Encoder()
-                .number(fingerprint(nodes.live()))
-                .bytes(delta.toBytes())
-                .number(addresses)
-                .toBytes());
+        byte[] message = fibers.call(() -> Records.toBytes(new Announcement(fingerprint(nodes.live()), delta.toBytes(), addresses)));
         var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
 
         var absent = Broadcast.call(transport, nodes.absent(), CHANGED, message);
@@ -367,7 +366,7 @@ public final class SharedCatalog implements CatalogService {
 
     private static long fingerprint(List<String> texts) {
         CRC32C crc = new CRC32C();
-        crc.update(new Encoder().strings(texts).toBytes());
+        crc.update(OneField.of(texts));
         return crc.getValue();
     }
 
@@ -379,7 +378,7 @@ public final class SharedCatalog implements CatalogService {
 
     private static long confirmations(Map<String, byte[]> replies) {
         return replies.values().stream()
-                .filter(reply -> new Decoder(reply).flag())
+                .filter(reply -> OneField.flag(reply))
                 .count();
     }
 

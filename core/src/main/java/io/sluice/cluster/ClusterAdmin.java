@@ -36,14 +36,7 @@ public interface ClusterAdmin {
     }
 
     record Move(ShardId shard, String from, String to) {
-        public static Move readFrom(Decoder in) {
-            return new Move(ShardId.readFrom(in), in.string(), in.string());
-        }
 
-        public void writeTo(Encoder out) {
-            shard.writeTo(out);
-            out.string(from).string(to);
-        }
     }
 
     /** The layout as this node knows it, and the status of each node that answered. */

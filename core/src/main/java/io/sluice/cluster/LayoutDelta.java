@@ -1,5 +1,6 @@
 package io.sluice.cluster;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout.Assignment;
@@ -60,25 +61,11 @@ public record LayoutDelta(
     }
 
     public static LayoutDelta fromBytes(byte[] bytes) {
-        Decoder in = new Decoder(bytes);
-        return new LayoutDelta(
-                LayoutVersion.readFrom(in),
-                LayoutVersion.readFrom(in),
-                in.string(),
-                readChanges(in, Decoder::string, LayoutDelta::readMember),
-                readChanges(in, ShardId::readFrom, LayoutDelta::readAssignment),
-                readChanges(in, Decoder::string, LayoutVersion::readFrom));
+return Records.fromBytes(bytes, LayoutDelta.class);
     }
 
     public byte[] toBytes() {
-        Encoder out = new Encoder();
-        from.writeTo(out);
-        to.writeTo(out);
-        out.string(controller);
-        writeChanges(out, nodes, out::string, LayoutDelta::write);
-        writeChanges(out, shards, shard -> shard.writeTo(out), LayoutDelta::write);
-        writeChanges(out, lastOrders, out::string, LayoutVersion::writeTo);
-        return out.toBytes();
+return Records.toBytes(this);
     }
 
     private static <K, V> SortedMap<K, Optional<V>> present(SortedMap<K, V> values) {
@@ -97,67 +84,9 @@ public record LayoutDelta(
         return next;
     }
 
-    private static <K, V> SortedMap<K, Optional<V>> readChanges(
-            Decoder in, Function<Decoder, K> key, Function<Decoder, V> value) {
-        SortedMap<K, Optional<V>> changes = new TreeMap<>();
-        for (int left = in.count(); left > 0; left--)
-            changes.put(key.apply(in), Optional.ofNullable(in.optional(value)));
-        return changes;
-    }
 
-    private static <K, V> void writeChanges(
-            Encoder out, SortedMap<K, Optional<V>> changes, Consumer<K> key, BiConsumer<V, Encoder> value) {
-        out.list(changes.entrySet(), (change, _) -> {
-            key.accept(change.getKey());
-            out.optional(change.getValue().orElse(null), value);
-        });
-    }
 
-    private static void write(Member member, Encoder out) {
-        out.string(member.name()).string(member.zone()).string(member.httpUrl()).string(member.transportAddress());
-        out.flag(member.alive()).flag(member.draining());
-        out.number(member.seat().group())
-                .flag(member.seat().writer())
-                .flag(member.searchOnly())
-                .flag(member.seat().slow());
-    }
 
-    private static Member readMember(Decoder in) {
-        return new Member(
-                in.string(),
-                in.string(),
-                in.string(),
-                in.string(),
-                in.flag(),
-                in.flag(),
-                new Layout.Seat(in.count(), in.flag(), in.flag(), in.flag()));
-    }
 
-    private static void write(Assignment assignment, Encoder out) {
-        out.optionalString(assignment.primary())
-                .number(assignment.replacesTerm())
-                .flag(assignment.handOver());
-        out.strings(assignment.replicas()).strings(assignment.loading());
-        Layout.Goal goal = assignment.goal();
-        out.number(goal.group())
-                .number(goal.replicas())
-                .strings(goal.copies())
-                .number(goal.pin().ordinal());
-        out.strings(goal.order().copies()).number(goal.order().pin().ordinal());
-    }
 
-    private static Assignment readAssignment(Decoder in) {
-        return new Assignment(
-                in.optionalString(),
-                in.number(),
-                in.flag(),
-                in.strings(),
-                in.strings(),
-                new Layout.Goal(
-                        in.count(),
-                        in.count(),
-                        in.strings(),
-                        in.choice(Layout.Pin.values()),
-                        new Layout.Order(in.strings(), in.choice(Layout.Pin.values()))));
-    }
 }

@@ -11,13 +11,7 @@ public record LayoutVersion(long epoch, long version) {
         return new LayoutVersion(layout.epoch(), layout.version());
     }
 
-    public static LayoutVersion readFrom(Decoder in) {
-        return new LayoutVersion(in.number(), in.number());
-    }
 
-    public void writeTo(Encoder out) {
-        out.number(epoch).number(version);
-    }
 
     public boolean isAfter(LayoutVersion other) {
         return epoch != other.epoch ? epoch > other.epoch : version > other.version;

@@ -1,5 +1,6 @@
 package io.sluice.cluster;
 
+import io.sluice.schema.Fixed64;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.format.Roll;
@@ -11,7 +12,7 @@ import io.sluice.format.Roll;
  * @param searchOnly whether it takes no primaries, and only replicas beyond those that indices ask for
  */
 public record Registration(
-        String name, String zone, String httpUrl, String transportAddress, long incarnation, boolean searchOnly) {
+        String name, String zone, String httpUrl, String transportAddress, @Fixed64 long incarnation, boolean searchOnly) {
     /** A node that takes any copy. */
     public Registration(String name, String zone, String httpUrl, String transportAddress, long incarnation) {
         this(name, zone, httpUrl, transportAddress, incarnation, false);
@@ -32,17 +33,5 @@ public record Registration(
         return port < 0 ? address : address.substring(0, port);
     }
 
-    public static Registration readFrom(Decoder in) {
-        return new Registration(
-                in.string(), in.string(), in.string(), in.string(), in.fixedLong(), in.format() >= 4 && in.flag());
-    }
 
-    public void writeTo(Encoder out) {
-        out.string(name)
-                .string(zone)
-                .string(httpUrl)
-                .string(transportAddress)
-                .fixedLong(incarnation)
-                .flag(searchOnly);
-    }
 }

@@ -20,11 +20,5 @@ public record Extent(String key, long offset, long length) {
         return key.equals(other.key) && offset <= other.offset && other.end() <= end();
     }
 
-    static Extent readFrom(Decoder in) {
-        return new Extent(in.string(), in.number(), in.number());
-    }
 
-    void writeTo(Encoder out) {
-        out.string(key).number(offset).number(length);
-    }
 }

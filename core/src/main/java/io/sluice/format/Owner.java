@@ -58,13 +58,7 @@ public record Owner(long term, String writer, Base base, UnknownFields unknown) 
             return other == null ? this : new LogRange(writer, Math.min(from, other.from), Math.max(to, other.to));
         }
 
-        public static LogRange readFrom(Decoder in) {
-            return new LogRange(in.string(), in.number(), in.number());
-        }
 
-        public void writeTo(Encoder out) {
-            out.string(writer).number(from).number(to);
-        }
     }
 
     /** Another shard's chapters, of which the last counts up to its first record with a later stamp. */

@@ -21,13 +21,5 @@ public record Pointer(CheckpointId id, Extent slice, int manifestLength) {
         return new Extent(slice.key(), slice.end() - manifestLength, manifestLength);
     }
 
-    public static Pointer readFrom(Decoder in) {
-        return new Pointer(CheckpointId.readFrom(in), Extent.readFrom(in), in.count());
-    }
 
-    public void writeTo(Encoder out) {
-        id.writeTo(out);
-        slice.writeTo(out);
-        out.number(manifestLength);
-    }
 }

@@ -1,5 +1,6 @@
 package io.sluice.history;
 
+import io.sluice.schema.Tag;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -27,14 +28,18 @@ public sealed interface HistoryEntry {
      * @param mapping has every field that the checkpoint uses
      * @param oldestMapping no later record names a lower version
      */
-    record Waypoint(
+    @Tag(0) record Waypoint(
             long atMillis,
             boolean opensTerm,
             Pointer checkpoint,
             List<String> keys,
             MappingId mapping,
-            long oldestMapping)
-            implements HistoryEntry {}
+            long oldestMapping) implements HistoryEntry {
+        /** Successive waypoints have most of their keys in common. */
+        public Waypoint {
+            keys = keys.stream().map(String::intern).toList();
+        }
+    }
 
     /**
      * Records of one term, in an object that has the form of a log slot.
@@ -42,7 +47,7 @@ public sealed interface HistoryEntry {
      * @param lastMillis the highest of their stamps
      * @param minutes their writes, by the minute
      */
-    record Chapter(
+    @Tag(1) record Chapter(
             String key, long bytes, long firstMillis, long lastMillis, List<MappingUse> mappings, WriteSeries minutes)
             implements HistoryEntry {
         public static Chapter of(String key, long bytes, List<LogSlot.Item> records, HistoryContext historyContext) {
@@ -71,7 +76,7 @@ public sealed interface HistoryEntry {
     record MappingUse(MappingId mapping, long fromMillis) {}
 
     /** Records of an earlier term that are still only in its writer's log. The shard is not settled while it has such an entry. */
-    record Unread(long term, Owner.LogRange log) implements HistoryEntry {
+    @Tag(2) record Unread(long term, Owner.LogRange log) implements HistoryEntry {
         /** What stands for it once that log is gone. */
         public Gap asGap() {
             return new Gap(Keys.log(log.writer(), log.from()));
@@ -79,7 +84,7 @@ public sealed interface HistoryEntry {
     }
 
     /** Records may be lost here, with that log slot. Nothing leads across it to the entries before the next waypoint. */
-    record Gap(String slotKey) implements HistoryEntry {
+    @Tag(3) record Gap(String slotKey) implements HistoryEntry {
         private static final String OF_TERM = " of term ";
 
         /** Stands for all that a lost list had up to the end of that term. Any entries before it are from an outdated list. */
@@ -92,50 +97,5 @@ public sealed interface HistoryEntry {
         }
     }
 
-    static HistoryEntry readFrom(Decoder in) {
-        return switch (in.count()) {
-            // Successive waypoints have most of their keys in common.
-            case 0 ->
-                new Waypoint(
-                        in.number(),
-                        in.flag(),
-                        Pointer.readFrom(in),
-                        in.list(_ -> in.string().intern()),
-                        MappingId.readFrom(in),
-                        in.number());
-            case 1 ->
-                new Chapter(
-                        in.string(),
-                        in.number(),
-                        in.number(),
-                        in.number(),
-                        in.list(_ -> new MappingUse(MappingId.readFrom(in), in.number())),
-                        WriteSeries.readFrom(in));
-            case 2 -> new Unread(in.number(), Owner.LogRange.readFrom(in));
-            case 3 -> new Gap(in.string());
-            default -> throw new CorruptDataException("unknown kind of entry in a history");
-        };
-    }
 
-    default void writeTo(Encoder out) {
-        switch (this) {
-            case Waypoint point -> {
-                point.checkpoint()
-                        .writeTo(out.number(0).number(point.atMillis()).flag(point.opensTerm()));
-                point.mapping().writeTo(out.strings(point.keys()));
-                out.number(point.oldestMapping());
-            }
-            case Chapter chapter -> {
-                out.number(1).string(chapter.key()).number(chapter.bytes());
-                out.number(chapter.firstMillis()).number(chapter.lastMillis());
-                out.list(chapter.mappings(), (use, _) -> {
-                    use.mapping().writeTo(out);
-                    out.number(use.fromMillis());
-                });
-                chapter.minutes().writeTo(out);
-            }
-            case Unread unread -> unread.log().writeTo(out.number(2).number(unread.term()));
-            case Gap gap -> out.number(3).string(gap.slotKey());
-        }
-    }
 }

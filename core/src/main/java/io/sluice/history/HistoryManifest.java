@@ -1,5 +1,6 @@
 package io.sluice.history;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobStore;
@@ -156,19 +157,10 @@ public record HistoryManifest(
     }
 
     public byte[] encode() {
-        Encoder out = new Encoder()
-                .number(revision)
-                .number(term)
-                .string(writer)
-                .number(followsTerm)
-                .number(nextSlot);
-        return Envelope.HISTORY.wrapPacked(
-                out.list(entries, HistoryEntry::writeTo).toBytes());
+return Envelope.HISTORY.wrapPacked(Records.toBytes(this));
     }
 
     public static HistoryManifest decode(byte[] bytes) {
-        Decoder in = new Decoder(Envelope.HISTORY.unwrapPacked(bytes));
-        return new HistoryManifest(
-                in.number(), in.number(), in.string(), in.number(), in.number(), in.list(HistoryEntry::readFrom));
+return Records.fromStoredBytes(Envelope.HISTORY.unwrapPacked(bytes), HistoryManifest.class);
     }
 }

@@ -21,20 +21,8 @@ public record HistorySummary(long earliestMillis, long logBytes, WriteSeries wri
             return intervalMillis % WriteSeries.MINUTE_MILLIS == 0;
         }
 
-        public static Span readFrom(Decoder in) {
-            return new Span(in.number(), in.number(), in.number());
-        }
 
-        public void writeTo(Encoder out) {
-            out.number(fromMillis).number(toMillis).number(intervalMillis);
-        }
     }
 
-    public static HistorySummary readFrom(Decoder in) {
-        return new HistorySummary(in.number(), in.number(), WriteSeries.readFrom(in));
-    }
 
-    public void writeTo(Encoder out) {
-        writes.writeTo(out.number(earliestMillis).number(logBytes));
-    }
 }

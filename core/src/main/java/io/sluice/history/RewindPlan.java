@@ -1,5 +1,6 @@
 package io.sluice.history;
 
+import io.sluice.schema.Tag;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.history.HistoryEntry.Chapter;
@@ -21,11 +22,11 @@ public sealed interface RewindPlan {
      * @param mappings the definitions that this needs
      * @param clockWentBack the stamps pass the instant more than once
      */
-    record Found(
+    @Tag(1) record Found(
             Waypoint start, List<String> chapters, long untilMillis, List<MappingId> mappings, boolean clockWentBack)
             implements RewindPlan {}
 
-    record Lacking(String reason) implements RewindPlan {}
+    @Tag(0) record Lacking(String reason) implements RewindPlan {}
 
     /** The history has no {@link HistoryEntry.Unread}. */
     static RewindPlan to(long instantMillis, HistoryManifest history) {
@@ -116,27 +117,5 @@ public sealed interface RewindPlan {
                 : entry instanceof Waypoint point && point.opensTerm() && point.atMillis() > instantMillis;
     }
 
-    static RewindPlan readFrom(Decoder in) {
-        return in.flag()
-                ? new Found(
-                        (Waypoint) HistoryEntry.readFrom(in),
-                        in.strings(),
-                        in.number(),
-                        in.list(MappingId::readFrom),
-                        in.flag())
-                : new Lacking(in.string());
-    }
 
-    default void writeTo(Encoder out) {
-        switch (this) {
-            case Found found -> {
-                found.start().writeTo(out.flag(true));
-                out.strings(found.chapters())
-                        .number(found.untilMillis())
-                        .list(found.mappings(), MappingId::writeTo)
-                        .flag(found.clockWentBack());
-            }
-            case Lacking lacking -> out.flag(false).string(lacking.reason());
-        }
-    }
 }

@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.schema.Records;
 import io.sluice.blob.Bucket;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
@@ -56,7 +57,7 @@ public final class ClusterMember implements ClusterView {
         });
         node.serve(
                 MemberContext.JOIN,
-                (_, in) -> requireOffice().onJoin(Registration.readFrom(in)).toBytes());
+                (_, request) -> requireOffice().onJoin(Records.fromBytes(request, Registration.class)).toBytes());
         node.fibers().start(watch::run);
         node.fibers().start(this::serveTerms);
     }

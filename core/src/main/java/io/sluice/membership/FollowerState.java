@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.schema.Records;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
 import io.sluice.cluster.LayoutVersion;
@@ -51,7 +52,7 @@ final class FollowerState {
     }
 
     void start() {
-        node.serve(MemberContext.PROBE, (from, in) -> answer(from, Heartbeat.readFrom(in)));
+        node.serve(MemberContext.PROBE, (from, request) -> answer(from, Records.fromBytes(request, Heartbeat.class)));
         node.serve(
                 MemberContext.FETCH_LAYOUT, (_, _) -> LayoutDelta.whole(layout).toBytes());
         node.transport().register(MemberContext.HOLD, (_, _) -> new CompletableFuture<>());

@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import java.util.List;
@@ -37,31 +38,8 @@ record Heartbeat(
         return new Heartbeat(0, rank, knownResponse, null, false, 0, List.of());
     }
 
-    static Heartbeat readFrom(Decoder in) {
-        return new Heartbeat(
-                in.number(),
-                in.count(),
-                in.number(),
-                in.optional(_ -> new Vouch(in.flag(), in.flag(), in.number(), in.count())),
-                in.flag(),
-                Double.longBitsToDouble(in.fixedLong()),
-                in.list(Decoder::bytes));
-    }
 
     byte[] toBytes() {
-        return new Encoder()
-                .number(epoch)
-                .number(rank)
-                .number(knownResponse)
-                .optional(
-                        vouch,
-                        (given, out) -> out.flag(given.contested())
-                                .flag(given.strays())
-                                .number(given.layoutVersion())
-                                .number(given.level()))
-                .flag(invites)
-                .fixedLong(Double.doubleToLongBits(requestShare))
-                .list(deltas, (delta, out) -> out.bytes(delta))
-                .toBytes();
+return Records.toBytes(this);
     }
 }

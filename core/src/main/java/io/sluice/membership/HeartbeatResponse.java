@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.LayoutVersion;
@@ -40,13 +41,13 @@ record HeartbeatResponse(
         boolean hasReadRoll) {
 
     static HeartbeatResponse fromBytes(byte[] bytes, @Nullable HeartbeatResponse known) {
-        Decoder in = new Decoder(bytes);
+        Decoder in = Decoder.message(bytes);
         HeartbeatResponse base = in.flag() ? Objects.requireNonNull(known) : null;
         return new HeartbeatResponse(
                 in.number(),
-                base == null ? Registration.readFrom(in) : base.process,
+                base == null ? Records.read(in, Registration.class) : base.process,
                 in.count(),
-                LayoutVersion.readFrom(in),
+                Records.read(in, LayoutVersion.class),
                 in.number(),
                 in.number(),
                 in.flag(),
@@ -59,9 +60,9 @@ record HeartbeatResponse(
     }
 
     byte[] toBytes(@Nullable HeartbeatResponse base) {
-        Encoder out = new Encoder().flag(base != null).number(number);
-        if (base == null) process.writeTo(out);
-        layout.writeTo(out.number(highestLevel));
+        Encoder out = Encoder.message().flag(base != null).number(number);
+        if (base == null) Records.write(process, out);
+        Records.write(layout, out.number(highestLevel));
         out.number(follows)
                 .number(highestEpoch)
                 .flag(led)

@@ -95,8 +95,8 @@ record MemberContext(
     }
 
     /** The handler runs on a fiber. */
-    void serve(Transport.Action action, BiFunction<String, Decoder, byte[]> handler) {
-        transport.register(action, (from, request) -> fibers.supply(() -> handler.apply(from, new Decoder(request))));
+    void serve(Transport.Action action, BiFunction<String, byte[], byte[]> handler) {
+        transport.register(action, (from, request) -> fibers.supply(() -> handler.apply(from, request)));
     }
 
     private static Transport.Action action(String name) {

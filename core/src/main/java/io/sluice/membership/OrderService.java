@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutVersion;
@@ -37,14 +38,10 @@ final class OrderService {
     }
 
     void start() {
-        node.serve(MemberContext.ORDER_BASE, (_, _) -> {
-            Encoder out = new Encoder();
-            LayoutVersion.of(plannerOf(office.get()).layout()).writeTo(out);
-            return out.toBytes();
-        });
+        node.serve(MemberContext.ORDER_BASE, (_, _) -> Records.toBytes(LayoutVersion.of(plannerOf(office.get()).layout())));
         node.serve(
                 MemberContext.ORDER,
-                (_, in) -> carryOut(LayoutVersion.readFrom(in), in.flag(), OperatorOrder.readFrom(in)));
+                (_, request) -> carryOut(Records.fromBytes(request, OrderRequest.class)));
     }
 
     static SluiceException noController(String detail) {
@@ -60,9 +57,7 @@ final class OrderService {
             try {
                 byte[] base = node.fibers().await(node.call(controller, MemberContext.ORDER_BASE, MemberContext.EMPTY));
                 if (!isAwaited.getAsBoolean()) break;
-                byte[] request = order.writeTo(
-                                new Encoder().raw(base, 0, base.length).flag(repeated))
-                        .toBytes();
+                byte[] request = Records.toBytes(new OrderRequest(Records.fromBytes(base, LayoutVersion.class), repeated, order));
                 repeated = true;
                 node.fibers()
                         .await(node.transport()
@@ -82,7 +77,12 @@ final class OrderService {
         throw noController("the order was not confirmed, since its client may have left. Send it again");
     }
 
-    private byte[] carryOut(LayoutVersion base, boolean repeated, OperatorOrder order) {
+    /** The base is the layout that the controller had when the order was about to be sent. */
+    private record OrderRequest(LayoutVersion base, boolean repeated, OperatorOrder order) {}
+
+    private byte[] carryOut(OrderRequest request) {
+        LayoutVersion base = request.base();
+        OperatorOrder order = request.order();
         LeaderState term = office.get();
         Planner planner = plannerOf(term);
         Layout layout = planner.layout();
@@ -93,7 +93,7 @@ final class OrderService {
                                 .isAfter(base)))
             throw noController("a later order or controller has overtaken this order");
         switch (order) {
-            case OperatorOrder.MoveCopies move -> planner.move(move.moves(), repeated);
+            case OperatorOrder.MoveCopies move -> planner.move(move.moves(), request.repeated());
             case OperatorOrder.Drain drain -> planner.drain(drain.node(), drain.draining());
             case OperatorOrder.RaiseLevel raise -> raise(term.roll(), raise.level());
         }

@@ -1,5 +1,6 @@
 package io.sluice.membership;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Encoder;
 import io.sluice.format.Roll;
 import io.sluice.roll.StoredRoll;
@@ -159,10 +160,9 @@ final class RollWatch {
             return;
         }
         node.redirect(controller.name(), controller.address());
-        Encoder request = new Encoder();
-        node.self().writeTo(request);
+        
         boolean settled = node.now() >= settledAt;
-        var _ = node.call(controller.name(), MemberContext.JOIN, request.toBytes())
+        var _ = node.call(controller.name(), MemberContext.JOIN, Records.toBytes(node.self()))
                 .thenApply(JoinHandler::fromBytes)
                 .thenAcceptAsync(
                         joinHandler -> {

@@ -1,5 +1,6 @@
 package io.sluice.probe;
 
+import io.sluice.schema.OneField;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.Bucket;
@@ -61,7 +62,7 @@ public final class ConditionWatch {
         transport.register(
                 UNSAFE,
                 (_, request) -> fibers.supply(() -> {
-                    condemn(new Decoder(request).string());
+                    condemn(OneField.string(request));
                     return new byte[0];
                 }));
     }
@@ -130,7 +131,7 @@ public final class ConditionWatch {
                             transport,
                             List.copyOf(untold),
                             UNSAFE,
-                            new Encoder().string(flaw).toBytes()))
+                            OneField.of(flaw)))
                     .keySet());
             fibers.sleep(TELL_AGAIN_MILLIS);
             untold.retainAll(cluster.layout().nodes().keySet());

@@ -1,5 +1,7 @@
 package io.sluice.probe;
 
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
@@ -51,13 +53,9 @@ final class SecondSite {
         this.transport = transport;
         this.cluster = cluster;
         this.onFlaw = onFlaw;
-        transport.register(CREATE, (_, request) -> fibers.supply(() -> answer(new Decoder(request))));
+        transport.register(CREATE, (_, request) -> fibers.supply(() -> Records.toBytes(new Created(create(Keys.PROBES + OneField.string(request))))));
     }
 
-    private byte[] answer(Decoder request) {
-        Outcome outcome = create(Keys.PROBES + request.string());
-        return new Encoder().number(outcome.ordinal()).toBytes();
-    }
 
     void run() {
         Signal changed = new Signal(fibers);
@@ -93,12 +91,14 @@ final class SecondSite {
         return true;
     }
 
-    private Outcome createOn(String node, String key) {
+    private record Created(Outcome outcome) {}
+
+private Outcome createOn(String node, String key) {
         byte[] request =
-                new Encoder().string(key.substring(Keys.PROBES.length())).toBytes();
+                OneField.of(key.substring(Keys.PROBES.length()));
         CompletableFuture<byte[]> reply = transport.call(node, CREATE, request, TIMEOUT);
         fibers.waitFor(reply, Fibers.FOREVER);
-        return reply.isCompletedExceptionally() ? Outcome.UNKNOWN : new Decoder(reply.join()).choice(Outcome.values());
+        return reply.isCompletedExceptionally() ? Outcome.UNKNOWN : Records.fromBytes(reply.join(), Created.class).outcome();
     }
 
     private Outcome create(String key) {

@@ -1,5 +1,7 @@
 package io.sluice.probe;
 
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
@@ -58,17 +60,10 @@ public final class WriteTrials {
         this.keys = new ProbeKeys(fibers, bucket);
         transport.register(
                 TRY,
-                (_, request) -> fibers.supply(() -> {
-                    Decoder in = new Decoder(request);
-                    StoreRequest storeRequest =
-                            new StoreRequest(in.choice(StoreRequest.Verb.values()), in.string(), in.number());
-                    return new Encoder().flag(worksAtOnce(storeRequest)).toBytes();
-                }));
+                (_, request) -> fibers.supply(() -> OneField.of(worksAtOnce(Records.fromBytes(request, StoreRequest.class)))));
         transport.register(
                 KNOCK,
-                (_, request) -> fibers.supply(() -> new Encoder()
-                        .flag(admitsWrites(new Decoder(request).string()))
-                        .toBytes()));
+                (_, request) -> fibers.supply(() -> OneField.of(admitsWrites(OneField.string(request)))));
     }
 
     /** Each kind of key has trials of its own, so that one which fails on every node hides no other. */
@@ -182,21 +177,18 @@ public final class WriteTrials {
         return ask(
                 peer,
                 TRY,
-                new Encoder()
-                        .number(storeRequest.verb().ordinal())
-                        .string(storeRequest.key().replace(Keys.WRITERS + cluster.localNode(), Keys.WRITERS + peer))
-                        .number(storeRequest.size()));
+                Records.toBytes(new StoreRequest(storeRequest.verb(), storeRequest.key().replace(Keys.WRITERS + cluster.localNode(), Keys.WRITERS + peer), storeRequest.size())));
     }
 
     /** Many peers are asked, so a key that mostly fails for all would soon let a single write through. */
     private boolean admitsWritesOf(String peer, String key) {
-        return IntStream.range(0, KNOCKS).allMatch(_ -> ask(peer, KNOCK, new Encoder().string(key)));
+        return IntStream.range(0, KNOCKS).allMatch(_ -> ask(peer, KNOCK, OneField.of(key)));
     }
 
-    private boolean ask(String peer, Transport.Action action, Encoder request) {
-        CompletableFuture<byte[]> reply = transport.call(peer, action, request.toBytes(), TIMEOUT);
+    private boolean ask(String peer, Transport.Action action, byte[] request) {
+        CompletableFuture<byte[]> reply = transport.call(peer, action, request, TIMEOUT);
         fibers.waitFor(reply, Fibers.FOREVER);
-        return !reply.isCompletedExceptionally() && new Decoder(reply.join()).flag();
+        return !reply.isCompletedExceptionally() && OneField.flag(reply.join());
     }
 
     /**

@@ -1,5 +1,9 @@
 package io.sluice.replication;
 
+import io.sluice.schema.Records;
+import io.sluice.snapshot.PrimaryCalls.SummaryRequest;
+import io.sluice.snapshot.PrimaryCalls.RewindRequest;
+import io.sluice.snapshot.PrimaryCalls.PinRequest;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -40,39 +44,24 @@ final class PrimaryTermRequests {
     }
 
     void register() {
-        answer(PrimaryCalls.PIN, (primaryTerm, _) -> primaryTerm.pin(), PinnedShard::writeTo);
-        answer(
-                PrimaryCalls.WAY_BACK,
-                (primaryTerm, in) -> new HistoryAnswers(node, primaryTerm).rewindPlan(in.number()),
-                RewindPlan::writeTo);
-        answer(
-                PrimaryCalls.RETROSPECT,
-                (primaryTerm, in) -> new HistoryAnswers(node, primaryTerm).summary(HistorySummary.Span.readFrom(in)),
-                HistorySummary::writeTo);
+        answer(PrimaryCalls.PIN, PinRequest.class, PinRequest::shard, (primaryTerm, _) -> primaryTerm.pin());
+        answer(PrimaryCalls.WAY_BACK, RewindRequest.class, RewindRequest::shard,
+                (primaryTerm, request) -> (Record) new HistoryAnswers(node, primaryTerm).rewindPlan(request.instantMillis()));
+        answer(PrimaryCalls.RETROSPECT, SummaryRequest.class, SummaryRequest::shard,
+                (primaryTerm, request) -> new HistoryAnswers(node, primaryTerm).summary(request.span()));
     }
 
-    private record Request(String id, ShardId shard) {}
 
     /** A request that is sent again joins the work that the first began. */
-    private <T> void answer(
-            Transport.Action action, BiFunction<PrimaryTerm, Decoder, T> work, BiConsumer<T, Encoder> writer) {
+    private <R> void answer(Transport.Action action, Class<R> type, Function<R, ShardId> shardOf, BiFunction<PrimaryTerm, R, Record> work) {
         Fibers fibers = node.fibers();
-        Map<Request, CompletableFuture<byte[]>> underWay = new HashMap<>();
-        node.transport()
-                .register(
-                        action,
-                        (_, message) -> fibers.supply(() -> {
-                            Decoder in = new Decoder(message);
-                            Request request = new Request(in.string(), ShardId.readFrom(in));
+        Map<R, CompletableFuture<byte[]>> underWay = new HashMap<>();
+        node.transport().register(action, (_, message) -> fibers.supply(() -> {
+                            R request = Records.fromBytes(message, type);
                             Supplier<byte[]> reply = () -> {
                                 try {
-                                    return new Encoder()
-                                            .optional(
-                                                    attempt(
-                                                            request.shard(),
-                                                            primaryTerm -> work.apply(primaryTerm, in)),
-                                                    writer)
-                                            .toBytes();
+                                    Record answer = attempt(shardOf.apply(request), primaryTerm -> work.apply(primaryTerm, request));
+                                    return Encoder.message().optional(answer, Records::write).toBytes();
                                 } finally {
                                     underWay.remove(request);
                                 }

@@ -25,6 +25,10 @@ final class RecordType implements ValueType {
 
     private final String name;
     private final Constructor<?> constructor;
+
+    /** Its number among the variants of a sealed interface, which is written first. */
+    private final @Nullable Tag variant;
+
     private final List<Component> fixed = new ArrayList<>();
     private final List<Component> tagged = new ArrayList<>();
     private final List<Component> appended;
@@ -38,7 +42,8 @@ final class RecordType implements ValueType {
 
     RecordType(Class<?> type) {
         name = Reflection.nameOf(type);
-        RecordComponent[] declared = type.getRecordComponents();
+        variant = type.getAnnotation(Tag.class);
+RecordComponent[] declared = type.getRecordComponents();
         constructor = Reflection.constructor(
                 type, Arrays.stream(declared).map(RecordComponent::getType).toArray(Class<?>[]::new));
         for (int index = 0; index < declared.length; index++) {
@@ -77,13 +82,18 @@ final class RecordType implements ValueType {
 
     @Override
     public void write(Object record, Encoder out) {
-        for (Component component : fixed) component.writeFixed(record, out);
+        writeFixed(record, out);
         if (onlyTagged || out.hasTaggedFields()) out.bytes(taggedFields(record, out));
         else writeWithoutTags(record, out);
     }
 
     @Override
     public Object read(Decoder in) {
+        return readAfterVariant(requireVariant(in));
+    }
+
+    /** For a caller that has read the variant's number. */
+    Object readAfterVariant(Decoder in) {
         @Nullable Object[] values = readFixed(in);
         if (onlyTagged || in.hasTaggedFields()) return withTaggedFields(values, in.bytes(), in);
         for (Component component : tagged) {
@@ -97,7 +107,7 @@ final class RecordType implements ValueType {
     @Override
     public void addValue(Object record, Field.Builder field, Encoder parent) {
         Encoder out = parent.forField();
-        for (Component component : fixed) component.writeFixed(record, out);
+        writeFixed(record, out);
         byte[] fields = taggedFields(record, out);
         field.addLengthDelimited(
                 ByteString.copyFrom(out.raw(fields, 0, fields.length).toBytes()));
@@ -106,9 +116,19 @@ final class RecordType implements ValueType {
     @Override
     public List<Object> values(Field field, Decoder parent) {
         return field.getLengthDelimitedList().stream()
-                .map(bytes -> parent.forField(bytes.toByteArray()))
+                .map(bytes -> requireVariant(parent.forField(bytes.toByteArray())))
                 .map(in -> withTaggedFields(readFixed(in), in.rest(), in))
                 .toList();
+    }
+
+    private void writeFixed(Object record, Encoder out) {
+        if (variant != null) out.number(variant.value());
+        for (Component component : fixed) component.writeFixed(record, out);
+    }
+
+    private Decoder requireVariant(Decoder in) {
+        if (variant != null && in.count() != variant.value()) throw new CorruptDataException("a " + name + " was expected");
+        return in;
     }
 
     private byte[] taggedFields(Object record, Encoder out) {

@@ -1,5 +1,6 @@
 package io.sluice.schema;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet.Field;
@@ -101,7 +102,8 @@ final class ValueTypes {
         var type = ((ParameterizedType) generic.getType()).getRawType();
         AnnotatedType[] arguments = generic.getAnnotatedActualTypeArguments();
         ValueType first = of(arguments[0]);
-        if (type == List.class) return new Repeated(first, Collections::unmodifiableList);
+        if (type == Optional.class) return new Maybe(first);
+if (type == List.class) return new Repeated(first, Collections::unmodifiableList);
         if (type == Set.class)
             return new Repeated(first, items -> Collections.unmodifiableSet(new LinkedHashSet<>(items)));
         if (type == SortedSet.class)
@@ -206,6 +208,34 @@ final class ValueTypes {
             return field.getLengthDelimitedList().stream()
                     .map(bytes -> fromBytes.apply(bytes.toByteArray()))
                     .toList();
+        }
+    }
+
+    /** An {@link Optional}, for the places that cannot hold a null. */
+    private record Maybe(ValueType content) implements ValueType {
+        @Override
+        public String name() {
+            return "optional " + content.name();
+        }
+
+        @Override
+        public Object empty() {
+            return Optional.empty();
+        }
+
+        @Override
+        public List<ValueType> parts() {
+            return List.of(content);
+        }
+
+        @Override
+        public void write(Object value, Encoder out) {
+            out.optional(((Optional<?>) value).orElse(null), content::write);
+        }
+
+        @Override
+        public Object read(Decoder in) {
+            return Optional.ofNullable(in.optional(content::read));
         }
     }
 

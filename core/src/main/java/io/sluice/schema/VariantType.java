@@ -11,14 +11,14 @@ import java.util.stream.Collectors;
 /** A sealed interface of records. A value is its variant's {@link Tag}, and then the record. A reader refuses an unknown variant. */
 final class VariantType implements ValueType {
     private final String name;
-    private final SortedMap<Integer, ValueType> variants = new TreeMap<>();
+    private final SortedMap<Integer, RecordType> variants = new TreeMap<>();
 
     VariantType(Class<?> type) {
         if (!type.isSealed()) throw new IllegalArgumentException("a schema cannot have a " + type);
         name = Reflection.nameOf(type);
         for (Class<?> variant : type.getPermittedSubclasses()) {
             Tag tag = variant.getAnnotation(Tag.class);
-            if (tag == null || variants.put(tag.value(), Records.typeOf(variant)) != null)
+            if (tag == null || variants.put(tag.value(), (RecordType) Records.typeOf(variant)) != null)
                 throw new IllegalArgumentException(variant + " needs a tag of its own");
         }
     }
@@ -35,17 +35,15 @@ final class VariantType implements ValueType {
 
     @Override
     public void write(Object value, Encoder out) {
-        Class<?> variant = value.getClass();
-        Records.typeOf(variant)
-                .write(value, out.number(variant.getAnnotation(Tag.class).value()));
+        Records.typeOf(value.getClass()).write(value, out);
     }
 
     @Override
     public Object read(Decoder in) {
         int tag = in.count();
-        ValueType variant = variants.get(tag);
+        RecordType variant = variants.get(tag);
         if (variant == null) throw new CorruptDataException("a " + name + " is of the unknown kind " + tag);
-        return variant.read(in);
+        return variant.readAfterVariant(in);
     }
 
     /** The schema, as docs/internals/schemas.md has it. */

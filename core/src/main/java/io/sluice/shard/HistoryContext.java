@@ -1,5 +1,6 @@
 package io.sluice.shard;
 
+import io.sluice.schema.Fixed64;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
@@ -8,14 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** What keeping a shard's history needs to know of the catalog and of log records, neither of which replication can read. */
 public interface HistoryContext {
     /** Names one version of an index's settings and mapping. */
-    record MappingId(long version, long tag) {
-        public static MappingId readFrom(Decoder in) {
-            return new MappingId(in.number(), in.fixedLong());
-        }
+    record MappingId(long version, @Fixed64 long tag) {
 
-        public void writeTo(Encoder out) {
-            out.number(version).fixedLong(tag);
-        }
     }
 
     /** For how long an index keeps its history, or 0, by the newest definition that this node knows. */

@@ -35,10 +35,10 @@ public record Borrowed(List<String> keys) {
     }
 
     public byte[] encode() {
-        return Envelope.BORROWED.wrap(out -> out.strings(keys));
+        return Envelope.BORROWED.encode(this);
     }
 
     public static Borrowed decode(byte[] bytes) {
-        return new Borrowed(Envelope.BORROWED.unwrap(bytes).strings());
+        return Envelope.BORROWED.decode(bytes, Borrowed.class);
     }
 }

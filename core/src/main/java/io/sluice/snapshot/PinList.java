@@ -40,10 +40,10 @@ public record PinList(List<String> keys) {
     }
 
     public byte[] encode() {
-        return Envelope.PINS.wrap(out -> out.strings(keys));
+        return Envelope.PINS.encode(this);
     }
 
     public static PinList decode(byte[] bytes) {
-        return new PinList(Envelope.PINS.unwrap(bytes).strings());
+        return Envelope.PINS.decode(bytes, PinList.class);
     }
 }

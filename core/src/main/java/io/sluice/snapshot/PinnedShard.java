@@ -33,12 +33,5 @@ public record PinnedShard(Pointer checkpoint, List<String> keys) {
         return Manifest.decode(requests.read(place.key(), place.offset(), checkpoint.manifestLength()));
     }
 
-    static PinnedShard readFrom(Decoder in) {
-        return new PinnedShard(Pointer.readFrom(in), in.strings());
-    }
 
-    public void writeTo(Encoder out) {
-        checkpoint.writeTo(out);
-        out.strings(keys);
-    }
 }

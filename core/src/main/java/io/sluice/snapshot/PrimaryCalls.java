@@ -1,5 +1,6 @@
 package io.sluice.snapshot;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.CatalogService;
@@ -28,13 +29,19 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the primary of each shard, through failovers. A request begins with the id and the shard, and its reply is empty if the
+ * Asks the primary of each shard, through failovers. A reply is an optional answer, which is absent if the
  * primary is not there. For fibers only.
  */
 public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView cluster, String id, BooleanSupplier wanted) {
     public static final Transport.Action PIN = new Transport.Action("snapshot.pin", Transport.Lane.CONTROL);
     public static final Transport.Action WAY_BACK = new Transport.Action("history.way", Transport.Lane.CONTROL);
     public static final Transport.Action RETROSPECT = new Transport.Action("history.writes", Transport.Lane.CONTROL);
+
+    public record PinRequest(String id, ShardId shard) {}
+
+    public record RewindRequest(String id, ShardId shard, long instantMillis) {}
+
+    public record SummaryRequest(String id, ShardId shard, HistorySummary.Span span) {}
 
     /** The type of a failure that asking again will not mend. */
     public static final String DAMAGE = "corrupt_history_exception";
@@ -66,7 +73,7 @@ public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView clust
         List<PinnedShard> pinned = fibers.map(
                 shards,
                 AT_ONCE,
-                shard -> ask(Objects.requireNonNull(names.get(shard)), shard, PIN, _ -> {}, PinnedShard::readFrom));
+                shard -> ask(Objects.requireNonNull(names.get(shard)), shard, PIN, new PinRequest(id, shard), PinnedShard.class));
         Map<String, List<PinnedShard>> byUuid = new HashMap<>();
         for (int i = 0; i < shards.size(); i++)
             byUuid.computeIfAbsent(shards.get(i).indexUuid(), _ -> new ArrayList<>())
@@ -78,25 +85,21 @@ public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView clust
         return fibers.map(
                 index.shardIds(),
                 AT_ONCE,
-                shard -> ask(index.name(), shard, WAY_BACK, out -> out.number(instantMillis), RewindPlan::readFrom));
+                shard -> ask(index.name(), shard, WAY_BACK, new RewindRequest(id, shard, instantMillis), RewindPlan.class));
     }
 
     List<HistorySummary> summarys(IndexMetadata index, HistorySummary.Span span) {
         return fibers.map(
                 index.shardIds(),
                 span.isInMinutes() ? AT_ONCE : READING_AT_ONCE,
-                shard -> ask(index.name(), shard, RETROSPECT, span::writeTo, HistorySummary::readFrom));
+                shard -> ask(index.name(), shard, RETROSPECT, new SummaryRequest(id, shard, span), HistorySummary.class));
     }
 
     private <T> T ask(
             String index,
             ShardId shard,
             Transport.Action action,
-            Consumer<Encoder> question,
-            Function<Decoder, T> reader) {
-        Encoder request = new Encoder().string(id);
-        shard.writeTo(request);
-        question.accept(request);
+            Record request, Class<T> answerType) {
         for (long workingAt = fibers.millis();
                 fibers.millis() - workingAt < WITHOUT_PRIMARY_MILLIS;
                 fibers.sleep(POLL_MILLIS)) {
@@ -104,12 +107,12 @@ public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView clust
             String primary = primaryOf(shard);
             if (primary == null) continue;
             long askedAt = fibers.millis();
-            CompletableFuture<byte[]> reply = transport.call(primary, action, request.toBytes(), CALL_TIMEOUT);
+            CompletableFuture<byte[]> reply = transport.call(primary, action, Records.toBytes(request), CALL_TIMEOUT);
             while (!fibers.waitFor(reply, POLL_MILLIS)) {
                 if (!primary.equals(primaryOf(shard))) reply.cancel(false);
             }
             if (!reply.isCompletedExceptionally()) {
-                T answer = new Decoder(reply.join()).optional(reader);
+                T answer = Decoder.message(reply.join()).optional(in -> Records.read(in, answerType));
                 if (answer != null) return answer;
             } else if (!reply.isCancelled()
                     && Failures.unwrap(reply.exceptionNow()) instanceof SluiceException e

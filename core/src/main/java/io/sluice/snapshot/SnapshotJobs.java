@@ -1,5 +1,6 @@
 package io.sluice.snapshot;
 
+import io.sluice.schema.OneField;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
@@ -49,7 +50,7 @@ final class SnapshotJobs {
         transport.register(
                 RUNNING,
                 (_, _) -> fibers.supply(
-                        () -> new Encoder().strings(running.keySet()).toBytes()));
+                        () -> OneField.of(running.keySet())));
     }
 
     RetentionHolds.Job newJob(List<ShardId> prepared) {
@@ -122,7 +123,7 @@ final class SnapshotJobs {
         List<String> nodes =
                 jobs.stream().map(RetentionHolds.Job::node).distinct().toList();
         List<String> claimed = fibers.await(Broadcast.call(transport, nodes, RUNNING, new byte[0])).values().stream()
-                .flatMap(reply -> new Decoder(reply).strings().stream())
+                .flatMap(reply -> OneField.strings(reply).stream())
                 .toList();
         Set<String> unclaimed = new HashSet<>();
         for (RetentionHolds.Job job : jobs) {

@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.schema.OneField;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
@@ -57,9 +58,7 @@ final class CutOffWatch {
     void start() {
         transport.register(
                 REACH,
-                (_, request) -> fibers.supply(() -> new Encoder()
-                        .flag(new Decoder(request).flag() && readsStore())
-                        .toBytes()));
+                (_, request) -> fibers.supply(() -> OneField.of(OneField.flag(request) && readsStore())));
         fibers.start(() -> {
             while (true) {
                 String lost = findLoss();
@@ -85,10 +84,10 @@ final class CutOffWatch {
                         transport,
                         others,
                         REACH,
-                        new Encoder().flag(missesStore()).toBytes()))
+                        OneField.of(missesStore())))
                 .values();
         long reading =
-                replies.stream().filter(reply -> new Decoder(reply).flag()).count();
+                replies.stream().filter(reply -> OneField.flag(reply)).count();
         if (missesStore() && 2 * reading >= others.size()) return "the store";
         return replies.isEmpty() && isMute() ? "the other nodes" : null;
     }

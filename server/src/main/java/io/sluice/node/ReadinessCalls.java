@@ -1,5 +1,6 @@
 package io.sluice.node;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
@@ -27,14 +28,7 @@ final class ReadinessCalls implements Readiness.Others {
     ReadinessCalls(Fibers fibers, Transport transport, Supplier<Account> own) {
         this.fibers = fibers;
         this.transport = transport;
-        transport.register(ASK, (_, _) -> {
-            Account account = own.get();
-            return CompletableFuture.completedFuture(new Encoder()
-                    .flag(account.ready())
-                    .list(List.copyOf(account.loaded()), ShardId::writeTo)
-                    .list(List.copyOf(account.serving()), ShardId::writeTo)
-                    .toBytes());
-        });
+        transport.register(ASK, (_, _) -> CompletableFuture.completedFuture(Records.toBytes(own.get())));
     }
 
     @Override
@@ -43,13 +37,10 @@ final class ReadinessCalls implements Readiness.Others {
         CompletableFuture<?>[] calls = nodes.stream()
                 .map(node -> transport
                         .call(node, ASK, new byte[0], TIMEOUT)
-                        .thenAccept(reply -> accounts.put(node, read(new Decoder(reply)))))
+                        .thenAccept(reply -> accounts.put(node, Records.fromBytes(reply, Account.class))))
                 .toArray(CompletableFuture<?>[]::new);
         fibers.waitFor(CompletableFuture.allOf(calls), Fibers.FOREVER);
         return accounts;
     }
 
-    private static Account read(Decoder in) {
-        return new Account(in.flag(), Set.copyOf(in.list(ShardId::readFrom)), Set.copyOf(in.list(ShardId::readFrom)));
-    }
 }

@@ -10,13 +10,7 @@ import java.util.Set;
 record PastSearch(String indexUuid, List<Integer> shards, String body) {
     private static final int OVERHEAD_BYTES = 160;
 
-    static PastSearch readFrom(Decoder in) {
-        return new PastSearch(in.string(), in.list(Decoder::count), in.string());
-    }
 
-    void writeTo(Encoder out) {
-        out.string(indexUuid).list(shards, (shard, to) -> to.number(shard)).string(body);
-    }
 
     /** It may be left with no shard. */
     PastSearch within(Set<ShardId> wanted) {

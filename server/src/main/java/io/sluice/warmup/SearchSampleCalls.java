@@ -1,5 +1,6 @@
 package io.sluice.warmup;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
@@ -35,9 +36,7 @@ final class SearchSampleCalls {
         this.cluster = cluster;
         transport.register(
                 ASK,
-                (_, request) -> CompletableFuture.supplyAsync(() -> new Encoder()
-                        .list(own.of(Set.copyOf(new Decoder(request).list(ShardId::readFrom))), PastSearch::writeTo)
-                        .toBytes()));
+                (_, request) -> CompletableFuture.supplyAsync(() -> Records.toBytes(new Sample(own.of(Set.copyOf(Records.fromBytes(request, Wanted.class).shards()))))));
     }
 
     /** It asks one started copy of each shard, a replica if there is one, and waits for them. */
@@ -58,11 +57,14 @@ final class SearchSampleCalls {
         byNode.forEach(this::ask);
     }
 
-    private void ask(String node, List<ShardId> shards) {
-        byte[] request = new Encoder().list(shards, ShardId::writeTo).toBytes();
+    private record Wanted(List<ShardId> shards) {}
+
+private record Sample(List<PastSearch> searches) {}
+
+private void ask(String node, List<ShardId> shards) {
+        byte[] request = Records.toBytes(new Wanted(shards));
         try {
-            new Decoder(transport.call(node, ASK, request, TIMEOUT).join())
-                    .list(PastSearch::readFrom)
+            Records.fromBytes(transport.call(node, ASK, request, TIMEOUT).join(), Sample.class).searches()
                     .forEach(own::add);
         } catch (CompletionException e) {
             LOG.info("{} did not tell its searches: {}", node, e.getMessage());

@@ -1,5 +1,6 @@
 package io.sluice.warmup;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Crc32c;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -30,7 +31,7 @@ final class SearchSampleFile {
             Files.delete(path);
             byte[] content = file.bytes();
             if (file.fixedInt() != Crc32c.of(content)) throw new IOException("its checksum is wrong");
-            return new Decoder(content).readFormat("the sample of searches").list(PastSearch::readFrom);
+            return new Decoder(content).readFormat("the sample of searches").list(in -> Records.read(in, PastSearch.class));
         } catch (IOException | RuntimeException e) {
             LOG.info("starting without the searches in {}: {}", path, e.toString());
             return List.of();
@@ -40,7 +41,7 @@ final class SearchSampleFile {
     synchronized void save(List<PastSearch> searches) {
         if (searches.hashCode() == savedHash) return;
         byte[] content =
-                new Encoder().format().list(searches, PastSearch::writeTo).toBytes();
+                new Encoder().format().list(searches, Records::write).toBytes();
         Path next = path.resolveSibling(path.getFileName() + ".new");
         try {
             Files.write(

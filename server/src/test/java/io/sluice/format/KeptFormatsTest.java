@@ -1,5 +1,11 @@
 package io.sluice.format;
 
+import io.sluice.snapshot.Borrowed;
+import io.sluice.snapshot.SnapshotContent;
+import io.sluice.catalog.DefinitionChange;
+import io.sluice.catalog.Definition;
+import io.sluice.catalog.CatalogObject;
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.binary.AtFeatureLevel;
@@ -19,6 +25,20 @@ class KeptFormatsTest {
         assertKept(bucket.matching(".*/log/.*"), LogSlot::decode, LogSlot::encode);
         assertKept(bucket.manifestBytes(), Manifest::decode, Manifest::encode);
         assertKept(bucket.manifests().stream().map(Manifest::readerState), ReaderState::decode, ReaderState::encode);
+    }
+
+    /** A cluster may still go back to that release. */
+    @Test
+    @AtFeatureLevel(2)
+    void levelTwoWritesTheBytesOfTheLastRelease() throws IOException {
+        KeptBucket bucket = KeptBucket.load("0.5.0-snapshot");
+        assertSame(bucket.matching(Keys.CATALOG), bytes -> CatalogObject.decode(bytes).encode());
+        assertSame(bucket.matching("definitions/.*"), bytes -> DefinitionChange.decode(bytes).orElseThrow().encodeAfter(Definition.decode(bytes)));
+        assertSame(bucket.matching("snapshots/[^.]*"), bytes -> SnapshotContent.decode(bytes).encode());
+        assertSame(bucket.matching(".*/borrowed"), bytes -> Borrowed.decode(bytes).encode());
+        assertSame(bucket.matching(".*/owner"), bytes -> Owner.decode(bytes).encode());
+        assertSame(bucket.matching(".*/head"), bytes -> Head.decode(bytes).encode());
+        assertSame(bucket.manifestBytes(), bytes -> Manifest.decode(bytes).encode());
     }
 
     /** Or a node of an earlier release could take part in a bucket whose rules it does not know. */
@@ -42,5 +62,9 @@ class KeptFormatsTest {
                 .allSatisfy(kept -> assertThat(decoder.apply(encoder.apply(kept)))
                         .usingRecursiveComparison()
                         .isEqualTo(kept));
+    }
+
+    private static void assertSame(Stream<byte[]> objects, UnaryOperator<byte[]> rewrite) {
+        assertThat(objects).isNotEmpty().allSatisfy(kept -> assertThat(rewrite.apply(kept)).isEqualTo(kept));
     }
 }

@@ -127,7 +127,7 @@ final class LogEndTest {
         CompletableFuture<byte[]> reply =
                 witness.run().context.transport().call(witness.name(), action, request.toBytes(), Messages.TIMEOUT);
         assertThat(world.runUntil(reply::isDone, 1_000)).isTrue();
-        return new Decoder(reply.join());
+        return Decoder.message(reply.join());
     }
 
     private SimNode start(String name) {

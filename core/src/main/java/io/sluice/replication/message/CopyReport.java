@@ -1,5 +1,6 @@
 package io.sluice.replication.message;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.CheckpointId;
@@ -21,27 +22,13 @@ public record CopyReport(
         boolean starved,
         Crowding crowding,
         List<MergeReport> merges) {
+    private record Reports(List<CopyReport> reports) {}
+
     public static byte[] encodeAll(List<CopyReport> reports) {
-        return new Encoder()
-                .list(reports, (report, out) -> {
-                    report.shard.writeTo(out);
-                    report.oldestInUse.writeTo(out);
-                    out.flag(report.serving)
-                            .flag(report.starved)
-                            .number(report.crowding.ordinal())
-                            .list(report.merges, MergeReport::writeTo);
-                })
-                .toBytes();
+        return Records.toBytes(new Reports(reports));
     }
 
     public static List<CopyReport> decodeAll(byte[] bytes) {
-        return new Decoder(bytes)
-                .list(in -> new CopyReport(
-                        ShardId.readFrom(in),
-                        CheckpointId.readFrom(in),
-                        in.flag(),
-                        in.flag(),
-                        in.choice(Crowding.values()),
-                        in.list(MergeReport::readFrom)));
+return Records.fromBytes(bytes, Reports.class).reports();
     }
 }

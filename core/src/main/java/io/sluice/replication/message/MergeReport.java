@@ -17,11 +17,5 @@ public record MergeReport(String key, State state, long progress) {
         BAD
     }
 
-    static MergeReport readFrom(Decoder in) {
-        return new MergeReport(in.string(), in.choice(State.values()), in.number());
-    }
 
-    void writeTo(Encoder out) {
-        out.string(key).number(state.ordinal()).number(progress);
-    }
 }

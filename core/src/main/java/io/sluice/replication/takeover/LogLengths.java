@@ -49,7 +49,7 @@ final class LogLengths {
     void start() {
         try {
             byte[] saved = node.fibers().call(node.host()::loadLogLengths);
-            if (saved.length > 0) Envelope.LOG_LENGTHS.unwrap(saved).list(this::readNote);
+            if (saved.length > 0) Envelope.LOG_LENGTHS.decode(saved, Notes.class).storedSlots().forEach(this::note);
         } catch (UncheckedIOException | CorruptDataException e) {
             LOG.warn("cannot read how long the logs were: {}", e.getMessage());
         }
@@ -97,18 +97,14 @@ final class LogLengths {
         return most;
     }
 
-    private long readNote(Decoder in) {
-        return note(in.string(), in.number());
-    }
 
-    static void writeNote(Map.Entry<String, Long> note, Encoder out) {
-        out.string(note.getKey()).number(note.getValue());
-    }
 
-    private void keepOnDisk() {
+    private record Notes(Map<String, Long> storedSlots) {}
+
+private void keepOnDisk() {
         while (true) {
             changed.await(Fibers.FOREVER);
-            byte[] notes = Envelope.LOG_LENGTHS.wrap(out -> out.list(storedSlots.entrySet(), LogLengths::writeNote));
+            byte[] notes = Envelope.LOG_LENGTHS.encode(new Notes(storedSlots));
             try {
                 node.fibers().perform(() -> node.host().saveLogLengths(notes));
             } catch (UncheckedIOException e) {

@@ -1,5 +1,8 @@
 package io.sluice.replication.takeover;
 
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
+import io.sluice.schema.Fixed64;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
@@ -57,18 +60,22 @@ public final class Witnesses {
     /** Goes with each receipt. It changes when a takeover asks, and with each run, which cannot know what the last was asked. */
     private long token;
 
+    private record Note(String writer, long slots) {}
+
+    private record Receipt(@Fixed64 long token) {}
+
+    private record Heard(long slots, boolean hasFollowed) {}
+
     private record Answer(String witness, long slots, boolean hasFollowed) {
-        static Answer none(String witness) {
+        static Answer of(String witness, Heard heard) {
+return new Answer(witness, heard.slots(), heard.hasFollowed());
+}
+
+static Answer none(String witness) {
             return new Answer(witness, 0, false);
         }
 
-        static Answer readFrom(String witness, Decoder in) {
-            return new Answer(witness, in.number(), in.flag());
-        }
 
-        byte[] toBytes() {
-            return new Encoder().number(slots).flag(hasFollowed).toBytes();
-        }
     }
 
     private LayoutVersion chosenIn = LayoutVersion.NONE;
@@ -88,16 +95,15 @@ public final class Witnesses {
                 .register(
                         Messages.SLOTS_STORED,
                         (_, request) -> node.fibers().supply(() -> {
-                            Decoder in = new Decoder(request);
-                            hear(in.string(), in.number());
-                            return new Encoder().fixedLong(token).toBytes();
+                            Note note = Records.fromBytes(request, Note.class);
+hear(note.writer(), note.slots());
+return Records.toBytes(new Receipt(token));
                         }));
         node.transport()
                 .register(
                         Messages.SLOTS_WITNESSED,
                         (_, request) -> node.fibers()
-                                .supply(() ->
-                                        ownAnswer(new Decoder(request).string()).toBytes()));
+                                .supply(() -> Records.toBytes(heardOf(OneField.string(request)))));
         node.cluster().onChange(_ -> laidOut.raise());
         node.fibers().start(this::followLayouts);
     }
@@ -134,11 +140,10 @@ public final class Witnesses {
 
     /** Gives the token of the receipt.  */
     CompletableFuture<Long> send(String witness, String writer, long slots) {
-        Encoder message = new Encoder();
-        LogLengths.writeNote(Map.entry(writer, slots), message);
+        
         return node.transport()
-                .call(witness, Messages.SLOTS_STORED, message.toBytes(), Messages.TIMEOUT)
-                .thenApply(reply -> new Decoder(reply).fixedLong());
+                .call(witness, Messages.SLOTS_STORED, Records.toBytes(new Note(writer, slots)), Messages.TIMEOUT)
+                .thenApply(reply -> Records.fromBytes(reply, Receipt.class).token());
     }
 
     /** The most slots that any witness knows the writer to have stored. Its head is sealed, and their next receipts make it look. */
@@ -182,11 +187,11 @@ public final class Witnesses {
         return answers.stream().mapToLong(Answer::slots).reduce(0, Math::max);
     }
 
-    private Answer ownAnswer(String writer) {
+    private Heard heardOf(String writer) {
         token++;
         Long at = heardAt.get(writer);
         boolean hasFollowed = at != null && node.now() - at <= node.cluster().presentForMillis();
-        return new Answer(node.name(), lengths.of(writer), hasFollowed);
+        return new Heard(lengths.of(writer), hasFollowed);
     }
 
     private List<Answer> askAll(List<String> witnesses, String writer, long deadline, Predicate<String> isAwaited) {
@@ -194,19 +199,19 @@ public final class Witnesses {
                 .filter(witness -> !witness.equals(node.name()))
                 .map(witness -> node.fibers().supply(() -> askOne(witness, writer, deadline, isAwaited)))
                 .toList();
-        return Stream.concat(node.fibers().awaitAll(answers).stream(), Stream.of(ownAnswer(writer)))
+        return Stream.concat(node.fibers().awaitAll(answers).stream(), Stream.of(Answer.of(node.name(), heardOf(writer))))
                 .toList();
     }
 
     /** It asks again while there is silence, since a call may be lost, and takes the answer to any of the calls. */
     private Answer askOne(String witness, String writer, long deadline, Predicate<String> isAwaited) {
-        byte[] request = new Encoder().string(writer).toBytes();
+        byte[] request = OneField.of(writer);
         CompletableFuture<Answer> answer = new CompletableFuture<>();
         do {
             var _ = node.transport()
                     .call(witness, Messages.SLOTS_WITNESSED, request, Duration.ofMillis(LONGEST_WAIT_MILLIS))
                     .whenComplete((reply, failure) -> {
-                        if (failure == null) answer.complete(Answer.readFrom(witness, new Decoder(reply)));
+                        if (failure == null) answer.complete(Answer.of(witness, Records.fromBytes(reply, Heard.class)));
                         else if (!isSilence(failure)) answer.complete(Answer.none(witness));
                     });
         } while (!node.fibers().waitFor(answer, PATIENCE_MILLIS)

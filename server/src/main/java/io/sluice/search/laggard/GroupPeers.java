@@ -1,5 +1,6 @@
 package io.sluice.search.laggard;
 
+import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
@@ -19,12 +20,11 @@ final class GroupPeers {
     /** @param usualNanos what its own round trips have been taking, or {@link #UNMEASURED} */
     record Word(long usualNanos, boolean aside) {
         byte[] encode() {
-            return new Encoder().number(usualNanos).flag(aside).toBytes();
+return Records.toBytes(this);
         }
 
         static Word decode(byte[] bytes) {
-            Decoder in = new Decoder(bytes);
-            return new Word(in.number(), in.flag());
+return Records.fromBytes(bytes, Word.class);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.search.laggard;
 
+import io.sluice.schema.OneField;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
@@ -76,13 +77,13 @@ public final class LagWatch {
 
     public void start() {
         transport.register(TRIP, (_, request) -> {
-            if (new Decoder(request).flag()) mateIsSearched = true;
+            if (OneField.flag(request)) mateIsSearched = true;
             return CompletableFuture.completedFuture(new Word(usualNanos, isAside()).encode());
         });
         transport.register(
                 EXERCISE,
                 (_, _) -> timeExercise()
-                        .thenApply(nanos -> new Encoder().number(nanos).toBytes()));
+                        .thenApply(nanos -> OneField.of(nanos)));
         scheduleTrip(SECOND);
     }
 
@@ -109,7 +110,7 @@ public final class LagWatch {
             scheduleTrip(SECOND);
             return;
         }
-        byte[] request = new Encoder().flag(searched).toBytes();
+        byte[] request = OneField.of(searched);
         CompletableFuture<String> first = new CompletableFuture<>();
         for (String mate : quickest != null && all.contains(quickest) ? List.of(quickest) : all) {
             transport
@@ -157,7 +158,7 @@ public final class LagWatch {
         long askedAtNanos = vitals.nanos();
         Broadcast.call(transport, groupPeers.in(cluster.layout()), EXERCISE, new byte[0])
                 .thenApply(replies -> replies.values().stream()
-                        .mapToLong(reply -> new Decoder(reply).number())
+                        .mapToLong(reply -> OneField.number(reply))
                         .min()
                         .orElse(vitals.nanos() - askedAtNanos))
                 .thenAcceptAsync(best -> acquitIfNear(tookNanos, best), this::onOwnThread);

@@ -1,5 +1,14 @@
 package io.sluice.search.view;
 
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
+import io.sluice.search.view.ViewMessages.Views;
+import io.sluice.search.view.ViewMessages.ListViews;
+import io.sluice.search.view.ViewMessages.Close;
+import io.sluice.search.view.ViewMessages.Begun;
+import io.sluice.search.view.ViewMessages.BeginSearch;
+import io.sluice.search.view.ViewMessages.NextPage;
+import java.util.function.Consumer;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.capacity.Cancellable;
@@ -69,7 +78,7 @@ public final class FixedViews {
     /**
      * What a point in time holds.
      *
-     * @param aliases those that were asked about. Null if none was, or the home is too old to say.
+     * @param aliases those that were asked about. Null if none was.
      */
     public record PinnedShards(
             List<ShardRef> shards,
@@ -101,47 +110,34 @@ public final class FixedViews {
         this.answers = answers;
         this.peers = peers;
         this.catalog = catalog;
-        handle(NEXT_PAGE, in -> {
-            OpenView scroll = find(in.string(), Kind.SCROLL);
-            long after = in.number();
-            long keepAliveMillis = in.number();
-            boolean totalAsInt = in.flag();
-            boolean maySeeHidden = in.flag();
-            if (!maySeeHidden && scroll.showsHiddenSource())
+        handle(NEXT_PAGE, message -> {
+            NextPage request = Records.fromBytes(message, NextPage.class);
+            OpenView scroll = find(request.id(), Kind.SCROLL);
+            if (!request.maySeeHidden() && scroll.showsHiddenSource())
                 throw new SluiceException(
                         403, "security_exception", "a scroll with [hidden_source] needs the write role");
             MemoryClaim memory = ledger.requests().open();
-            return memory.closeAfter(scroll.nextPage(answers, after, keepAliveMillis, totalAsInt, memory));
+            return memory.closeAfter(scroll.nextPage(answers, request.afterPage(), request.keepAliveMillis(), request.totalAsInt(), memory));
         });
-        handleAtOnce(RELEASE_SECOND, (in, _) -> find(in.string(), Kind.SCROLL).releaseSecondPage());
-        handle(SHARDS, in -> {
-            OpenView view = find(in.string(), Kind.POINT_IN_TIME);
-            long keepAliveMillis = in.number();
-            Duration timeout = Duration.ofMillis(in.number());
-            SortTypes sort = SortTypes.readFrom(in);
-            String alias = in.remaining() > 0 ? in.string() : null;
-            return view.mappings.areMixed(sort, schemas).thenApply(mixed -> {
-                Encoder out = ShardRef.writeAll(view.shards, new Encoder())
-                        .number(view.beginSearch(keepAliveMillis, timeout).keepAliveMillis())
-                        .flag(mixed);
-                if (alias != null) view.aliases.writeTo(out, alias);
-                return out.toBytes();
-            });
+        handleNotice(RELEASE_SECOND, id -> find(id, Kind.SCROLL).releaseSecondPage());
+        handle(SHARDS, message -> {
+            BeginSearch request = Records.fromBytes(message, BeginSearch.class);
+            OpenView view = find(request.id(), Kind.POINT_IN_TIME);
+            return view.mappings.areMixed(request.sort(), schemas).thenApply(mixed -> Records.toBytes(new Begun(
+                view.shards, view.beginSearch(request.keepAliveMillis(), request.timeout()).keepAliveMillis(), mixed,
+                request.alias() == null ? null : view.aliases.only(request.alias()))));
         });
-        handleAtOnce(SEARCHED, (in, _) -> find(in.string(), Kind.POINT_IN_TIME).endSearch());
-        handleAtOnce(CLOSE, (in, out) -> out.flag(closeHere(in.string(), in.choice(Kind.values()))));
-        handleAtOnce(LIST, (in, out) -> {
-            Kind kind = in.choice(Kind.values());
-            List<Description> views = open.values().stream()
+        handleNotice(SEARCHED, id -> find(id, Kind.POINT_IN_TIME).endSearch());
+        handle(CLOSE, message -> {
+            Close request = Records.fromBytes(message, Close.class);
+            return CompletableFuture.completedFuture(OneField.of(closeHere(request.id(), request.kind())));
+        });
+        handle(LIST, message -> {
+            Kind kind = Records.fromBytes(message, ListViews.class).kind();
+            return CompletableFuture.completedFuture(Records.toBytes(new Views(open.values().stream()
                     .filter(view -> view.kind == kind && !view.expired())
                     .map(OpenView::describe)
-                    .toList();
-            out.list(
-                    views,
-                    (view, _) -> out.string(view.id())
-                            .string(view.owner())
-                            .number(view.createdMillis())
-                            .number(view.keepAliveMillis()));
+                    .toList())));
         });
     }
 
@@ -149,17 +145,17 @@ public final class FixedViews {
         return new Transport.Action("search/fixed/" + name, Transport.Lane.SEARCH);
     }
 
-    private void handle(Transport.Action action, Function<Decoder, CompletableFuture<byte[]>> handler) {
+    private void handle(Transport.Action action, Function<byte[], CompletableFuture<byte[]>> handler) {
         transport.register(
                 action,
-                (_, request) -> Cancellable.then(CompletableFuture.completedFuture(new Decoder(request)), handler));
+                (_, request) -> Cancellable.then(CompletableFuture.completedFuture(request), handler));
     }
 
-    private void handleAtOnce(Transport.Action action, BiConsumer<Decoder, Encoder> handler) {
-        handle(action, in -> {
-            Encoder out = new Encoder();
-            handler.accept(in, out);
-            return CompletableFuture.completedFuture(out.toBytes());
+    /** For a message that names a view, and has an empty reply. */
+    private void handleNotice(Transport.Action action, Consumer<String> handler) {
+        handle(action, message -> {
+            handler.accept(OneField.string(message));
+            return CompletableFuture.completedFuture(new byte[0]);
         });
     }
 
@@ -232,12 +228,7 @@ public final class FixedViews {
     public CompletableFuture<byte[]> nextPage(
             String id, long keepAliveMillis, boolean totalAsInt, boolean maySeeHidden) {
         ScrollId scroll = ScrollId.parse(id);
-        Encoder request = new Encoder()
-                .string(scroll.view().toString())
-                .number(scroll.page())
-                .number(keepAliveMillis)
-                .flag(totalAsInt)
-                .flag(maySeeHidden);
+        byte[] request = Records.toBytes(new NextPage(scroll.view().toString(), scroll.page(), keepAliveMillis, totalAsInt, maySeeHidden));
         CompletableFuture<byte[]> made =
                 callHome(id, Kind.SCROLL, NEXT_PAGE, request, scroll.timeout().plus(PAGE_MARGIN));
         return Cancellable.recover(
@@ -254,27 +245,19 @@ public final class FixedViews {
 
     /** The first id is used up only now that its page is here, so one that is lost between nodes can be asked for again. */
     private CompletableFuture<byte[]> releaseSecond(String id, byte[] page) {
-        return callHome(id, Kind.SCROLL, RELEASE_SECOND, new Encoder().string(viewOf(id, Kind.SCROLL)), CALL_TIMEOUT)
+        return callHome(id, Kind.SCROLL, RELEASE_SECOND, OneField.of(viewOf(id, Kind.SCROLL)), CALL_TIMEOUT)
                 .thenApply(_ -> page);
     }
 
     /** Begins a search, for which {@link #endSearch} must follow. */
     public CompletableFuture<PinnedShards> shardsOf(
             String pointInTime, long keepAliveMillis, Duration timeout, SortTypes sort, @Nullable String alias) {
-        Encoder request = new Encoder()
-                .string(pointInTime)
-                .number(keepAliveMillis)
-                .number(Math.clamp(timeout.toMillis(), 0, LONGEST_PAGE_MILLIS));
-        sort.writeTo(request);
-        if (alias != null) request.string(alias);
+        Duration bounded = Duration.ofMillis(Math.clamp(timeout.toMillis(), 0, LONGEST_PAGE_MILLIS));
+byte[] request = Records.toBytes(new BeginSearch(pointInTime, keepAliveMillis, bounded, sort, alias));
         return callHome(pointInTime, Kind.POINT_IN_TIME, SHARDS, request, timeout)
                 .thenApply(reply -> {
-                    Decoder in = new Decoder(reply);
-                    return new PinnedShards(
-                            ShardRef.readAll(in),
-                            new SearchContext.Lease(pointInTime, in.number()),
-                            in.flag(),
-                            in.remaining() > 0 ? OpeningAliases.readFrom(in) : null);
+                    Begun begun = Records.fromBytes(reply, Begun.class);
+return new PinnedShards(begun.shards(), new SearchContext.Lease(pointInTime, begun.leaseMillis()), begun.mixesSortTypes(), begun.aliases());
                 });
     }
 
@@ -283,7 +266,7 @@ public final class FixedViews {
         var _ = transport.call(
                 ViewId.parse(pointInTime, Kind.POINT_IN_TIME).home(),
                 SEARCHED,
-                new Encoder().string(pointInTime).toBytes(),
+                OneField.of(pointInTime),
                 CALL_TIMEOUT);
     }
 
@@ -297,14 +280,14 @@ public final class FixedViews {
         requireJoined();
         if (!cluster.layout().nodes().containsKey(ViewId.parse(id, kind).home()))
             return CompletableFuture.completedFuture(false);
-        return callHome(id, kind, CLOSE, new Encoder().string(viewOf(id, kind)).number(kind.ordinal()), CALL_TIMEOUT)
-                .thenApply(reply -> new Decoder(reply).flag());
+        return callHome(id, kind, CLOSE, Records.toBytes(new Close(viewOf(id, kind), kind)), CALL_TIMEOUT)
+                .thenApply(reply -> OneField.flag(reply));
     }
 
     /** Those of every live node. */
     public CompletableFuture<List<Description>> list(Kind kind) {
         requireJoined();
-        byte[] request = new Encoder().number(kind.ordinal()).toBytes();
+        byte[] request = Records.toBytes(new ListViews(kind));
         CompletableFuture<List<Description>> all = CompletableFuture.completedFuture(List.of());
         for (Layout.Member node : cluster.layout().nodes().values()) {
             if (!node.alive()) continue;
@@ -312,9 +295,7 @@ public final class FixedViews {
                     transport.call(node.name(), LIST, request, CALL_TIMEOUT),
                     (earlier, reply) -> Stream.concat(
                                     earlier.stream(),
-                                    new Decoder(reply)
-                                                    .list(in -> new Description(
-                                                            in.string(), in.string(), in.number(), in.number()))
+                                    Records.fromBytes(reply, Views.class).views()
                                                     .stream())
                             .toList());
         }
@@ -322,11 +303,11 @@ public final class FixedViews {
     }
 
     private CompletableFuture<byte[]> callHome(
-            String id, Kind kind, Transport.Action action, Encoder request, Duration timeout) {
+            String id, Kind kind, Transport.Action action, byte[] request, Duration timeout) {
         String home = ViewId.parse(id, kind).home();
         requireJoined();
         if (!cluster.layout().nodes().containsKey(home)) throw SearchContext.Lease.missing(id);
-        return transport.call(home, action, request.toBytes(), timeout);
+        return transport.call(home, action, request, timeout);
     }
 
     /** Until then its layout is empty, which would pass for a cluster with no views. */

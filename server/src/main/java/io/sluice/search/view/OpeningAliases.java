@@ -40,19 +40,11 @@ public record OpeningAliases(Map<String, Set<String>> byUuid) {
     }
 
     /** Only that alias, or {@link #ALL}. */
-    void writeTo(Encoder out, String alias) {
-        boolean all = alias.equals(ALL);
-        out.list(
-                all ? List.copyOf(byUuid.keySet()) : uuidsOf(alias),
-                (uuid, _) -> out.string(uuid).strings(all ? List.copyOf(of(uuid)) : List.of(alias)));
+    OpeningAliases only(String alias) {
+        if (alias.equals(ALL)) return this;
+        return new OpeningAliases(uuidsOf(alias).stream().collect(Collectors.toMap(uuid -> uuid, _ -> Set.of(alias))));
     }
 
-    static OpeningAliases readFrom(Decoder in) {
-        Map<String, Set<String>> byUuid = new HashMap<>();
-        for (int indices = in.count(); indices > 0; indices--)
-            byUuid.put(in.string(), SHARED.intern(Set.copyOf(in.strings())));
-        return new OpeningAliases(byUuid);
-    }
 
     private Set<String> of(String uuid) {
         return byUuid.getOrDefault(uuid, Set.of());

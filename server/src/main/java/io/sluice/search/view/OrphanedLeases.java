@@ -1,5 +1,6 @@
 package io.sluice.search.view;
 
+import io.sluice.schema.OneField;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
@@ -36,10 +37,7 @@ public final class OrphanedLeases {
         this.release = release;
         transport.register(
                 ENDED,
-                (_, request) -> CompletableFuture.completedFuture(new Encoder()
-                        .strings(new Decoder(request)
-                                .strings().stream().filter(livesHere.negate()).toList())
-                        .toBytes()));
+                (_, request) -> CompletableFuture.completedFuture(OneField.of(OneField.strings(request).stream().filter(livesHere.negate()).toList())));
     }
 
     /** Passes over leases that are new since the last call: most end soon, and the layout may not have their home yet. For one thread. */
@@ -57,7 +55,7 @@ public final class OrphanedLeases {
 
     private void ask(String home, List<String> ids) {
         var _ = transport
-                .call(home, ENDED, new Encoder().strings(ids).toBytes(), INTERVAL)
-                .thenAccept(reply -> new Decoder(reply).strings().forEach(release));
+                .call(home, ENDED, OneField.of(ids), INTERVAL)
+                .thenAccept(reply -> OneField.strings(reply).forEach(release));
     }
 }
