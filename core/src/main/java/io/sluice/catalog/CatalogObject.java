@@ -2,6 +2,7 @@ package io.sluice.catalog;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Formats;
+import io.sluice.catalog.legacy.FirstFormat;
 import io.sluice.format.Envelope;
 import io.sluice.id.ShardId;
 import io.sluice.schema.Appended;

@@ -4,10 +4,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.catalog.legacy.HiddenSettings;
 import io.sluice.error.SluiceException;
 import io.sluice.format.Envelope;
 import io.sluice.json.Json;
 import io.sluice.json.JsonSize;
+import io.sluice.schema.Appended;
+import io.sluice.schema.Fixed64;
+import io.sluice.schema.JsonText;
+import io.sluice.schema.Records;
+import io.sluice.schema.Tag;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,23 +33,31 @@ public final class Definition {
      * @param version rises with every change to the index's settings or mapping
      * @param tag drawn when it is uploaded, since racing changes have the same version. Until then it is 0.
      */
-    public record Id(long version, long tag) {
-        public static Id readFrom(Decoder in) {
-            return new Id(in.number(), in.fixedLong());
-        }
+    public record Id(long version, @Fixed64 long tag) {}
 
-        public void writeTo(Encoder out) {
-            out.number(version).fixedLong(tag);
-        }
-    }
+    /** The object in the bucket. Releases before 0.5.0 stored no change. */
+    record InBucket(
+            Definition definition,
+            @Tag(1) @Appended @Nullable DefinitionChange change) {}
 
-    private record Content(ObjectNode settings, String mappings, int objects, long heapBytes) {
-        Content(ObjectNode settings, String mappings) {
+    /** A definition as it is written. A reference has no body. */
+    private record Encoded(Id id, @Nullable Body body) {}
+
+    private record Body(
+            ObjectNode settings,
+            @JsonText String mappings,
+            @Tag(value = 1, critical = true) IndexOrigin origin) {}
+
+    private record Content(Body body, int objects, long heapBytes) {
+        Content(Body body) {
             this(
-                    settings,
-                    mappings,
-                    (int) mappings.chars().filter(character -> character == '{').count(),
-                    mappings.length() + JsonSize.of(Json.toBytes(settings)).treeBytes());
+                    body,
+                    (int) body.mappings
+                            .chars()
+                            .filter(character -> character == '{')
+                            .count(),
+                    body.mappings.length()
+                            + JsonSize.of(Json.toBytes(body.settings)).treeBytes());
         }
     }
 
@@ -57,9 +71,27 @@ public final class Definition {
         this.content = content;
     }
 
-    /** One that is not in the bucket yet. The settings are shared from here on, and must not be changed. */
-    public Definition(long version, ObjectNode settings, ObjectNode mappings) {
-        this(new Id(version, 0), new Content(settings, mappings.toString()));
+    /** That of a new index, which is not in the bucket yet. The settings are shared from here on, and must not be changed. */
+    static Definition first(long version, ObjectNode settings, ObjectNode mappings) {
+        return of(version, new Body(settings, mappings.toString(), IndexOrigin.NONE));
+    }
+
+    private static Definition of(long version, Body body) {
+        return new Definition(new Id(version, 0), new Content(body));
+    }
+
+    /** A later one with the same origin, which is not in the bucket yet. The settings are shared from here on. */
+    public Definition next(ObjectNode nextSettings, ObjectNode nextMappings) {
+        return of(id.version() + 1, new Body(nextSettings, nextMappings.toString(), origin()));
+    }
+
+    /** The same with another origin and version. It is not in the bucket yet. */
+    public Definition with(long version, IndexOrigin next) {
+        return of(version, new Body(settings(), mappingsText(), next));
+    }
+
+    public IndexOrigin origin() {
+        return content().body().origin();
     }
 
     public Id id() {
@@ -67,17 +99,17 @@ public final class Definition {
     }
 
     public ObjectNode settings() {
-        return content().settings();
+        return content().body().settings();
     }
 
     /** Parses it anew for each call. */
     public ObjectNode mappings() {
-        return parse(content().mappings());
+        return parse(content().body().mappings());
     }
 
     /** The mapping as JSON, for an answer that need not build a tree of it. */
     public String mappingsText() {
-        return content().mappings();
+        return content().body().mappings();
     }
 
     /** About how many fields it has, or more. It parses nothing. */
@@ -128,23 +160,28 @@ public final class Definition {
     }
 
     public byte[] encode() {
-        return Envelope.DEFINITION.wrap(this::writeTo);
+        return Envelope.DEFINITION.encode(new InBucket(this, null));
     }
 
     public static Definition decode(byte[] bytes) {
-        Definition stored = readFrom(Envelope.DEFINITION.unwrap(bytes));
+        Definition stored = Envelope.DEFINITION.decode(bytes, InBucket.class).definition();
         if (stored.isReference()) throw new CorruptDataException("the definition is empty");
         return stored;
     }
 
     static Definition readFrom(Decoder in) {
-        return new Definition(Id.readFrom(in), in.optional(_ -> new Content(parse(in.string()), in.string())));
+        Encoded encoded = Records.read(in, Encoded.class);
+        Body body = encoded.body();
+        if (body != null && !in.hasTaggedFields())
+            body = new Body(body.settings, body.mappings, HiddenSettings.extract(body.settings));
+        return new Definition(encoded.id(), body == null ? null : new Content(body));
     }
 
     void writeTo(Encoder out) {
-        id.writeTo(out);
-        out.optional(
-                content, (whole, _) -> out.json(whole.settings().toString()).json(whole.mappings()));
+        Body body = content == null ? null : content.body();
+        if (body != null && !out.hasTaggedFields())
+            body = new Body(HiddenSettings.addTo(body.settings, body.origin), body.mappings, IndexOrigin.NONE);
+        Records.write(new Encoded(id, body), out);
     }
 
     static ObjectNode parse(String json) {

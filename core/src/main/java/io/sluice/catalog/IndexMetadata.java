@@ -3,6 +3,7 @@ package io.sluice.catalog;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.catalog.IndexOrigin.Unfinished;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.json.TimeValues;
@@ -34,9 +35,6 @@ public record IndexMetadata(
     public static final String DEFAULT_GC_DELETES = "60s";
     public static final String HISTORY_RETENTION = "history.retention";
 
-    /** Marks for good a target whose rebuild ended with no switch. It is true until somebody opens it. Users neither see nor give it. */
-    public static final String UNFINISHED = "unfinished";
-
     /** The setting by which OpenSearch shows that an index is closed. */
     private static final String CLOSED = "verified_before_close";
 
@@ -59,7 +57,7 @@ public record IndexMetadata(
                 shards,
                 replicas,
                 refreshMillis,
-                new Definition(mappingVersion, settings, mappings),
+                Definition.first(mappingVersion, settings, mappings),
                 aliases,
                 UnknownFields.NONE);
     }
@@ -67,6 +65,10 @@ public record IndexMetadata(
     /** Every other setting, such as {@code analysis}, as a tree without the leading {@code index}. */
     public ObjectNode settings() {
         return definition.settings();
+    }
+
+    public IndexOrigin origin() {
+        return definition.origin();
     }
 
     /** It is parsed for each call. */
@@ -123,18 +125,17 @@ public record IndexMetadata(
         ObjectNode next = closed
                 ? settings().deepCopy().put(CLOSED, "true")
                 : settings().deepCopy().without(CLOSED);
-        if (next.has(UNFINISHED)) next.put(UNFINISHED, "false");
-        return with(new Definition(mappingVersion() + 1, next, mappings()));
+        IndexMetadata changed = with(definition.next(next, mappings()));
+        return origin().unfinished() == Unfinished.NO ? changed : changed.with(origin().with(Unfinished.ACCEPTED));
     }
 
     /** Whether it is closed because it has only a part of its documents. Only a request that names it may open it. */
     public boolean unfinished() {
-        return closed() && settings().path(UNFINISHED).asBoolean();
+        return closed() && origin().unfinished() == Unfinished.CLOSED;
     }
 
     IndexMetadata asUnfinished() {
-        ObjectNode next = settings().deepCopy().put(CLOSED, "true").put(UNFINISHED, "true");
-        return with(new Definition(mappingVersion() + 1, next, mappings()));
+        return withClosed(true).with(origin().with(Unfinished.CLOSED));
     }
 
     public ShardId shard(int number) {
@@ -146,7 +147,7 @@ public record IndexMetadata(
     }
 
     public IndexMetadata withMappings(ObjectNode next) {
-        return with(new Definition(mappingVersion() + 1, settings(), next));
+        return with(definition.next(settings(), next));
     }
 
     public IndexMetadata withReplicas(int next) {
@@ -169,12 +170,22 @@ public record IndexMetadata(
                 nextName, nextUuid, nowMillis, shards, replicas, refreshMillis, definition.tagged(0), aliases, unknown);
     }
 
+    /** It keeps its version, so its definition must not be in the bucket yet. */
+    public IndexMetadata with(IndexOrigin next) {
+        return with(definition.with(mappingVersion(), next));
+    }
+
+    /** The same change for an index that is in the catalog, whose version must rise. */
+    public IndexMetadata revised(IndexOrigin next) {
+        return with(definition.with(mappingVersion() + 1, next));
+    }
+
     public IndexMetadata with(Definition next) {
         return new IndexMetadata(name, uuid, createdMillis, shards, replicas, refreshMillis, next, aliases, unknown);
     }
 
     /** Whether its values are safe to act on. They come from the bucket or from another node. */
-    boolean isSound() {
+    public boolean isSound() {
         return ShardId.isUuid(uuid) && shards >= 1 && shards <= MAX_SHARDS && replicas >= 0;
     }
 

@@ -1,13 +1,13 @@
 package io.sluice.catalog;
 
-import io.sluice.schema.OneField;
-import io.sluice.schema.Records;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
 import io.sluice.shard.Freshness;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
@@ -125,9 +125,7 @@ public final class SharedCatalog implements CatalogService {
                         .flag(mayHaveTwin.getAsBoolean())
                         .toBytes()));
         transport.register(
-                READ,
-                (_, _) -> fibers.supply(
-                        () -> OneField.of(stored.refresh().version())));
+                READ, (_, _) -> fibers.supply(() -> OneField.of(stored.refresh().version())));
         transport.register(RELAY, (_, _) -> fibers.supply(this::relay));
     }
 
@@ -279,7 +277,8 @@ public final class SharedCatalog implements CatalogService {
                     .call(node, RELAY, new byte[0], Duration.ofMillis(RELAY_PATIENCE_MILLIS))
                     .thenAccept(reply -> {
                         Relayed told = Records.fromBytes(reply, Relayed.class);
-   if (told.version() >= version && told.acknowledged()) relayed.complete(new Change(true, told.missesAbsent()));
+                        if (told.version() >= version && told.acknowledged())
+                            relayed.complete(new Change(true, told.missesAbsent()));
                     });
         }
         fibers.waitFor(relayed, RELAY_PATIENCE_MILLIS);
@@ -318,8 +317,8 @@ public final class SharedCatalog implements CatalogService {
     private boolean learn(byte[] message) {
         try {
             Announcement sent = Records.fromBytes(message, Announcement.class);
-  stored.learn(fibers.call(() -> CatalogDelta.fromBytes(sent.delta())));
-  return sent.audience() == fingerprint(audience.get().live()) && sent.addresses() == addressesFingerprint();
+            stored.learn(fibers.call(() -> CatalogDelta.fromBytes(sent.delta())));
+            return sent.audience() == fingerprint(audience.get().live()) && sent.addresses() == addressesFingerprint();
         } catch (SluiceException _) {
             return false;
         }
@@ -336,7 +335,8 @@ public final class SharedCatalog implements CatalogService {
     private Change tell(CatalogDelta delta) {
         Audience nodes = audience.get();
         long addresses = addressesFingerprint();
-        byte[] message = fibers.call(() -> Records.toBytes(new Announcement(fingerprint(nodes.live()), delta.toBytes(), addresses)));
+        byte[] message = fibers.call(
+                () -> Records.toBytes(new Announcement(fingerprint(nodes.live()), delta.toBytes(), addresses)));
         var live = Broadcast.call(transport, nodes.live(), CHANGED, message);
 
         var absent = Broadcast.call(transport, nodes.absent(), CHANGED, message);
@@ -377,9 +377,7 @@ public final class SharedCatalog implements CatalogService {
     }
 
     private static long confirmations(Map<String, byte[]> replies) {
-        return replies.values().stream()
-                .filter(reply -> OneField.flag(reply))
-                .count();
+        return replies.values().stream().filter(reply -> OneField.flag(reply)).count();
     }
 
     /** What callers do next may take long, and must not hold up the protocol. */

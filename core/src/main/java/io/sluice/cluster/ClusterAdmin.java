@@ -1,7 +1,5 @@
 package io.sluice.cluster;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.SortedMap;
@@ -35,9 +33,7 @@ public interface ClusterAdmin {
         boolean isAwaited();
     }
 
-    record Move(ShardId shard, String from, String to) {
-
-    }
+    record Move(ShardId shard, String from, String to) {}
 
     /** The layout as this node knows it, and the status of each node that answered. */
     record ClusterStatus(Layout layout, SortedMap<String, NodeStatus> nodes) {}

@@ -1,18 +1,13 @@
 package io.sluice.cluster;
 
-import io.sluice.schema.Records;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout.Assignment;
 import io.sluice.cluster.Layout.Member;
 import io.sluice.id.ShardId;
+import io.sluice.schema.Records;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
@@ -61,11 +56,11 @@ public record LayoutDelta(
     }
 
     public static LayoutDelta fromBytes(byte[] bytes) {
-return Records.fromBytes(bytes, LayoutDelta.class);
+        return Records.fromBytes(bytes, LayoutDelta.class);
     }
 
     public byte[] toBytes() {
-return Records.toBytes(this);
+        return Records.toBytes(this);
     }
 
     private static <K, V> SortedMap<K, Optional<V>> present(SortedMap<K, V> values) {
@@ -83,10 +78,4 @@ return Records.toBytes(this);
         }
         return next;
     }
-
-
-
-
-
-
 }

@@ -1,8 +1,5 @@
 package io.sluice.cluster;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
-
 /** A layout's place in the order of all layouts. No version outranks a later epoch. */
 public record LayoutVersion(long epoch, long version) {
     public static final LayoutVersion NONE = of(Layout.NONE);
@@ -10,8 +7,6 @@ public record LayoutVersion(long epoch, long version) {
     public static LayoutVersion of(Layout layout) {
         return new LayoutVersion(layout.epoch(), layout.version());
     }
-
-
 
     public boolean isAfter(LayoutVersion other) {
         return epoch != other.epoch ? epoch > other.epoch : version > other.version;

@@ -1,9 +1,7 @@
 package io.sluice.cluster;
 
-import io.sluice.schema.Fixed64;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.format.Roll;
+import io.sluice.schema.Fixed64;
 
 /**
  * Who a node is and where to find it.
@@ -12,7 +10,12 @@ import io.sluice.format.Roll;
  * @param searchOnly whether it takes no primaries, and only replicas beyond those that indices ask for
  */
 public record Registration(
-        String name, String zone, String httpUrl, String transportAddress, @Fixed64 long incarnation, boolean searchOnly) {
+        String name,
+        String zone,
+        String httpUrl,
+        String transportAddress,
+        @Fixed64 long incarnation,
+        boolean searchOnly) {
     /** A node that takes any copy. */
     public Registration(String name, String zone, String httpUrl, String transportAddress, long incarnation) {
         this(name, zone, httpUrl, transportAddress, incarnation, false);
@@ -32,6 +35,4 @@ public record Registration(
         int port = address.lastIndexOf(':');
         return port < 0 ? address : address.substring(0, port);
     }
-
-
 }

@@ -1,8 +1,6 @@
 package io.sluice.format;
 
 import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 
 /** A range of bytes in one object. */
 public record Extent(String key, long offset, long length) {
@@ -19,6 +17,4 @@ public record Extent(String key, long offset, long length) {
     public boolean contains(Extent other) {
         return key.equals(other.key) && offset <= other.offset && other.end() <= end();
     }
-
-
 }

@@ -1,7 +1,5 @@
 package io.sluice.format;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.schema.Appended;
 import io.sluice.schema.Tag;
 import io.sluice.schema.UnknownFields;
@@ -57,8 +55,6 @@ public record Owner(long term, String writer, Base base, UnknownFields unknown) 
         public LogRange joining(@Nullable LogRange other) {
             return other == null ? this : new LogRange(writer, Math.min(from, other.from), Math.max(to, other.to));
         }
-
-
     }
 
     /** Another shard's chapters, of which the last counts up to its first record with a later stamp. */

@@ -1,8 +1,6 @@
 package io.sluice.format;
 
 import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.id.CheckpointId;
 
 /**
@@ -20,6 +18,4 @@ public record Pointer(CheckpointId id, Extent slice, int manifestLength) {
     public Extent manifest() {
         return new Extent(slice.key(), slice.end() - manifestLength, manifestLength);
     }
-
-
 }

@@ -1,13 +1,10 @@
 package io.sluice.history;
 
-import io.sluice.schema.Tag;
-import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.format.Keys;
 import io.sluice.format.LogSlot;
 import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
+import io.sluice.schema.Tag;
 import io.sluice.shard.HistoryContext;
 import io.sluice.shard.HistoryContext.MappingId;
 import java.util.ArrayList;
@@ -28,13 +25,15 @@ public sealed interface HistoryEntry {
      * @param mapping has every field that the checkpoint uses
      * @param oldestMapping no later record names a lower version
      */
-    @Tag(0) record Waypoint(
+    @Tag(0)
+    record Waypoint(
             long atMillis,
             boolean opensTerm,
             Pointer checkpoint,
             List<String> keys,
             MappingId mapping,
-            long oldestMapping) implements HistoryEntry {
+            long oldestMapping)
+            implements HistoryEntry {
         /** Successive waypoints have most of their keys in common. */
         public Waypoint {
             keys = keys.stream().map(String::intern).toList();
@@ -47,7 +46,8 @@ public sealed interface HistoryEntry {
      * @param lastMillis the highest of their stamps
      * @param minutes their writes, by the minute
      */
-    @Tag(1) record Chapter(
+    @Tag(1)
+    record Chapter(
             String key, long bytes, long firstMillis, long lastMillis, List<MappingUse> mappings, WriteSeries minutes)
             implements HistoryEntry {
         public static Chapter of(String key, long bytes, List<LogSlot.Item> records, HistoryContext historyContext) {
@@ -76,7 +76,8 @@ public sealed interface HistoryEntry {
     record MappingUse(MappingId mapping, long fromMillis) {}
 
     /** Records of an earlier term that are still only in its writer's log. The shard is not settled while it has such an entry. */
-    @Tag(2) record Unread(long term, Owner.LogRange log) implements HistoryEntry {
+    @Tag(2)
+    record Unread(long term, Owner.LogRange log) implements HistoryEntry {
         /** What stands for it once that log is gone. */
         public Gap asGap() {
             return new Gap(Keys.log(log.writer(), log.from()));
@@ -84,7 +85,8 @@ public sealed interface HistoryEntry {
     }
 
     /** Records may be lost here, with that log slot. Nothing leads across it to the entries before the next waypoint. */
-    @Tag(3) record Gap(String slotKey) implements HistoryEntry {
+    @Tag(3)
+    record Gap(String slotKey) implements HistoryEntry {
         private static final String OF_TERM = " of term ";
 
         /** Stands for all that a lost list had up to the end of that term. Any entries before it are from an outdated list. */
@@ -96,6 +98,4 @@ public sealed interface HistoryEntry {
             return slotKey.contains(OF_TERM);
         }
     }
-
-
 }

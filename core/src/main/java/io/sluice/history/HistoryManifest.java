@@ -1,8 +1,5 @@
 package io.sluice.history;
 
-import io.sluice.schema.Records;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.format.Envelope;
@@ -12,6 +9,7 @@ import io.sluice.history.HistoryEntry.Chapter;
 import io.sluice.history.HistoryEntry.Waypoint;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.Records;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -157,10 +155,10 @@ public record HistoryManifest(
     }
 
     public byte[] encode() {
-return Envelope.HISTORY.wrapPacked(Records.toBytes(this));
+        return Envelope.HISTORY.wrapPacked(Records.toBytes(this));
     }
 
     public static HistoryManifest decode(byte[] bytes) {
-return Records.fromStoredBytes(Envelope.HISTORY.unwrapPacked(bytes), HistoryManifest.class);
+        return Records.fromStoredBytes(Envelope.HISTORY.unwrapPacked(bytes), HistoryManifest.class);
     }
 }

@@ -1,8 +1,5 @@
 package io.sluice.history;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
-
 /**
  * What an operator is shown of a shard's history.
  *
@@ -20,9 +17,5 @@ public record HistorySummary(long earliestMillis, long logBytes, WriteSeries wri
         public boolean isInMinutes() {
             return intervalMillis % WriteSeries.MINUTE_MILLIS == 0;
         }
-
-
     }
-
-
 }

@@ -1,10 +1,8 @@
 package io.sluice.history;
 
-import io.sluice.schema.Tag;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.history.HistoryEntry.Chapter;
 import io.sluice.history.HistoryEntry.Waypoint;
+import io.sluice.schema.Tag;
 import io.sluice.shard.HistoryContext.MappingId;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,11 +20,13 @@ public sealed interface RewindPlan {
      * @param mappings the definitions that this needs
      * @param clockWentBack the stamps pass the instant more than once
      */
-    @Tag(1) record Found(
+    @Tag(1)
+    record Found(
             Waypoint start, List<String> chapters, long untilMillis, List<MappingId> mappings, boolean clockWentBack)
             implements RewindPlan {}
 
-    @Tag(0) record Lacking(String reason) implements RewindPlan {}
+    @Tag(0)
+    record Lacking(String reason) implements RewindPlan {}
 
     /** The history has no {@link HistoryEntry.Unread}. */
     static RewindPlan to(long instantMillis, HistoryManifest history) {
@@ -116,6 +116,4 @@ public sealed interface RewindPlan {
                 ? chapter.lastMillis() > instantMillis
                 : entry instanceof Waypoint point && point.opensTerm() && point.atMillis() > instantMillis;
     }
-
-
 }

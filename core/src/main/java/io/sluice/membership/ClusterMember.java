@@ -1,6 +1,5 @@
 package io.sluice.membership;
 
-import io.sluice.schema.Records;
 import io.sluice.blob.Bucket;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
@@ -8,6 +7,7 @@ import io.sluice.cluster.Registration;
 import io.sluice.format.Roll;
 import io.sluice.roll.StoredRoll;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.Records;
 import io.sluice.transport.AddressBook;
 import io.sluice.transport.Transport;
 import java.util.HashSet;
@@ -57,7 +57,9 @@ public final class ClusterMember implements ClusterView {
         });
         node.serve(
                 MemberContext.JOIN,
-                (_, request) -> requireOffice().onJoin(Records.fromBytes(request, Registration.class)).toBytes());
+                (_, request) -> requireOffice()
+                        .onJoin(Records.fromBytes(request, Registration.class))
+                        .toBytes());
         node.fibers().start(watch::run);
         node.fibers().start(this::serveTerms);
     }

@@ -1,12 +1,12 @@
 package io.sluice.membership;
 
-import io.sluice.schema.Records;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutDelta;
 import io.sluice.cluster.LayoutVersion;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.StatusDelta;
 import io.sluice.runtime.Moment;
+import io.sluice.schema.Records;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -1,8 +1,6 @@
 package io.sluice.membership;
 
 import io.sluice.schema.Records;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +36,7 @@ record Heartbeat(
         return new Heartbeat(0, rank, knownResponse, null, false, 0, List.of());
     }
 
-
     byte[] toBytes() {
-return Records.toBytes(this);
+        return Records.toBytes(this);
     }
 }

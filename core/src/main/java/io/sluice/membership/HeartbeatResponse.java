@@ -1,6 +1,5 @@
 package io.sluice.membership;
 
-import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.cluster.LayoutVersion;
@@ -8,6 +7,7 @@ import io.sluice.cluster.NodeStatus;
 import io.sluice.cluster.Registration;
 import io.sluice.cluster.StatusDelta;
 import io.sluice.format.Roll;
+import io.sluice.schema.Records;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.sluice.membership;
 
-import io.sluice.binary.Decoder;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;

@@ -1,11 +1,10 @@
 package io.sluice.membership;
 
-import io.sluice.schema.Records;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutVersion;
 import io.sluice.cluster.plan.Planner;
 import io.sluice.error.SluiceException;
+import io.sluice.schema.Records;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -38,10 +37,11 @@ final class OrderService {
     }
 
     void start() {
-        node.serve(MemberContext.ORDER_BASE, (_, _) -> Records.toBytes(LayoutVersion.of(plannerOf(office.get()).layout())));
         node.serve(
-                MemberContext.ORDER,
-                (_, request) -> carryOut(Records.fromBytes(request, OrderRequest.class)));
+                MemberContext.ORDER_BASE,
+                (_, _) ->
+                        Records.toBytes(LayoutVersion.of(plannerOf(office.get()).layout())));
+        node.serve(MemberContext.ORDER, (_, request) -> carryOut(Records.fromBytes(request, OrderRequest.class)));
     }
 
     static SluiceException noController(String detail) {
@@ -57,7 +57,8 @@ final class OrderService {
             try {
                 byte[] base = node.fibers().await(node.call(controller, MemberContext.ORDER_BASE, MemberContext.EMPTY));
                 if (!isAwaited.getAsBoolean()) break;
-                byte[] request = Records.toBytes(new OrderRequest(Records.fromBytes(base, LayoutVersion.class), repeated, order));
+                byte[] request = Records.toBytes(
+                        new OrderRequest(Records.fromBytes(base, LayoutVersion.class), repeated, order));
                 repeated = true;
                 node.fibers()
                         .await(node.transport()

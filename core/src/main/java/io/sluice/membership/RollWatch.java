@@ -1,10 +1,9 @@
 package io.sluice.membership;
 
-import io.sluice.schema.Records;
-import io.sluice.binary.Encoder;
 import io.sluice.format.Roll;
 import io.sluice.roll.StoredRoll;
 import io.sluice.runtime.Signal;
+import io.sluice.schema.Records;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the roll while no controller vouches for this node, and asks to be let in while none leads it. */
@@ -160,7 +159,7 @@ final class RollWatch {
             return;
         }
         node.redirect(controller.name(), controller.address());
-        
+
         boolean settled = node.now() >= settledAt;
         var _ = node.call(controller.name(), MemberContext.JOIN, Records.toBytes(node.self()))
                 .thenApply(JoinHandler::fromBytes)

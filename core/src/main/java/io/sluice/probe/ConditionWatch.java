@@ -1,14 +1,12 @@
 package io.sluice.probe;
 
-import io.sluice.schema.OneField;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
 import io.sluice.blob.StoreHealth;
 import io.sluice.cluster.ClusterView;
 import io.sluice.format.Keys;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.OneField;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.util.ArrayList;
@@ -127,11 +125,7 @@ public final class ConditionWatch {
         Set<String> untold = new TreeSet<>(cluster.layout().nodes().keySet());
         untold.remove(cluster.localNode());
         while (!untold.isEmpty()) {
-            untold.removeAll(fibers.await(Broadcast.call(
-                            transport,
-                            List.copyOf(untold),
-                            UNSAFE,
-                            OneField.of(flaw)))
+            untold.removeAll(fibers.await(Broadcast.call(transport, List.copyOf(untold), UNSAFE, OneField.of(flaw)))
                     .keySet());
             fibers.sleep(TELL_AGAIN_MILLIS);
             untold.retainAll(cluster.layout().nodes().keySet());

@@ -1,8 +1,5 @@
 package io.sluice.probe;
 
-import io.sluice.schema.OneField;
-import io.sluice.schema.Records;
-import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
@@ -15,6 +12,8 @@ import io.sluice.format.Keys;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.HashSet;
@@ -53,9 +52,11 @@ final class SecondSite {
         this.transport = transport;
         this.cluster = cluster;
         this.onFlaw = onFlaw;
-        transport.register(CREATE, (_, request) -> fibers.supply(() -> Records.toBytes(new Created(create(Keys.PROBES + OneField.string(request))))));
+        transport.register(
+                CREATE,
+                (_, request) -> fibers.supply(
+                        () -> Records.toBytes(new Created(create(Keys.PROBES + OneField.string(request))))));
     }
-
 
     void run() {
         Signal changed = new Signal(fibers);
@@ -93,12 +94,13 @@ final class SecondSite {
 
     private record Created(Outcome outcome) {}
 
-private Outcome createOn(String node, String key) {
-        byte[] request =
-                OneField.of(key.substring(Keys.PROBES.length()));
+    private Outcome createOn(String node, String key) {
+        byte[] request = OneField.of(key.substring(Keys.PROBES.length()));
         CompletableFuture<byte[]> reply = transport.call(node, CREATE, request, TIMEOUT);
         fibers.waitFor(reply, Fibers.FOREVER);
-        return reply.isCompletedExceptionally() ? Outcome.UNKNOWN : Records.fromBytes(reply.join(), Created.class).outcome();
+        return reply.isCompletedExceptionally()
+                ? Outcome.UNKNOWN
+                : Records.fromBytes(reply.join(), Created.class).outcome();
     }
 
     private Outcome create(String key) {

@@ -1,9 +1,5 @@
 package io.sluice.probe;
 
-import io.sluice.schema.OneField;
-import io.sluice.schema.Records;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
@@ -17,6 +13,8 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.format.Keys;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.HashSet;
@@ -60,10 +58,10 @@ public final class WriteTrials {
         this.keys = new ProbeKeys(fibers, bucket);
         transport.register(
                 TRY,
-                (_, request) -> fibers.supply(() -> OneField.of(worksAtOnce(Records.fromBytes(request, StoreRequest.class)))));
+                (_, request) ->
+                        fibers.supply(() -> OneField.of(worksAtOnce(Records.fromBytes(request, StoreRequest.class)))));
         transport.register(
-                KNOCK,
-                (_, request) -> fibers.supply(() -> OneField.of(admitsWrites(OneField.string(request)))));
+                KNOCK, (_, request) -> fibers.supply(() -> OneField.of(admitsWrites(OneField.string(request)))));
     }
 
     /** Each kind of key has trials of its own, so that one which fails on every node hides no other. */
@@ -177,7 +175,10 @@ public final class WriteTrials {
         return ask(
                 peer,
                 TRY,
-                Records.toBytes(new StoreRequest(storeRequest.verb(), storeRequest.key().replace(Keys.WRITERS + cluster.localNode(), Keys.WRITERS + peer), storeRequest.size())));
+                Records.toBytes(new StoreRequest(
+                        storeRequest.verb(),
+                        storeRequest.key().replace(Keys.WRITERS + cluster.localNode(), Keys.WRITERS + peer),
+                        storeRequest.size())));
     }
 
     /** Many peers are asked, so a key that mostly fails for all would soon let a single write through. */

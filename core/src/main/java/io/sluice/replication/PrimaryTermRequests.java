@@ -1,29 +1,24 @@
 package io.sluice.replication;
 
-import io.sluice.schema.Records;
-import io.sluice.snapshot.PrimaryCalls.SummaryRequest;
-import io.sluice.snapshot.PrimaryCalls.RewindRequest;
-import io.sluice.snapshot.PrimaryCalls.PinRequest;
 import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
 import io.sluice.error.SluiceException;
-import io.sluice.history.HistorySummary;
-import io.sluice.history.RewindPlan;
 import io.sluice.id.ShardId;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.publish.HistoryAnswers;
 import io.sluice.replication.publish.PrimaryTerm;
 import io.sluice.runtime.Fibers;
-import io.sluice.snapshot.PinnedShard;
+import io.sluice.schema.Records;
 import io.sluice.snapshot.PrimaryCalls;
+import io.sluice.snapshot.PrimaryCalls.PinRequest;
+import io.sluice.snapshot.PrimaryCalls.RewindRequest;
+import io.sluice.snapshot.PrimaryCalls.SummaryRequest;
 import io.sluice.transport.Transport;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -45,23 +40,35 @@ final class PrimaryTermRequests {
 
     void register() {
         answer(PrimaryCalls.PIN, PinRequest.class, PinRequest::shard, (primaryTerm, _) -> primaryTerm.pin());
-        answer(PrimaryCalls.WAY_BACK, RewindRequest.class, RewindRequest::shard,
-                (primaryTerm, request) -> (Record) new HistoryAnswers(node, primaryTerm).rewindPlan(request.instantMillis()));
-        answer(PrimaryCalls.RETROSPECT, SummaryRequest.class, SummaryRequest::shard,
+        answer(PrimaryCalls.WAY_BACK, RewindRequest.class, RewindRequest::shard, (primaryTerm, request) ->
+                (Record) new HistoryAnswers(node, primaryTerm).rewindPlan(request.instantMillis()));
+        answer(
+                PrimaryCalls.RETROSPECT,
+                SummaryRequest.class,
+                SummaryRequest::shard,
                 (primaryTerm, request) -> new HistoryAnswers(node, primaryTerm).summary(request.span()));
     }
 
-
     /** A request that is sent again joins the work that the first began. */
-    private <R> void answer(Transport.Action action, Class<R> type, Function<R, ShardId> shardOf, BiFunction<PrimaryTerm, R, Record> work) {
+    private <R> void answer(
+            Transport.Action action,
+            Class<R> type,
+            Function<R, ShardId> shardOf,
+            BiFunction<PrimaryTerm, R, Record> work) {
         Fibers fibers = node.fibers();
         Map<R, CompletableFuture<byte[]>> underWay = new HashMap<>();
-        node.transport().register(action, (_, message) -> fibers.supply(() -> {
+        node.transport()
+                .register(
+                        action,
+                        (_, message) -> fibers.supply(() -> {
                             R request = Records.fromBytes(message, type);
                             Supplier<byte[]> reply = () -> {
                                 try {
-                                    Record answer = attempt(shardOf.apply(request), primaryTerm -> work.apply(primaryTerm, request));
-                                    return Encoder.message().optional(answer, Records::write).toBytes();
+                                    Record answer = attempt(
+                                            shardOf.apply(request), primaryTerm -> work.apply(primaryTerm, request));
+                                    return Encoder.message()
+                                            .optional(answer, Records::write)
+                                            .toBytes();
                                 } finally {
                                     underWay.remove(request);
                                 }

@@ -43,7 +43,7 @@ final class RecordType implements ValueType {
     RecordType(Class<?> type) {
         name = Reflection.nameOf(type);
         variant = type.getAnnotation(Tag.class);
-RecordComponent[] declared = type.getRecordComponents();
+        RecordComponent[] declared = type.getRecordComponents();
         constructor = Reflection.constructor(
                 type, Arrays.stream(declared).map(RecordComponent::getType).toArray(Class<?>[]::new));
         for (int index = 0; index < declared.length; index++) {
@@ -127,7 +127,8 @@ RecordComponent[] declared = type.getRecordComponents();
     }
 
     private Decoder requireVariant(Decoder in) {
-        if (variant != null && in.count() != variant.value()) throw new CorruptDataException("a " + name + " was expected");
+        if (variant != null && in.count() != variant.value())
+            throw new CorruptDataException("a " + name + " was expected");
         return in;
     }
 

@@ -1,6 +1,5 @@
 package io.sluice.schema;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet.Field;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -103,7 +103,7 @@ final class ValueTypes {
         AnnotatedType[] arguments = generic.getAnnotatedActualTypeArguments();
         ValueType first = of(arguments[0]);
         if (type == Optional.class) return new Maybe(first);
-if (type == List.class) return new Repeated(first, Collections::unmodifiableList);
+        if (type == List.class) return new Repeated(first, Collections::unmodifiableList);
         if (type == Set.class)
             return new Repeated(first, items -> Collections.unmodifiableSet(new LinkedHashSet<>(items)));
         if (type == SortedSet.class)

@@ -1,17 +1,13 @@
 package io.sluice.shard;
 
-import io.sluice.schema.Fixed64;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
+import io.sluice.schema.Fixed64;
 import org.jspecify.annotations.Nullable;
 
 /** What keeping a shard's history needs to know of the catalog and of log records, neither of which replication can read. */
 public interface HistoryContext {
     /** Names one version of an index's settings and mapping. */
-    record MappingId(long version, @Fixed64 long tag) {
-
-    }
+    record MappingId(long version, @Fixed64 long tag) {}
 
     /** For how long an index keeps its history, or 0, by the newest definition that this node knows. */
     record Keeping(long retentionMillis, MappingId mapping) {}

@@ -34,7 +34,7 @@ record PastDefinitions(Fibers fibers, Requests requests, IndexMetadata source) {
         var _ = fibers.map(named, AT_ONCE, id -> copy(id, targetUuid));
         Definition.Id id = inForceAt(instantMillis, named.getLast());
         Definition then = read(id, Definition::decode);
-        return source.with(fibers.call(() -> new Definition(id.version() + 1, then.settings(), then.mappings())))
+        return source.with(fibers.call(() -> then.with(id.version() + 1, then.origin())))
                 .withReplicas(changeOf(id).map(DefinitionChange::replicas).orElse(source.replicas()));
     }
 

@@ -1,7 +1,5 @@
 package io.sluice.snapshot;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.blob.Requests;
 import io.sluice.format.Extent;
 import io.sluice.format.Manifest;
@@ -32,6 +30,4 @@ public record PinnedShard(Pointer checkpoint, List<String> keys) {
         Extent place = checkpoint.manifest();
         return Manifest.decode(requests.read(place.key(), place.offset(), checkpoint.manifestLength()));
     }
-
-
 }

@@ -1,8 +1,6 @@
 package io.sluice.snapshot;
 
-import io.sluice.schema.Records;
 import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.cluster.ClusterView;
@@ -13,6 +11,7 @@ import io.sluice.history.HistorySummary;
 import io.sluice.history.RewindPlan;
 import io.sluice.id.ShardId;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.Records;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,8 +23,6 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +70,12 @@ public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView clust
         List<PinnedShard> pinned = fibers.map(
                 shards,
                 AT_ONCE,
-                shard -> ask(Objects.requireNonNull(names.get(shard)), shard, PIN, new PinRequest(id, shard), PinnedShard.class));
+                shard -> ask(
+                        Objects.requireNonNull(names.get(shard)),
+                        shard,
+                        PIN,
+                        new PinRequest(id, shard),
+                        PinnedShard.class));
         Map<String, List<PinnedShard>> byUuid = new HashMap<>();
         for (int i = 0; i < shards.size(); i++)
             byUuid.computeIfAbsent(shards.get(i).indexUuid(), _ -> new ArrayList<>())
@@ -85,21 +87,19 @@ public record PrimaryCalls(Fibers fibers, Transport transport, ClusterView clust
         return fibers.map(
                 index.shardIds(),
                 AT_ONCE,
-                shard -> ask(index.name(), shard, WAY_BACK, new RewindRequest(id, shard, instantMillis), RewindPlan.class));
+                shard -> ask(
+                        index.name(), shard, WAY_BACK, new RewindRequest(id, shard, instantMillis), RewindPlan.class));
     }
 
     List<HistorySummary> summarys(IndexMetadata index, HistorySummary.Span span) {
         return fibers.map(
                 index.shardIds(),
                 span.isInMinutes() ? AT_ONCE : READING_AT_ONCE,
-                shard -> ask(index.name(), shard, RETROSPECT, new SummaryRequest(id, shard, span), HistorySummary.class));
+                shard -> ask(
+                        index.name(), shard, RETROSPECT, new SummaryRequest(id, shard, span), HistorySummary.class));
     }
 
-    private <T> T ask(
-            String index,
-            ShardId shard,
-            Transport.Action action,
-            Record request, Class<T> answerType) {
+    private <T> T ask(String index, ShardId shard, Transport.Action action, Record request, Class<T> answerType) {
         for (long workingAt = fibers.millis();
                 fibers.millis() - workingAt < WITHOUT_PRIMARY_MILLIS;
                 fibers.sleep(POLL_MILLIS)) {

@@ -1,8 +1,5 @@
 package io.sluice.snapshot;
 
-import io.sluice.schema.OneField;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
 import io.sluice.catalog.ChangeTerms;
@@ -12,6 +9,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.id.Uuids;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.OneField;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.util.HashSet;
@@ -47,10 +45,7 @@ final class SnapshotJobs {
         this.catalogs = catalogs;
         this.transport = transport;
         this.node = node;
-        transport.register(
-                RUNNING,
-                (_, _) -> fibers.supply(
-                        () -> OneField.of(running.keySet())));
+        transport.register(RUNNING, (_, _) -> fibers.supply(() -> OneField.of(running.keySet())));
     }
 
     RetentionHolds.Job newJob(List<ShardId> prepared) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
-import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.format.Keys;
 import io.sluice.json.Json;
@@ -46,7 +45,7 @@ final class BackupRig implements AutoCloseable {
     /** The settings have single quotes. */
     static IndexMetadata withSettings(IndexMetadata index, String settings) {
         var tree = (ObjectNode) Json.parse(settings.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
-        return index.with(new Definition(index.mappingVersion() + 1, tree, index.mappings()));
+        return index.with(index.definition().next(tree, index.mappings()));
     }
 
     void change(UnaryOperator<Catalog> change) {

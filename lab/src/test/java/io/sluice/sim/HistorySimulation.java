@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogObject;
-import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
@@ -129,7 +128,7 @@ final class HistorySimulation implements SimBucket.Observer {
         IndexMetadata index = catalog.byUuid(SOURCE);
         ObjectNode settings = Json.object();
         if (kept) settings.putObject("history").put("retention", retentionMillis + "ms");
-        return catalog.with(index.with(new Definition(index.mappingVersion() + 1, settings, index.mappings())));
+        return catalog.with(index.with(index.definition().next(settings, index.mappings())));
     }
 
     private void runWithFaults() {

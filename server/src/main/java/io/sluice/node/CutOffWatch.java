@@ -1,10 +1,8 @@
 package io.sluice.node;
 
-import io.sluice.schema.OneField;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.OneField;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.util.Collection;
@@ -57,8 +55,7 @@ final class CutOffWatch {
 
     void start() {
         transport.register(
-                REACH,
-                (_, request) -> fibers.supply(() -> OneField.of(OneField.flag(request) && readsStore())));
+                REACH, (_, request) -> fibers.supply(() -> OneField.of(OneField.flag(request) && readsStore())));
         fibers.start(() -> {
             while (true) {
                 String lost = findLoss();
@@ -80,14 +77,9 @@ final class CutOffWatch {
                 || (!missesStore()
                         && Collections.disjoint(others, senses.unreachable().get()))) return null;
         // These calls also keep the transport's findings current once the clients have gone.
-        Collection<byte[]> replies = fibers.await(Broadcast.call(
-                        transport,
-                        others,
-                        REACH,
-                        OneField.of(missesStore())))
+        Collection<byte[]> replies = fibers.await(Broadcast.call(transport, others, REACH, OneField.of(missesStore())))
                 .values();
-        long reading =
-                replies.stream().filter(reply -> OneField.flag(reply)).count();
+        long reading = replies.stream().filter(reply -> OneField.flag(reply)).count();
         if (missesStore() && 2 * reading >= others.size()) return "the store";
         return replies.isEmpty() && isMute() ? "the other nodes" : null;
     }

@@ -16,7 +16,6 @@ import io.sluice.catalog.SharedCatalog;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.Registration;
 import io.sluice.format.Head;
-import io.sluice.format.Roll;
 import io.sluice.http.Vertxes;
 import io.sluice.id.ShardId;
 import io.sluice.index.IndexResources;
@@ -196,12 +195,7 @@ final class Node {
         Fibers memberFibers = new ThreadFibers();
         cluster = new ClusterMember(
                 new MemberSettings(
-                        self,
-                        Roll.FIRST_LEVEL,
-                        Formats.highestLevel(),
-                        Formats.knownLevel(),
-                        options.storeRps,
-                        options.replaceAfter),
+                        self, Formats.highestLevel(), Formats.knownLevel(), options.storeRps, options.replaceAfter),
                 memberFibers,
                 new Bucket(memberFibers, priority -> new MeteredStore(urgent, priority, meters), Bucket.PART_BYTES),
                 transport,

@@ -1,17 +1,12 @@
 package io.sluice.node;
 
-import io.sluice.schema.Records;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
-import io.sluice.id.ShardId;
 import io.sluice.node.Readiness.Account;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.Records;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -42,5 +37,4 @@ final class ReadinessCalls implements Readiness.Others {
         fibers.waitFor(CompletableFuture.allOf(calls), Fibers.FOREVER);
         return accounts;
     }
-
 }

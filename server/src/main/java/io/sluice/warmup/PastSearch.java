@@ -1,7 +1,5 @@
 package io.sluice.warmup;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.id.ShardId;
 import java.util.List;
 import java.util.Set;
@@ -9,8 +7,6 @@ import java.util.Set;
 /** A search that some node has answered, with the shards of one index that it covered there. */
 record PastSearch(String indexUuid, List<Integer> shards, String body) {
     private static final int OVERHEAD_BYTES = 160;
-
-
 
     /** It may be left with no shard. */
     PastSearch within(Set<ShardId> wanted) {

@@ -1,11 +1,9 @@
 package io.sluice.warmup;
 
-import io.sluice.schema.Records;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.id.ShardId;
+import io.sluice.schema.Records;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +34,8 @@ final class SearchSampleCalls {
         this.cluster = cluster;
         transport.register(
                 ASK,
-                (_, request) -> CompletableFuture.supplyAsync(() -> Records.toBytes(new Sample(own.of(Set.copyOf(Records.fromBytes(request, Wanted.class).shards()))))));
+                (_, request) -> CompletableFuture.supplyAsync(() -> Records.toBytes(new Sample(own.of(
+                        Set.copyOf(Records.fromBytes(request, Wanted.class).shards()))))));
     }
 
     /** It asks one started copy of each shard, a replica if there is one, and waits for them. */
@@ -59,12 +58,13 @@ final class SearchSampleCalls {
 
     private record Wanted(List<ShardId> shards) {}
 
-private record Sample(List<PastSearch> searches) {}
+    private record Sample(List<PastSearch> searches) {}
 
-private void ask(String node, List<ShardId> shards) {
+    private void ask(String node, List<ShardId> shards) {
         byte[] request = Records.toBytes(new Wanted(shards));
         try {
-            Records.fromBytes(transport.call(node, ASK, request, TIMEOUT).join(), Sample.class).searches()
+            Records.fromBytes(transport.call(node, ASK, request, TIMEOUT).join(), Sample.class)
+                    .searches()
                     .forEach(own::add);
         } catch (CompletionException e) {
             LOG.info("{} did not tell its searches: {}", node, e.getMessage());

@@ -1,9 +1,9 @@
 package io.sluice.warmup;
 
-import io.sluice.schema.Records;
 import io.sluice.binary.Crc32c;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.schema.Records;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +31,9 @@ final class SearchSampleFile {
             Files.delete(path);
             byte[] content = file.bytes();
             if (file.fixedInt() != Crc32c.of(content)) throw new IOException("its checksum is wrong");
-            return new Decoder(content).readFormat("the sample of searches").list(in -> Records.read(in, PastSearch.class));
+            return new Decoder(content)
+                    .readFormat("the sample of searches")
+                    .list(in -> Records.read(in, PastSearch.class));
         } catch (IOException | RuntimeException e) {
             LOG.info("starting without the searches in {}: {}", path, e.toString());
             return List.of();
@@ -40,8 +42,7 @@ final class SearchSampleFile {
 
     synchronized void save(List<PastSearch> searches) {
         if (searches.hashCode() == savedHash) return;
-        byte[] content =
-                new Encoder().format().list(searches, Records::write).toBytes();
+        byte[] content = new Encoder().format().list(searches, Records::write).toBytes();
         Path next = path.resolveSibling(path.getFileName() + ".new");
         try {
             Files.write(

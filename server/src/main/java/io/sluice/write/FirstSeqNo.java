@@ -1,7 +1,5 @@
 package io.sluice.write;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 
 /**
@@ -9,8 +7,6 @@ import io.sluice.catalog.IndexMetadata;
  * from before the switch matches no document after it.
  */
 public final class FirstSeqNo {
-    /** Users neither see nor give it. */
-    public static final String SETTING = "first_seq_no";
 
     /** A shard would need over five years at 100,000 writes a second. */
     private static final long OF_ONE_INDEX = 1L << 44;
@@ -21,7 +17,7 @@ public final class FirstSeqNo {
     private FirstSeqNo() {}
 
     public static long of(IndexMetadata index) {
-        return index.settings().path(SETTING).asLong();
+        return index.origin().firstSeqNo();
     }
 
     /** Whether the second may have been rebuilt from the first. */
@@ -35,7 +31,6 @@ public final class FirstSeqNo {
 
     /** A new index, with numbers that start beyond another's. */
     public static IndexMetadata beyond(IndexMetadata other, IndexMetadata index) {
-        ObjectNode settings = index.settings().deepCopy().put(SETTING, Long.toString(after(other)));
-        return index.with(new Definition(index.mappingVersion(), settings, index.mappings()));
+        return index.with(index.origin().withFirstSeqNo(after(other)));
     }
 }

@@ -1,13 +1,10 @@
 package io.sluice.write;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.IndexOrigin.SwitchPoint;
 import io.sluice.error.SluiceException;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Where a rebuild's copies end in its target. A document up to there is what the source had at the switch, and a later one is a client's
@@ -20,24 +17,12 @@ import java.util.stream.Stream;
 public record LastCopies(List<Long> seqNos, List<Long> sourceSeqNos, long catalogVersion) {
     public static final LastCopies NONE = new LastCopies(List.of(), List.of(), -1);
 
-    /** Users neither see nor give it. */
-    public static final String SETTING = "last_copies";
-
     /** The type of {@link #cameAfterTheRequest}. */
     public static final String TOO_NEW = "switched_meanwhile_exception";
 
     public static LastCopies of(IndexMetadata index) {
-        if (!index.settings().has(SETTING)) return NONE;
-        String[] lists = index.settings().get(SETTING).asText().split("/", -1);
-        return new LastCopies(parse(lists[0]), parse(lists[1]), Long.parseLong(lists[2]));
-    }
-
-    private static List<Long> parse(String text) {
-        return Stream.of(text.split(" ", -1)).map(Long::valueOf).toList();
-    }
-
-    private static String textOf(List<Long> numbers) {
-        return numbers.stream().map(String::valueOf).collect(Collectors.joining(" "));
+        SwitchPoint point = index.origin().switchPoint();
+        return point == null ? NONE : new LastCopies(point.seqNos(), point.sourceSeqNos(), point.catalogVersion());
     }
 
     public LastCopies after(Catalog last) {
@@ -45,9 +30,7 @@ public record LastCopies(List<Long> seqNos, List<Long> sourceSeqNos, long catalo
     }
 
     public IndexMetadata notedIn(IndexMetadata target) {
-        String text = textOf(seqNos) + "/" + textOf(sourceSeqNos) + "/" + catalogVersion;
-        ObjectNode settings = target.settings().deepCopy().put(SETTING, text);
-        return target.with(new Definition(target.mappingVersion() + 1, settings, target.mappings()));
+        return target.revised(target.origin().with(new SwitchPoint(seqNos, sourceSeqNos, catalogVersion)));
     }
 
     /** Or -1 if no document is known to be a copy. */

@@ -1,16 +1,15 @@
 package io.sluice.write;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.IndexOrigin;
+import io.sluice.catalog.IndexOrigin.KeySpread;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.StringJoiner;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,29 +24,27 @@ import org.jspecify.annotations.Nullable;
  * @param merged how the keys were spread in each earlier index whose shards a rebuild brought together
  */
 public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
-    /** Users neither see nor give it. */
-    public static final String SETTING = "lineage";
 
     public static final Lineage NONE = new Lineage("", List.of());
 
     /** Unicode reserves U+FFFF for a program's own use, so no text that it is sent has one. */
     private static final String CARRIED = "\uFFFF\0";
 
-    /** Before the source's uuid, which has no such character, in the target of a split or shrink. */
-    private static final String BRANCH = "+";
-
     public static Lineage of(IndexMetadata index) {
-        if (!index.settings().has(SETTING)) return NONE;
-        List<String> words = List.of(index.settings().get(SETTING).asText().split(" ", -1));
+        IndexOrigin origin = index.origin();
+        if (!origin.hasSource()) return NONE;
         return new Lineage(
-                words.getFirst().replace(BRANCH, ""),
-                words.stream().skip(1).map(Routing.Spread::parse).toList());
+                origin.sourceUuid(),
+                origin.merged().stream()
+                        .map(spread -> new Routing.Spread(spread.shards(), spread.slots()))
+                        .toList());
     }
 
     /** The uuid of the index whose aliases this one takes at its switch, or empty if it has no switch. */
     private static String replacedBy(IndexMetadata index) {
-        if (index.definition().damage() != null || index.settings().has(IndexMetadata.UNFINISHED)) return "";
-        return index.settings().path(SETTING).asText().startsWith(BRANCH) ? "" : of(index).sourceUuid;
+        if (index.definition().damage() != null) return "";
+        IndexOrigin origin = index.origin();
+        return origin.branched() || origin.unfinished() != IndexOrigin.Unfinished.NO ? "" : origin.sourceUuid();
     }
 
     /** The uuids of the indices that it has replaced by switch after switch, the latest first, up to one that has been deleted. */
@@ -67,40 +64,37 @@ public record Lineage(String sourceUuid, List<Routing.Spread> merged) {
 
     /** A new index, as the target of a rebuild of another. */
     public static IndexMetadata descend(IndexMetadata source, IndexMetadata target) {
-        return descend(source, target, "");
+        return descend(source, target, false);
     }
 
     /** The same for a split or shrink, whose source keeps its aliases and goes on taking writes that the target does not get. */
     public static IndexMetadata branch(IndexMetadata source, IndexMetadata target) {
-        return descend(source, target, BRANCH);
+        return descend(source, target, true);
     }
 
-    private static IndexMetadata descend(IndexMetadata source, IndexMetadata target, String mark) {
-        Set<Routing.Spread> merged = new LinkedHashSet<>(of(source).merged);
-        if (Routing.bringsShardsTogether(source, target)) merged.add(Routing.Spread.of(source));
-        StringJoiner words = new StringJoiner(" ").add(mark + source.uuid());
-        merged.forEach(spread -> words.add(spread.text()));
-        ObjectNode settings = target.settings().deepCopy().put(SETTING, words.toString());
-        return target.with(new Definition(target.mappingVersion(), settings, target.mappings()));
+    private static IndexMetadata descend(IndexMetadata source, IndexMetadata target, boolean branched) {
+        Set<KeySpread> merged = new LinkedHashSet<>(source.origin().merged());
+        Routing.Spread spread = Routing.Spread.of(source);
+        if (Routing.bringsShardsTogether(source, target)) merged.add(new KeySpread(spread.shards(), spread.slots()));
+        return target.with(target.origin().withSource(source.uuid(), branched, List.copyOf(merged)));
     }
 
     /** A target that was begun at feature level 1 names its source only from its switch on. It has carried no markers. */
     public static IndexMetadata adopt(IndexMetadata source, IndexMetadata target) {
-        ObjectNode settings = target.settings().deepCopy().put(SETTING, source.uuid());
-        return target.with(new Definition(target.mappingVersion() + 1, settings, target.mappings()));
+        return target.revised(target.origin().withSource(source.uuid(), false, List.of()));
     }
 
     /** Whether its documents may have come from the other index, by rebuilds, splits or shrinks, finished or not. */
     public static boolean mayStemFrom(IndexMetadata index, IndexMetadata other, Catalog catalog) {
         if (index.definition().damage() != null || other.definition().damage() != null) return false;
-        if (!index.settings().has(SETTING)) return FirstSeqNo.follows(other, index);
+        if (!index.origin().hasSource()) return FirstSeqNo.follows(other, index);
         IndexMetadata source = catalog.byUuid(of(index).sourceUuid);
         return source != null && (source.uuid().equals(other.uuid()) || mayStemFrom(source, other, catalog));
     }
 
     /** The same for a single step. Only an index with no lineage is judged by its numbers, which are alike for all first rebuilds. */
     public static boolean mayBeMadeFrom(IndexMetadata index, IndexMetadata other) {
-        return index.settings().has(SETTING)
+        return index.origin().hasSource()
                 ? of(index).sourceUuid.equals(other.uuid())
                 : FirstSeqNo.follows(other, index);
     }

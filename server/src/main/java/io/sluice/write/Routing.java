@@ -18,11 +18,6 @@ public final class Routing {
             return new Spread(index.shards(), slotsOf(index));
         }
 
-        static Spread parse(String text) {
-            String[] numbers = text.split("/", -1);
-            return new Spread(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
-        }
-
         String text() {
             return shards + "/" + slots;
         }

@@ -1,17 +1,17 @@
 package io.sluice.format;
 
-import io.sluice.snapshot.Borrowed;
-import io.sluice.snapshot.SnapshotContent;
-import io.sluice.catalog.DefinitionChange;
-import io.sluice.catalog.Definition;
-import io.sluice.catalog.CatalogObject;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.binary.AtFeatureLevel;
+import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.Definition;
+import io.sluice.catalog.DefinitionChange;
 import io.sluice.index.reader.ReaderState;
+import io.sluice.snapshot.Borrowed;
+import io.sluice.snapshot.SnapshotContent;
 import java.io.IOException;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -32,10 +32,17 @@ class KeptFormatsTest {
     @AtFeatureLevel(2)
     void levelTwoWritesTheBytesOfTheLastRelease() throws IOException {
         KeptBucket bucket = KeptBucket.load("0.5.0-snapshot");
-        assertSame(bucket.matching(Keys.CATALOG), bytes -> CatalogObject.decode(bytes).encode());
-        assertSame(bucket.matching("definitions/.*"), bytes -> DefinitionChange.decode(bytes).orElseThrow().encodeAfter(Definition.decode(bytes)));
-        assertSame(bucket.matching("snapshots/[^.]*"), bytes -> SnapshotContent.decode(bytes).encode());
-        assertSame(bucket.matching(".*/borrowed"), bytes -> Borrowed.decode(bytes).encode());
+        assertSame(
+                bucket.matching(Keys.CATALOG),
+                bytes -> CatalogObject.decode(bytes).encode());
+        assertSame(
+                bucket.matching("definitions/.*"),
+                bytes -> DefinitionChange.decode(bytes).orElseThrow().encodeAfter(Definition.decode(bytes)));
+        assertSame(
+                bucket.matching("snapshots/[^.]*"),
+                bytes -> SnapshotContent.decode(bytes).encode());
+        assertSame(
+                bucket.matching(".*/borrowed"), bytes -> Borrowed.decode(bytes).encode());
         assertSame(bucket.matching(".*/owner"), bytes -> Owner.decode(bytes).encode());
         assertSame(bucket.matching(".*/head"), bytes -> Head.decode(bytes).encode());
         assertSame(bucket.manifestBytes(), bytes -> Manifest.decode(bytes).encode());
@@ -65,6 +72,8 @@ class KeptFormatsTest {
     }
 
     private static void assertSame(Stream<byte[]> objects, UnaryOperator<byte[]> rewrite) {
-        assertThat(objects).isNotEmpty().allSatisfy(kept -> assertThat(rewrite.apply(kept)).isEqualTo(kept));
+        assertThat(objects)
+                .isNotEmpty()
+                .allSatisfy(kept -> assertThat(rewrite.apply(kept)).isEqualTo(kept));
     }
 }

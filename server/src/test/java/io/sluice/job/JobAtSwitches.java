@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.blob.BlobStore;
-import io.sluice.catalog.IndexMetadata;
+import io.sluice.catalog.IndexOrigin;
 import io.sluice.json.Json;
 import io.sluice.runtime.Clock;
 import io.sluice.runtime.Deadline;
@@ -272,7 +272,7 @@ final class JobAtSwitches implements AutoCloseable {
     void closeIndex() {
         mayStop = true;
         shop.setClosed(shop.catalog.current().indices().values().stream()
-                .noneMatch(index -> index.settings().has(IndexMetadata.UNFINISHED)));
+                .noneMatch(index -> index.origin().unfinished() != IndexOrigin.Unfinished.NO));
     }
 
     private String read(String index, int id) {

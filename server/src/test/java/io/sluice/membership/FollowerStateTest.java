@@ -25,7 +25,7 @@ final class FollowerStateTest {
 
     private final World world = new World(1);
     private final MemberSettings settings =
-            new MemberSettings(new Registration("self", "", "", "here:1", 7), 1, 1, 1, 100, Duration.ofMinutes(1));
+            new MemberSettings(new Registration("self", "", "", "here:1", 7), 1, 1, 100, Duration.ofMinutes(1));
     private final MemberContext node =
             new MemberContext(settings, new SimFibers(world), null, null, null, new AddressBook(), INERT, Set.of());
     private final Leases leases = new Leases(node);

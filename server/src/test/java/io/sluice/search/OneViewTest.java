@@ -8,13 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.id.Token;
 import io.sluice.rest.RestResponse;
 import io.sluice.transport.UnreachableException;
-import io.sluice.write.Lineage;
 import io.sluice.write.Routing;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -222,9 +220,9 @@ class OneViewTest {
     void aTokenOfARebuildsSourceIsNotAnsweredByAStaleCopyOfItsTarget(String written) {
         String parameters = "max_staleness=5m&token=" + Token.of(Map.of(new ShardId(written, 0), 7L));
         IndexMetadata index = rig.catalog.index();
-        ObjectNode settings = index.settings().deepCopy().put(Lineage.SETTING, "source");
+
         rig.catalog
-                .update(old -> old.with(index.with(new Definition(index.mappingVersion(), settings, index.mappings()))))
+                .update(old -> old.with(index.with(index.origin().withSource("source", false, List.of()))))
                 .join();
         assertThat(ids(client.search(parameters, ""))).hasSize(3);
 

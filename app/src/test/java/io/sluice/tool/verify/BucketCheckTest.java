@@ -3,6 +3,7 @@ package io.sluice.tool.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.s3.S3BlobStore;
@@ -187,7 +188,7 @@ class BucketCheckTest {
         bucket.objects().put(list, new HistoryManifest(1, entry.term(), "writer", 0, 0, List.of(point)).encode());
         String definition = Keys.definition(entry.shard().indexUuid(), 0, 7);
         assertDamage(definition + " is missing");
-        bucket.objects().put(definition, new Definition(0, Json.object(), Json.object()).encode());
+        bucket.objects().put(definition, definition(0, Json.object()).encode());
         assertThat(check().findings().damage).isEmpty();
         bucket.objects().get(definition)[9] ^= 1;
         assertDamage(definition + ": ");
@@ -216,7 +217,8 @@ class BucketCheckTest {
         settings.putObject("history").put("retention", "1d");
         bucket.objects()
                 .replaceAll((key, bytes) -> key.startsWith("definitions/")
-                        ? new Definition(Definition.decode(bytes).id().version(), settings, Json.object()).encode()
+                        ? definition(Definition.decode(bytes).id().version(), settings)
+                                .encode()
                         : bytes);
         assertDamage(Keys.history(entry.shard()) + " is outdated");
     }
@@ -271,5 +273,10 @@ class BucketCheckTest {
     private BucketCheck.Report check() throws Exception {
         bucket.upload(store);
         return new BucketCheck(new BucketReader(store, 10_000), false, new Progress()).run();
+    }
+
+    private static Definition definition(long version, ObjectNode settings) {
+        return new IndexMetadata("items", "u", 0, 1, 0, 1_000, settings, Json.object(), version, Json.object())
+                .definition();
     }
 }

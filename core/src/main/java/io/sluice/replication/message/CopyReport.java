@@ -1,10 +1,8 @@
 package io.sluice.replication.message;
 
-import io.sluice.schema.Records;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.schema.Records;
 import io.sluice.shard.Crowding;
 import java.util.List;
 
@@ -29,6 +27,6 @@ public record CopyReport(
     }
 
     public static List<CopyReport> decodeAll(byte[] bytes) {
-return Records.fromBytes(bytes, Reports.class).reports();
+        return Records.fromBytes(bytes, Reports.class).reports();
     }
 }

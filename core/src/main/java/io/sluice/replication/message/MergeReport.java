@@ -1,8 +1,5 @@
 package io.sluice.replication.message;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
-
 /**
  * How far a copy is with one pending merge.
  *
@@ -16,6 +13,4 @@ public record MergeReport(String key, State state, long progress) {
         /** The object is missing or has the wrong bytes, at more than one try. */
         BAD
     }
-
-
 }

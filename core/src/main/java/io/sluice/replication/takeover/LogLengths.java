@@ -1,8 +1,6 @@
 package io.sluice.replication.takeover;
 
 import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.Priority;
 import io.sluice.blob.Requests;
@@ -49,7 +47,8 @@ final class LogLengths {
     void start() {
         try {
             byte[] saved = node.fibers().call(node.host()::loadLogLengths);
-            if (saved.length > 0) Envelope.LOG_LENGTHS.decode(saved, Notes.class).storedSlots().forEach(this::note);
+            if (saved.length > 0)
+                Envelope.LOG_LENGTHS.decode(saved, Notes.class).storedSlots().forEach(this::note);
         } catch (UncheckedIOException | CorruptDataException e) {
             LOG.warn("cannot read how long the logs were: {}", e.getMessage());
         }
@@ -97,11 +96,9 @@ final class LogLengths {
         return most;
     }
 
-
-
     private record Notes(Map<String, Long> storedSlots) {}
 
-private void keepOnDisk() {
+    private void keepOnDisk() {
         while (true) {
             changed.await(Fibers.FOREVER);
             byte[] notes = Envelope.LOG_LENGTHS.encode(new Notes(storedSlots));

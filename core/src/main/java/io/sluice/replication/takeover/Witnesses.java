@@ -1,10 +1,5 @@
 package io.sluice.replication.takeover;
 
-import io.sluice.schema.OneField;
-import io.sluice.schema.Records;
-import io.sluice.schema.Fixed64;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
 import io.sluice.cluster.LayoutVersion;
 import io.sluice.error.Failures;
@@ -14,6 +9,9 @@ import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.runtime.Fibers;
 import io.sluice.runtime.Signal;
+import io.sluice.schema.Fixed64;
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,14 +66,12 @@ public final class Witnesses {
 
     private record Answer(String witness, long slots, boolean hasFollowed) {
         static Answer of(String witness, Heard heard) {
-return new Answer(witness, heard.slots(), heard.hasFollowed());
-}
-
-static Answer none(String witness) {
-            return new Answer(witness, 0, false);
+            return new Answer(witness, heard.slots(), heard.hasFollowed());
         }
 
-
+        static Answer none(String witness) {
+            return new Answer(witness, 0, false);
+        }
     }
 
     private LayoutVersion chosenIn = LayoutVersion.NONE;
@@ -96,14 +92,13 @@ static Answer none(String witness) {
                         Messages.SLOTS_STORED,
                         (_, request) -> node.fibers().supply(() -> {
                             Note note = Records.fromBytes(request, Note.class);
-hear(note.writer(), note.slots());
-return Records.toBytes(new Receipt(token));
+                            hear(note.writer(), note.slots());
+                            return Records.toBytes(new Receipt(token));
                         }));
         node.transport()
                 .register(
                         Messages.SLOTS_WITNESSED,
-                        (_, request) -> node.fibers()
-                                .supply(() -> Records.toBytes(heardOf(OneField.string(request)))));
+                        (_, request) -> node.fibers().supply(() -> Records.toBytes(heardOf(OneField.string(request)))));
         node.cluster().onChange(_ -> laidOut.raise());
         node.fibers().start(this::followLayouts);
     }
@@ -140,7 +135,7 @@ return Records.toBytes(new Receipt(token));
 
     /** Gives the token of the receipt.  */
     CompletableFuture<Long> send(String witness, String writer, long slots) {
-        
+
         return node.transport()
                 .call(witness, Messages.SLOTS_STORED, Records.toBytes(new Note(writer, slots)), Messages.TIMEOUT)
                 .thenApply(reply -> Records.fromBytes(reply, Receipt.class).token());
@@ -199,7 +194,8 @@ return Records.toBytes(new Receipt(token));
                 .filter(witness -> !witness.equals(node.name()))
                 .map(witness -> node.fibers().supply(() -> askOne(witness, writer, deadline, isAwaited)))
                 .toList();
-        return Stream.concat(node.fibers().awaitAll(answers).stream(), Stream.of(Answer.of(node.name(), heardOf(writer))))
+        return Stream.concat(
+                        node.fibers().awaitAll(answers).stream(), Stream.of(Answer.of(node.name(), heardOf(writer))))
                 .toList();
     }
 

@@ -2,8 +2,6 @@ package io.sluice.indices.health;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
 import io.sluice.id.ShardId;
 import io.sluice.index.LocalCopies;
@@ -12,6 +10,7 @@ import io.sluice.index.reader.LiveSegment;
 import io.sluice.json.Json;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.metrics.TrafficTotals;
+import io.sluice.schema.Records;
 import io.sluice.search.SearchService;
 import io.sluice.search.insight.CostRanking;
 import io.sluice.search.insight.SearchCounts;
@@ -93,8 +92,10 @@ public final class NodeReports {
         this.copies = copies;
         transport.register(
                 TRAFFIC,
-                (_, request) -> CompletableFuture.supplyAsync(
-                        () -> Json.toBytes(localTraffic(traffic, searches, new Decoder(request).optionalString()))));
+                (_, request) -> CompletableFuture.supplyAsync(() -> Json.toBytes(localTraffic(
+                        traffic,
+                        searches,
+                        Records.fromBytes(request, TrafficRequest.class).user()))));
         transport.register(
                 SEARCHED,
                 (_, _) -> CompletableFuture.supplyAsync(
@@ -114,9 +115,11 @@ public final class NodeReports {
         return ask(PROCESS, nodes);
     }
 
+    private record TrafficRequest(@Nullable String user) {}
+
     /** See {@link TrafficTotals}. Each adds its {@link CostRanking} of that user's searches, or for null of all. */
     public CompletableFuture<Map<String, JsonNode>> traffic(Collection<String> nodes, @Nullable String user) {
-        return ask(TRAFFIC, nodes, new Encoder().optionalString(user).toBytes());
+        return ask(TRAFFIC, nodes, Records.toBytes(new TrafficRequest(user)));
     }
 
     /** See {@link SearchCounts#byShard}. */

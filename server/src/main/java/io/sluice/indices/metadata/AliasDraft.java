@@ -2,7 +2,6 @@ package io.sluice.indices.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogRoom;
 import io.sluice.catalog.IndexMetadata;
@@ -103,13 +102,6 @@ final class AliasDraft {
         if (own == null) return;
         Schema schema = Schema.of(index.settings(), index.mappings());
         own.forEach(filter -> QueryCompiler.compile(schema, List.of(index.name()), filter, index.createdMillis()));
-        if (Formats.atLevelTwo()) return;
-        try {
-            // Release 0.4.0 compiles a filter without the index's names.
-            own.forEach(filter -> QueryCompiler.compile(schema, List.of(), filter, index.createdMillis()));
-        } catch (SluiceException _) {
-            throw SluiceException.illegalArgument("an alias's filter on [_index] needs feature level 2");
-        }
     }
 
     /** The options are never changed, so the copy can share them. */

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.SnapshotTimetable;
 import io.sluice.error.SluiceException;
@@ -16,9 +15,6 @@ import io.sluice.mapping.analysis.AnalysisMeter;
 import io.sluice.mapping.analysis.Edition;
 import io.sluice.snapshot.Snapshots;
 import io.sluice.source.Wildcards;
-import io.sluice.write.FirstSeqNo;
-import io.sluice.write.LastCopies;
-import io.sluice.write.Lineage;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,13 +30,6 @@ import java.util.function.Predicate;
 public record IndexSettings(SortedMap<String, JsonNode> values) {
     private static final String PREFIX = "index.";
     private static final int MAX_NAME_PARTS = 10;
-    private static final List<String> HIDDEN = List.of(
-            Edition.SETTING,
-            FirstSeqNo.SETTING,
-            Lineage.SETTING,
-            LastCopies.SETTING,
-            IndexMetadata.UNFINISHED,
-            PassedSettings.ASKED);
 
     /** Reads any mix of nested and dotted names, and refuses unknown names and bad values. */
     public static IndexSettings parse(JsonNode tree) {
@@ -56,7 +45,7 @@ public record IndexSettings(SortedMap<String, JsonNode> values) {
     public static IndexSettings of(IndexMetadata index) {
         SortedMap<String, JsonNode> values = new TreeMap<>();
         flatten("", index.settings(), values);
-        values.keySet().removeAll(HIDDEN);
+        values.remove(Edition.SETTING);
         values.put(Setting.SHARDS, new TextNode(String.valueOf(index.shards())));
         values.put(Setting.REPLICAS, new TextNode(String.valueOf(index.replicas())));
         return new IndexSettings(values);
@@ -163,9 +152,8 @@ public record IndexSettings(SortedMap<String, JsonNode> values) {
                 .toMillis();
         ObjectNode rest = tree().remove(List.of(Setting.SHARDS, Setting.REPLICAS));
 
-        for (String name : HIDDEN) {
-            if (index.settings().has(name)) rest.set(name, index.settings().get(name));
-        }
+        if (index.settings().has(Edition.SETTING))
+            rest.set(Edition.SETTING, index.settings().get(Edition.SETTING));
 
         if (SnapshotTimetable.of(rest).kept() >= Snapshots.MAX_SNAPSHOTS)
             throw SluiceException.illegalArgument(
@@ -178,7 +166,7 @@ public record IndexSettings(SortedMap<String, JsonNode> values) {
                         .run(() -> compiler.apply(rest, index.mappings()))
                 : compiler.apply(rest, index.mappings());
         return index.with(shards, replicas, refreshMillis)
-                .with(new Definition(index.mappingVersion() + 1, rest, schema.mappings()));
+                .with(index.definition().next(rest, schema.mappings()));
     }
 
     private String valueOrDefault(String name) {

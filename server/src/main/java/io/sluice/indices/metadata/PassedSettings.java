@@ -1,10 +1,7 @@
 package io.sluice.indices.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
-import io.sluice.catalog.Definition;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.error.SluiceException;
@@ -23,17 +20,16 @@ import java.util.stream.Stream;
  * The switch would be too late for those that bear on the copies, such as {@code gc_deletes} and the mapping's limits.
  */
 public final class PassedSettings {
-    /** Lists in a target the units that its request gave. Users neither see nor give it. */
-    static final String ASKED = "asked_settings";
 
     private PassedSettings() {}
 
     /** The target, which keeps what was asked for even where that is just what the source has. */
     public static IndexMetadata keeping(IndexSettings asked, IndexMetadata target) {
-        if (asked.values().isEmpty() || !Formats.atLevelTwo()) return target;
-        ObjectNode settings = target.settings().deepCopy();
-        asked.values().keySet().stream().map(PassedSettings::unitOf).distinct().forEach(settings.putArray(ASKED)::add);
-        return target.with(new Definition(target.mappingVersion(), settings, target.mappings()));
+        List<String> units = asked.values().keySet().stream()
+                .map(PassedSettings::unitOf)
+                .distinct()
+                .toList();
+        return target.with(target.origin().withAskedSettings(units));
     }
 
     /** The source's settings, but for the units that are asked for. */
@@ -63,11 +59,7 @@ public final class PassedSettings {
         Predicate<String> changed =
                 unitsAlikeIn(before, IndexSettings.of(source)).negate();
         Predicate<String> agreed = unitsAlikeIn(withDefaults(before), withDefaults(own));
-        Set<String> asked = target.settings()
-                .path(ASKED)
-                .valueStream()
-                .map(JsonNode::asText)
-                .collect(Collectors.toSet());
+        List<String> asked = target.origin().askedSettings();
         IndexSettings passed =
                 replacing(own, changed.and(agreed).and(unit -> !asked.contains(unit)), IndexSettings.of(source));
         try {

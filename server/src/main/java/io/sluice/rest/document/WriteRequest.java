@@ -2,7 +2,6 @@ package io.sluice.rest.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.StoredScripts;
 import io.sluice.error.SluiceException;
@@ -186,8 +185,7 @@ final class WriteRequest extends DocumentRequest {
             throw SluiceException.invalid("illegal version value [" + (version == null ? Checks.ANY_VERSION : version)
                     + "] for version type [" + versionType.toUpperCase(Locale.ROOT) + "]");
         }
-        if (versionType.equals(INITIAL) && !Formats.atLevelTwo())
-            throw SluiceException.invalid("version type [" + INITIAL + "] needs feature level 2");
+
         return new WriteCondition(
                 switch (versionType) {
                     case "external" -> WriteCondition.Kind.EXTERNAL;

@@ -6,10 +6,10 @@ import io.sluice.rest.RestRequest;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.view.FixedViews;
-import io.sluice.search.view.OpeningAliases;
 import io.sluice.write.Routing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 record HeldPart(String name, @Nullable String routing, boolean filtered) {
     List<ShardRef> of(FixedViews.PinnedShards pinned, Catalog present) {
-        OpeningAliases opening = pinned.aliases();
-        Set<String> aliased = Set.copyOf(
-                opening != null
-                        ? opening.uuidsOf(name)
-                        : present.byAlias(name).stream()
-                                .map(IndexMetadata::uuid)
-                                .toList());
+        Set<String> aliased =
+                Set.copyOf(Objects.requireNonNull(pinned.aliases()).uuidsOf(name));
         List<String> keys = RestRequest.routingKeysOf(routing);
         List<ShardRef> part = new ArrayList<>();
         for (ShardRef shard : pinned.shards()) {

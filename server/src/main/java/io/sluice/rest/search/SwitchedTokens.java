@@ -40,7 +40,7 @@ final class SwitchedTokens {
 
     /** A switch at feature level 1 leaves only the target's sequence numbers, which start beyond those of all that it replaced. */
     private static boolean mayReplaceWithoutLineage(IndexMetadata index, Set<String> written, Catalog catalog) {
-        if (index.definition().damage() != null || index.settings().has(Lineage.SETTING)) return false;
+        if (index.definition().damage() != null || index.origin().hasSource()) return false;
         long first = FirstSeqNo.of(index);
         return first > 0
                 && written.stream()

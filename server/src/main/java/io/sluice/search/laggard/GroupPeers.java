@@ -1,9 +1,7 @@
 package io.sluice.search.laggard;
 
-import io.sluice.schema.Records;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.Layout;
+import io.sluice.schema.Records;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +18,11 @@ final class GroupPeers {
     /** @param usualNanos what its own round trips have been taking, or {@link #UNMEASURED} */
     record Word(long usualNanos, boolean aside) {
         byte[] encode() {
-return Records.toBytes(this);
+            return Records.toBytes(this);
         }
 
         static Word decode(byte[] bytes) {
-return Records.fromBytes(bytes, Word.class);
+            return Records.fromBytes(bytes, Word.class);
         }
     }
 

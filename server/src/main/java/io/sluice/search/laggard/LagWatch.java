@@ -1,9 +1,7 @@
 package io.sluice.search.laggard;
 
-import io.sluice.schema.OneField;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
+import io.sluice.schema.OneField;
 import io.sluice.search.laggard.GroupPeers.Word;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
@@ -80,10 +78,7 @@ public final class LagWatch {
             if (OneField.flag(request)) mateIsSearched = true;
             return CompletableFuture.completedFuture(new Word(usualNanos, isAside()).encode());
         });
-        transport.register(
-                EXERCISE,
-                (_, _) -> timeExercise()
-                        .thenApply(nanos -> OneField.of(nanos)));
+        transport.register(EXERCISE, (_, _) -> timeExercise().thenApply(nanos -> OneField.of(nanos)));
         scheduleTrip(SECOND);
     }
 

@@ -1,16 +1,5 @@
 package io.sluice.search.view;
 
-import io.sluice.schema.OneField;
-import io.sluice.schema.Records;
-import io.sluice.search.view.ViewMessages.Views;
-import io.sluice.search.view.ViewMessages.ListViews;
-import io.sluice.search.view.ViewMessages.Close;
-import io.sluice.search.view.ViewMessages.Begun;
-import io.sluice.search.view.ViewMessages.BeginSearch;
-import io.sluice.search.view.ViewMessages.NextPage;
-import java.util.function.Consumer;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.capacity.Cancellable;
 import io.sluice.catalog.CatalogService;
 import io.sluice.cluster.ClusterView;
@@ -20,6 +9,8 @@ import io.sluice.mapping.Schemas;
 import io.sluice.memory.Account;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.schema.OneField;
+import io.sluice.schema.Records;
 import io.sluice.search.answer.Answer;
 import io.sluice.search.answer.AnswerStyle;
 import io.sluice.search.answer.Answers;
@@ -28,6 +19,12 @@ import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.request.SortTypes;
+import io.sluice.search.view.ViewMessages.BeginSearch;
+import io.sluice.search.view.ViewMessages.Begun;
+import io.sluice.search.view.ViewMessages.Close;
+import io.sluice.search.view.ViewMessages.ListViews;
+import io.sluice.search.view.ViewMessages.NextPage;
+import io.sluice.search.view.ViewMessages.Views;
 import io.sluice.transport.DroppedReply;
 import io.sluice.transport.Transport;
 import java.time.Duration;
@@ -38,7 +35,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -117,15 +114,21 @@ public final class FixedViews {
                 throw new SluiceException(
                         403, "security_exception", "a scroll with [hidden_source] needs the write role");
             MemoryClaim memory = ledger.requests().open();
-            return memory.closeAfter(scroll.nextPage(answers, request.afterPage(), request.keepAliveMillis(), request.totalAsInt(), memory));
+            return memory.closeAfter(scroll.nextPage(
+                    answers, request.afterPage(), request.keepAliveMillis(), request.totalAsInt(), memory));
         });
         handleNotice(RELEASE_SECOND, id -> find(id, Kind.SCROLL).releaseSecondPage());
         handle(SHARDS, message -> {
             BeginSearch request = Records.fromBytes(message, BeginSearch.class);
             OpenView view = find(request.id(), Kind.POINT_IN_TIME);
-            return view.mappings.areMixed(request.sort(), schemas).thenApply(mixed -> Records.toBytes(new Begun(
-                view.shards, view.beginSearch(request.keepAliveMillis(), request.timeout()).keepAliveMillis(), mixed,
-                request.alias() == null ? null : view.aliases.only(request.alias()))));
+            return view.mappings
+                    .areMixed(request.sort(), schemas)
+                    .thenApply(mixed -> Records.toBytes(new Begun(
+                            view.shards,
+                            view.beginSearch(request.keepAliveMillis(), request.timeout())
+                                    .keepAliveMillis(),
+                            mixed,
+                            request.alias() == null ? null : view.aliases.only(request.alias()))));
         });
         handleNotice(SEARCHED, id -> find(id, Kind.POINT_IN_TIME).endSearch());
         handle(CLOSE, message -> {
@@ -147,8 +150,7 @@ public final class FixedViews {
 
     private void handle(Transport.Action action, Function<byte[], CompletableFuture<byte[]>> handler) {
         transport.register(
-                action,
-                (_, request) -> Cancellable.then(CompletableFuture.completedFuture(request), handler));
+                action, (_, request) -> Cancellable.then(CompletableFuture.completedFuture(request), handler));
     }
 
     /** For a message that names a view, and has an empty reply. */
@@ -228,7 +230,8 @@ public final class FixedViews {
     public CompletableFuture<byte[]> nextPage(
             String id, long keepAliveMillis, boolean totalAsInt, boolean maySeeHidden) {
         ScrollId scroll = ScrollId.parse(id);
-        byte[] request = Records.toBytes(new NextPage(scroll.view().toString(), scroll.page(), keepAliveMillis, totalAsInt, maySeeHidden));
+        byte[] request = Records.toBytes(
+                new NextPage(scroll.view().toString(), scroll.page(), keepAliveMillis, totalAsInt, maySeeHidden));
         CompletableFuture<byte[]> made =
                 callHome(id, Kind.SCROLL, NEXT_PAGE, request, scroll.timeout().plus(PAGE_MARGIN));
         return Cancellable.recover(
@@ -253,21 +256,22 @@ public final class FixedViews {
     public CompletableFuture<PinnedShards> shardsOf(
             String pointInTime, long keepAliveMillis, Duration timeout, SortTypes sort, @Nullable String alias) {
         Duration bounded = Duration.ofMillis(Math.clamp(timeout.toMillis(), 0, LONGEST_PAGE_MILLIS));
-byte[] request = Records.toBytes(new BeginSearch(pointInTime, keepAliveMillis, bounded, sort, alias));
+        byte[] request = Records.toBytes(new BeginSearch(pointInTime, keepAliveMillis, bounded, sort, alias));
         return callHome(pointInTime, Kind.POINT_IN_TIME, SHARDS, request, timeout)
                 .thenApply(reply -> {
                     Begun begun = Records.fromBytes(reply, Begun.class);
-return new PinnedShards(begun.shards(), new SearchContext.Lease(pointInTime, begun.leaseMillis()), begun.mixesSortTypes(), begun.aliases());
+                    return new PinnedShards(
+                            begun.shards(),
+                            new SearchContext.Lease(pointInTime, begun.leaseMillis()),
+                            begun.mixesSortTypes(),
+                            begun.aliases());
                 });
     }
 
     /** Starts the keep-alive again. If this call is lost, that happens when the search would have timed out. */
     public void endSearch(String pointInTime) {
         var _ = transport.call(
-                ViewId.parse(pointInTime, Kind.POINT_IN_TIME).home(),
-                SEARCHED,
-                OneField.of(pointInTime),
-                CALL_TIMEOUT);
+                ViewId.parse(pointInTime, Kind.POINT_IN_TIME).home(), SEARCHED, OneField.of(pointInTime), CALL_TIMEOUT);
     }
 
     /** The id that all of a scroll's pages have in common, or a point in time's own. */
@@ -294,9 +298,7 @@ return new PinnedShards(begun.shards(), new SearchContext.Lease(pointInTime, beg
             all = all.thenCombine(
                     transport.call(node.name(), LIST, request, CALL_TIMEOUT),
                     (earlier, reply) -> Stream.concat(
-                                    earlier.stream(),
-                                    Records.fromBytes(reply, Views.class).views()
-                                                    .stream())
+                                    earlier.stream(), Records.fromBytes(reply, Views.class).views().stream())
                             .toList());
         }
         return all;

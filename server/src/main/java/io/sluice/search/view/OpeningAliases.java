@@ -2,14 +2,11 @@ package io.sluice.search.view;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Interner;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
 import io.sluice.search.message.ShardRef;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +41,6 @@ public record OpeningAliases(Map<String, Set<String>> byUuid) {
         if (alias.equals(ALL)) return this;
         return new OpeningAliases(uuidsOf(alias).stream().collect(Collectors.toMap(uuid -> uuid, _ -> Set.of(alias))));
     }
-
 
     private Set<String> of(String uuid) {
         return byUuid.getOrDefault(uuid, Set.of());

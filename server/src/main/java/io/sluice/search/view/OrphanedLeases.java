@@ -1,9 +1,7 @@
 package io.sluice.search.view;
 
-import io.sluice.schema.OneField;
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
+import io.sluice.schema.OneField;
 import io.sluice.transport.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +35,9 @@ public final class OrphanedLeases {
         this.release = release;
         transport.register(
                 ENDED,
-                (_, request) -> CompletableFuture.completedFuture(OneField.of(OneField.strings(request).stream().filter(livesHere.negate()).toList())));
+                (_, request) -> CompletableFuture.completedFuture(OneField.of(OneField.strings(request).stream()
+                        .filter(livesHere.negate())
+                        .toList())));
     }
 
     /** Passes over leases that are new since the last call: most end soon, and the layout may not have their home yet. For one thread. */

@@ -1,16 +1,16 @@
 package io.sluice.search.view;
 
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.schema.Appended;
 import io.sluice.schema.Codec;
 import io.sluice.schema.EncodedBy;
-import io.sluice.schema.Appended;
 import io.sluice.schema.Tag;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.request.SortTypes;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a node asks the home of a scroll or a point in time, and the replies. */
 final class ViewMessages {
@@ -19,10 +19,18 @@ final class ViewMessages {
     record NextPage(String id, long afterPage, long keepAliveMillis, boolean totalAsInt, boolean maySeeHidden) {}
 
     /** The alias is one to look up among those of the view's opening, or {@link OpeningAliases#ALL}. */
-    record BeginSearch(String id, long keepAliveMillis, Duration timeout, SortTypes sort, @Tag(1) @Appended @Nullable String alias) {}
+    record BeginSearch(
+            String id,
+            long keepAliveMillis,
+            Duration timeout,
+            SortTypes sort,
+            @Tag(1) @Appended @Nullable String alias) {}
 
     /** It has aliases if the request had one. */
-    record Begun(@EncodedBy(ShardList.class) List<ShardRef> shards, long leaseMillis, boolean mixesSortTypes,
+    record Begun(
+            @EncodedBy(ShardList.class) List<ShardRef> shards,
+            long leaseMillis,
+            boolean mixesSortTypes,
             @Tag(1) @Appended @Nullable OpeningAliases aliases) {}
 
     record Close(String id, FixedViews.Kind kind) {}

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.AtFeatureLevel;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
@@ -59,18 +58,6 @@ final class AliasChangesTest {
         assertThatThrownBy(
                         () -> AliasChanges.parse(body, WildcardDeletes.REFUSED).apply(plain))
                 .hasMessageContaining("heap has room for");
-    }
-
-    @Test
-    @AtFeatureLevel(1)
-    void aFilterThatTheOlderReleaseCannotRunWaitsForLevelTwo() {
-        ObjectNode aliases = Json.object();
-        aliases.withObject("/shop/filter/term").put("title", "_index");
-        assertThat(AliasChanges.forNewIndex("items", aliases).apply(plain).byAlias("shop"))
-                .hasSize(1);
-        aliases.withObject("/own/filter/term").put("_index", "items");
-        assertThatThrownBy(() -> AliasChanges.forNewIndex("items", aliases).apply(plain))
-                .hasMessageContaining("needs feature level 2");
     }
 
     @Test

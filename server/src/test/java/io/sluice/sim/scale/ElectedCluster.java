@@ -70,8 +70,8 @@ final class ElectedCluster implements Placed {
         long incarnation = folder << Integer.SIZE | world.random().nextLong(1, 1L << 31);
         var self =
                 new Registration(name, "zone-" + Integer.parseInt(name.substring(1)) % ZONES, "", address, incarnation);
-        var settings = new MemberSettings(
-                self, Roll.FIRST_LEVEL, highestLevel, foundLevel, site.shape().cap(), replaceAfter);
+        var settings =
+                new MemberSettings(self, highestLevel, foundLevel, site.shape().cap(), replaceAfter);
         var node = new ElectedNode(
                 site,
                 wires,

@@ -8,6 +8,7 @@ import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Fibers;
+import io.sluice.schema.Records;
 import io.sluice.transport.Broadcast;
 import io.sluice.transport.Transport;
 import java.time.Duration;
@@ -30,12 +31,11 @@ public final class StalenessSetting {
         static final Choice NONE = new Choice(0, 0);
 
         static Choice of(byte[] bytes) {
-            Decoder in = new Decoder(bytes);
-            return new Choice(in.number(), in.number());
+            return Records.fromBytes(bytes, Choice.class);
         }
 
         byte[] toBytes() {
-            return new Encoder().number(version).number(millis).toBytes();
+            return Records.toBytes(this);
         }
 
         boolean outranks(Choice other) {

@@ -1,11 +1,10 @@
 package io.sluice.rest.admin.task;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
 import io.sluice.cluster.ClusterView;
 import io.sluice.cluster.Layout;
 import io.sluice.load.Caller;
 import io.sluice.runtime.Deadline;
+import io.sluice.schema.Records;
 import io.sluice.search.gather.ResolvedSearch;
 import io.sluice.search.insight.Excerpts;
 import io.sluice.search.insight.RunningSearches;
@@ -52,6 +51,20 @@ public final class SearchTasks implements TaskSource {
         return ask(CANCEL, filter);
     }
 
+    private record Listed(List<ListedSearch> searches) {}
+
+    private record ListedSearch(long number, String description, long startMillis, long runningNanos, Caller caller) {
+        static ListedSearch of(TaskState task) {
+            return new ListedSearch(
+                    task.number(), task.description(), task.startMillis(), task.runningNanos(), task.caller());
+        }
+
+        TaskState on(String node, boolean cancelled) {
+            return new TaskState(
+                    node, number, ACTION, description, startMillis, runningNanos, caller, cancelled, null, null);
+        }
+    }
+
     private List<String> nodesFor(TaskFilter filter) {
         if (!filter.matchesAction(ACTION)) return List.of();
         Layout layout = cluster.layout();
@@ -64,18 +77,9 @@ public final class SearchTasks implements TaskSource {
         List<String> nodes = nodesFor(filter);
         return Broadcast.call(transport, nodes, action, filter.encode()).thenApplyAsync(replies -> {
             List<TaskState> tasks = new ArrayList<>();
-            replies.forEach((node, reply) -> tasks.addAll(new Decoder(reply)
-                    .list(in -> new TaskState(
-                            node,
-                            in.number(),
-                            ACTION,
-                            in.string(),
-                            in.number(),
-                            in.number(),
-                            Caller.readFrom(in),
-                            action.equals(CANCEL),
-                            null,
-                            null))));
+            replies.forEach((node, reply) -> tasks.addAll(Records.fromBytes(reply, Listed.class).searches().stream()
+                    .map(search -> search.on(node, action.equals(CANCEL)))
+                    .toList()));
             return new TaskSource.Found(
                     tasks,
                     nodes.stream().filter(node -> !replies.containsKey(node)).toList());
@@ -89,15 +93,7 @@ public final class SearchTasks implements TaskSource {
             TaskState task = describe(running);
             if (filter.matches(task) && (!cancels || running.cancel()) && tasks.size() < most) tasks.add(task);
         }
-        return new Encoder()
-                .list(
-                        tasks,
-                        (task, out) -> task.caller()
-                                .writeTo(out.number(task.number())
-                                        .string(task.description())
-                                        .number(task.startMillis())
-                                        .number(task.runningNanos())))
-                .toBytes();
+        return Records.toBytes(new Listed(tasks.stream().map(ListedSearch::of).toList()));
     }
 
     private TaskState describe(RunningSearches.Running running) {

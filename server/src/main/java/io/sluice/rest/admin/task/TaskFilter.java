@@ -1,7 +1,6 @@
 package io.sluice.rest.admin.task;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
+import io.sluice.schema.Records;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,18 +38,10 @@ public record TaskFilter(
     }
 
     static TaskFilter decode(byte[] bytes) {
-        Decoder in = new Decoder(bytes);
-        return new TaskFilter(
-                in.strings(), in.optional(Decoder::number), in.strings(), in.strings(), in.optionalString());
+        return Records.fromBytes(bytes, TaskFilter.class);
     }
 
     byte[] encode() {
-        return new Encoder()
-                .strings(nodes)
-                .optional(number, (it, out) -> out.number(it))
-                .strings(actions)
-                .strings(opaqueIds)
-                .optionalString(user)
-                .toBytes();
+        return Records.toBytes(this);
     }
 }

@@ -1,9 +1,12 @@
-package io.sluice.catalog;
+package io.sluice.catalog.legacy;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogObject;
+import io.sluice.catalog.IndexMetadata;
 import io.sluice.id.ShardId;
 import io.sluice.json.Json;
 import java.io.IOException;
@@ -13,7 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** The catalog as release 0.1.0 stored it: one JSON document, with every mapping in it. */
-record FirstFormat(Whole catalog, List<Long> recentChanges) {
+public record FirstFormat(Whole catalog, List<Long> recentChanges) {
     private static final ObjectReader READER =
             Json.MAPPER.readerFor(FirstFormat.class).with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
@@ -45,7 +48,7 @@ record FirstFormat(Whole catalog, List<Long> recentChanges) {
         }
     }
 
-    static CatalogObject decode(byte[] json) {
+    public static CatalogObject decode(byte[] json) {
         FirstFormat stored;
         try {
             stored = READER.readValue(json);
