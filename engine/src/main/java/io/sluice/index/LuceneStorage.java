@@ -2,7 +2,6 @@ package io.sluice.index;
 
 import io.sluice.binary.CorruptDataException;
 import io.sluice.id.CheckpointId;
-import io.sluice.index.folder.DiskHeadroom;
 import io.sluice.index.folder.DiskRoom;
 import io.sluice.index.folder.FileAudit;
 import io.sluice.index.folder.FileIntake;
@@ -14,12 +13,10 @@ import io.sluice.index.reader.CheckpointReader;
 import io.sluice.index.reader.ReaderState;
 import io.sluice.index.reader.SegmentCores;
 import io.sluice.index.writer.ShardWriter;
-import io.sluice.load.DiskReserve;
 import io.sluice.shard.CommitPoint;
 import io.sluice.shard.Crowding;
 import io.sluice.shard.IndexFile;
 import io.sluice.shard.PrimaryLink;
-import io.sluice.shard.ReplicaDisk;
 import io.sluice.shard.ShardStorage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,7 +41,6 @@ public final class LuceneStorage implements ShardStorage {
     private final IndexResources resources;
     private final Consumer<IOException> onDamage;
     private final ShardFolder folder;
-    private final DiskHeadroom.Share headroom;
     private final FileIntake intake;
     private final FileAudit audit;
     private final SegmentCores cores;
@@ -59,12 +55,7 @@ public final class LuceneStorage implements ShardStorage {
     private LuceneStorage(Path path, IndexResources resources, Consumer<IOException> onDamage) throws IOException {
         this.resources = resources;
         this.onDamage = onDamage;
-        this.folder = new ShardFolder(
-                path,
-                resources.releaser(),
-                resources.resident(),
-                resources.limits().disk());
-        this.headroom = resources.headroom().open(folder);
+        this.folder = new ShardFolder(path, resources.releaser(), resources.resident());
         this.intake = new FileIntake(folder, resources.limits().unreadFromBytes());
         this.audit = new FileAudit(folder, this::withdraw);
         this.cores = new SegmentCores(folder, resources.segmentMemory());
@@ -122,11 +113,7 @@ public final class LuceneStorage implements ShardStorage {
                                 audit,
                                 resources.mergeLanes(),
                                 resources.room(),
-                                headroom,
-                                Math.min(
-                                        resources.limits().maxSegmentBytes(),
-                                        DiskReserve.maxSegmentBytes(
-                                                folder.space().totalBytes()))));
+                                resources.limits().maxSegmentBytes()));
                 writer = opened;
                 lastWriterTerm = term;
                 opened.markerFiles().inherit(start.files());
@@ -191,7 +178,6 @@ public final class LuceneStorage implements ShardStorage {
             for (IndexFile file : commitPoint.files()) folder.keep(file.name());
             lastServed = id;
             views.serve(id, commitPoint.maxSeqNo(), next);
-            headroom.onServed(commitPoint.files(), commitPoint.maxSeqNo());
         }
     }
 
@@ -258,21 +244,6 @@ public final class LuceneStorage implements ShardStorage {
     }
 
     @Override
-    public @Nullable Long spareDiskBytes() {
-        return headroom.spareBytesToReport();
-    }
-
-    @Override
-    public void onTightestReplica(@Nullable ReplicaDisk replica) {
-        headroom.onTightestReplica(replica);
-    }
-
-    /** Where its primary reserves room for writes. */
-    public DiskHeadroom.Share headroom() {
-        return headroom;
-    }
-
-    @Override
     public CheckpointId oldestInUse() {
         return views.oldestInUse();
     }
@@ -280,7 +251,6 @@ public final class LuceneStorage implements ShardStorage {
     @Override
     public void close() throws IOException {
         resources.audits().remove(audit);
-        headroom.close();
         synchronized (writerLock) {
             try {
                 IOUtils.close(writer);

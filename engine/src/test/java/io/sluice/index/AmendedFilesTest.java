@@ -132,19 +132,27 @@ class AmendedFilesTest extends ShardTestBase {
         amend(7);
         refresh();
         try (ShardView earlier = Shards.view(replica)) {
+            assertThat(LiveSegment.of(earlier.reader().leaves().getFirst().reader())
+                            .followChanges())
+                    .isTrue();
             amend(4_500);
             writer.delete("item1100");
             refresh();
             try (ShardView later = Shards.view(replica)) {
-                Position was = LiveSegment.of(
-                                earlier.reader().leaves().getFirst().reader())
-                        .position();
-                Position is = LiveSegment.of(later.reader().leaves().getFirst().reader())
-                        .position();
-                assertThat(is.changedSince(was, List.of("version"))).containsExactly(1_100, 4_500);
-                assertThat(was.changedSince(is, List.of("version", "_seq_no"))).containsExactly(1_100, 4_500);
-                assertThat(is.changedSince(was, List.of("text"))).containsExactly(1_100);
-                assertThat(is.amendedSince(is.original(), is.amendedFields())).containsExactly(7, 4_500);
+                LiveSegment then =
+                        LiveSegment.of(earlier.reader().leaves().getFirst().reader());
+                LiveSegment now =
+                        LiveSegment.of(later.reader().leaves().getFirst().reader());
+                Position was = then.position();
+                Position is = now.position();
+                assertThat(now.changesSince(then.mark()).docs()).containsExactly(1_100, 4_500);
+                assertThat(now.amendedSince(then.mark().amendedThrough(), "version"))
+                        .containsExactly(4_500);
+                assertThat(then.amendedSince(now.mark().amendedThrough(), "_seq_no"))
+                        .containsExactly(4_500);
+                assertThat(now.amendedSince(then.mark().amendedThrough(), "text"))
+                        .isEmpty();
+                assertThat(now.amendedSince(-1, "version")).containsExactly(7, 4_500);
                 assertThat(was.values("version").get(4_500, 35)).isEqualTo(35);
                 assertThat(is.values("version").get(4_500, 35)).isEqualTo(102);
             }

@@ -22,6 +22,7 @@ import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.SearchContext;
+import io.sluice.search.plan.Technique;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,7 +79,7 @@ class CountingTest {
         // Every fourth seed has caches so small that columns, dictionaries, logs and counts push each other out.
         boolean cramped = seed % 4 == 3;
         run(seed, 1_500, 16, 16, cramped ? 2 << 20 : 1 << 30);
-        if (!cramped) assertThat(lucene.countCache().corrected()).isGreaterThan(50);
+        if (!cramped) assertThat(lucene.used().of(Technique.Cache.COUNTS)).isGreaterThan(50);
     }
 
     /** No column fits, so each segment's files are read for many batches. */
@@ -91,7 +92,7 @@ class CountingTest {
     @Test
     void soDoTheyAtTheirOwnSizes() throws IOException {
         run(-1, 24_000, 5, 6, 1 << 30);
-        assertThat(lucene.countCache().corrected()).isPositive();
+        assertThat(lucene.used().of(Technique.Cache.COUNTS)).isPositive();
     }
 
     /** The first count is from the files, which leave unwanted terms out. Corrections come from the rows, which do not. */
@@ -114,7 +115,7 @@ class CountingTest {
                 shardOf(id).delete("" + id);
             }
         }
-        assertThat(lucene.countCache().corrected()).isPositive();
+        assertThat(lucene.used().of(Technique.Cache.COUNTS)).isPositive();
     }
 
     /** Each shard's buckets would fit the limit, and so would the answer, but not all of them side by side. */
@@ -167,7 +168,7 @@ class CountingTest {
         // Two threads may both find the dictionary full, and rightly keep a count from the files alone.
         if (helped && termsPerSegment > 3_000) return;
         // A count that is kept would keep its dropped dictionary, which no account of the heap has.
-        assertThat(lucene.countCache().corrected() > 0).isEqualTo(termsPerSegment == 3_000);
+        assertThat(lucene.used().of(Technique.Cache.COUNTS) > 0).isEqualTo(termsPerSegment == 3_000);
     }
 
     private void run(long seed, int items, int rounds, int searches, long heapBytes) throws IOException {

@@ -106,4 +106,40 @@ class SeeingSearchesIT {
                     .allMatch(path -> call.at(path).asLong() > 0);
         }
     }
+
+    @Test
+    void techniquesAreShownCountedAndTurnedOffByARequestOrByTheIndex() {
+        String search =
+                "{\"profile\": true, \"query\": {\"term\": {\"n\": 1}}, \"aggs\": {\"top\": {\"max\": {\"field\": \"n\"}}}";
+        assertThat(used(search + "}")).contains("total.from_facets", "facets.scan", "query.matchers");
+        assertThat(CLUSTER.callOn(holder, "GET", "/_metrics", "").body())
+                .containsPattern("sluice_search_techniques_used_total\\{.*technique=\"facets.scan\".*} [1-9]");
+        assertThat(used(search + ", \"disabled_techniques\": \"facets.*, total.from_facets\"}"))
+                .contains("facets.lucene", "query.matchers")
+                .doesNotContain("facets.scan", "total.from_facets");
+
+        CLUSTER.callOn(entry, "PUT", "/items/_settings", "{\"search.disabled_techniques\": [\"*\"]}")
+                .ok();
+        try {
+            assertThat(used(search + "}")).containsExactly("hits.lucene", "total.lucene", "facets.lucene");
+        } finally {
+            CLUSTER.callOn(entry, "PUT", "/items/_settings", "{\"search.disabled_techniques\": null}")
+                    .ok();
+        }
+        assertThat(used(search + "}")).contains("facets.scan");
+
+        for (var refused : List.of(
+                CLUSTER.call("PUT", "/items/_settings", "{\"search.disabled_techniques\": \"cache.term\"}"),
+                CLUSTER.call("POST", "/items/_search", "{\"disabled_techniques\": [\"hits.lucene\"]}"))) {
+            assertThat(refused.status()).isEqualTo(400);
+            assertThat(refused.body()).contains("matches none of", "cache.terms");
+        }
+    }
+
+    private static List<String> used(String search) {
+        JsonNode shard =
+                CLUSTER.callOn(entry, "POST", "/items/_search", search).ok().at("/profile/shards/0/techniques/0");
+        assertThat(shard.path("index").asText()).isEqualTo("items");
+        return shard.path("used").valueStream().map(JsonNode::asText).toList();
+    }
 }

@@ -42,14 +42,10 @@ final class LogLengthTest {
     }
 
     @Test
-    void aBatchMustFitButNeedsNoMoreThanHalf() {
-        storeSlot(599);
+    void aBatchMustFitButNeedsNoMoreThanAnEighth() {
+        storeSlot(1_049);
         assertThat(log.refusalOf(5_000, false)).isNull();
-        storeSlot(101);
-        assertThat(log.refusalOf(499, true)).isNull();
-        assertThat(log.refusalOf(501, true)).contains("700 unpublished bytes");
-        assertThat(log.refusalOf(501, false)).contains("700 unpublished bytes");
-        storeSlot(400);
+        storeSlot(51);
         assertThat(log.refusalOf(99, false)).isNull();
         assertThat(log.refusalOf(101, false)).contains("1100 unpublished bytes");
     }

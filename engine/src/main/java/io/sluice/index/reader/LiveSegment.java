@@ -23,16 +23,23 @@ public final class LiveSegment extends AmendedReader {
     private final SegmentReader core;
     private final ReaderState.Segment state;
     private final Position position;
+    private final ChangeFeed feed;
     private final @Nullable Recipes recipes;
     /** Made for the searches that ask, and weak, so that an open scroll pins only the pages in which it differs. */
     private volatile WeakReference<Bits> liveDocs = new WeakReference<>(null);
 
     /** Takes over one reference to the core. */
-    private LiveSegment(SegmentReader core, ReaderState.Segment state, Position position, @Nullable Recipes recipes) {
+    private LiveSegment(
+            SegmentReader core,
+            ReaderState.Segment state,
+            Position position,
+            ChangeFeed feed,
+            @Nullable Recipes recipes) {
         super(core, position.amendments());
         this.core = core;
         this.state = state;
         this.position = position;
+        this.feed = feed;
         this.recipes = recipes;
     }
 
@@ -50,8 +57,13 @@ public final class LiveSegment extends AmendedReader {
     }
 
     static LiveSegment outsideACheckpoint(SegmentReader core, Deletes deletes) throws IOException {
+        Position position = Position.unamended(core, deletes);
         return new LiveSegment(
-                core, ReaderState.Segment.asWritten(core.getSegmentName()), Position.unamended(core, deletes), null);
+                core,
+                ReaderState.Segment.asWritten(core.getSegmentName()),
+                position,
+                new ChangeFeed(position, null),
+                null);
     }
 
     /** Returns a new reference, to {@code previous} itself if nothing has happened to the segment since. */
@@ -68,8 +80,10 @@ public final class LiveSegment extends AmendedReader {
             Position from =
                     previous != null ? previous.position : Position.unamended(core, Deletes.none(core.maxDoc()));
             ReaderState.Segment was = previous != null ? previous.state : ReaderState.Segment.asWritten(state.name());
-            return new LiveSegment(
-                    core, state, new Positions(cores.directory()).advance(from, was, state), cores.recipes());
+            Position position = new Positions(cores.directory()).advance(from, was, state);
+            ChangeFeed feed = cores.feedOf(core, position);
+            feed.append(position);
+            return new LiveSegment(core, state, position, feed, cores.recipes());
         } catch (IOException | RuntimeException e) {
             core.decRef();
             throw e;
@@ -101,9 +115,35 @@ public final class LiveSegment extends AmendedReader {
         return position;
     }
 
+    public Mark mark() {
+        return Mark.of(position);
+    }
+
+    /**
+     * Says that a cache keeps something of this view, and will ask for the {@link #changesSince changes since} its {@link #mark}. Returns
+     * false if those are forgotten already, as they may be for an old view.
+     */
+    public boolean followChanges() {
+        return feed.follow(mark());
+    }
+
+    /** From an earlier view that was {@linkplain #followChanges followed} to this one. Null if they are forgotten, or the mark is a later one. */
+    public @Nullable Changes changesSince(Mark earlier) {
+        return feed.between(earlier, mark());
+    }
+
+    /**
+     * Ascending, at least the documents whose value of the field is not what it was after the amendment with this sequence number, which
+     * may be earlier or later than this view. Deleted and nested ones are included, and {@code _seq_no} stands for any field. Null only for
+     * a view outside any checkpoint.
+     */
+    public int @Nullable [] amendedSince(long seqNo, String field) {
+        return feed.amendedBetween(seqNo, position.amendments(), field);
+    }
+
     /** The same segment at another position. It is valid while this one is open, and must not be closed. */
     public LiveSegment at(Position other) {
-        return new LiveSegment(core, state, other, recipes);
+        return new LiveSegment(core, state, other, feed, recipes);
     }
 
     /**

@@ -4,9 +4,6 @@ import io.sluice.index.amendment.AmendedValues;
 import io.sluice.index.amendment.Amendments;
 import io.sluice.index.document.Families;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Collection;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.util.Bits;
@@ -14,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What has happened to a segment by some checkpoint: its deletes and its amendments. Whoever derives something costly from
- * a segment notes the position that it reflects, and corrects it for the documents {@link #changedSince changed since}.
+ * a segment keeps the position's {@link Mark}, and corrects it from the segment's {@link ChangeFeed}.
  * It is immutable, holds no file open, and shares most of its memory with the positions near it.
  *
  * <p>A nested document counts as deleted here, so that no search has to know of them. Only what starts from a root reaches them.
@@ -79,11 +76,6 @@ public final class Position {
         return of(Deletes.none(deletes.maxDoc()), amendments.none(), families);
     }
 
-    /** It tells which documents are live, and keeps no row in the heap. */
-    public Position withoutAmendments() {
-        return new Position(deletes, removed, amendments.none(), families);
-    }
-
     public boolean isLive(int doc) {
         return !deletes.has(doc);
     }
@@ -95,10 +87,6 @@ public final class Position {
     /** Whether any document's value of the field is not the one that the segment's files have. */
     public boolean amends(String field) {
         return amendments.amends(field);
-    }
-
-    public List<String> amendedFields() {
-        return amendments.fields();
     }
 
     public AmendedValues values(String field) {
@@ -127,33 +115,15 @@ public final class Position {
         return deletes;
     }
 
-    /**
-     * The documents, ascending, that are live at only one of the two positions, or whose value in one of these fields may
-     * differ. The other position is of the same segment, and may be earlier or later.
-     */
-    public int[] changedSince(Position other, Collection<String> fields) {
+    /** The documents, ascending, that an earlier position had not removed, and that have been deleted or amended since. */
+    int[] changedSince(Position earlier) {
         IntStream.Builder docs = IntStream.builder();
-        deletes.forEachDifference(other.deletes, docs);
-        return withAmended(docs, other, fields);
-    }
-
-    /** The same, leaving deletes out of account. */
-    public int[] amendedSince(Position other, Collection<String> fields) {
-        return withAmended(IntStream.builder(), other, fields);
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private int[] withAmended(IntStream.Builder docs, Position other, Collection<String> fields) {
-        if (amendments == other.amendments) return docs.build().toArray();
-        for (String field : fields) {
-            if (amends(field) || other.amends(field)) values(field).forEachDifference(other.values(field), docs);
-        }
-        int[] all = docs.build().toArray();
-        Arrays.sort(all);
-        int count = 0;
-        for (int doc : all) {
-            if (count == 0 || all[count - 1] != doc) all[count++] = doc;
-        }
-        return Arrays.copyOf(all, count);
+        deletes.forEachDifference(earlier.deletes, docs);
+        IntStream.of(amendments.docsAfter(earlier.amendments.lastSeqNo())).forEach(docs);
+        return docs.build()
+                .filter(doc -> !earlier.removed.has(doc))
+                .sorted()
+                .distinct()
+                .toArray();
     }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.SegmentCommitInfo;
 import org.apache.lucene.index.SegmentInfo;
 import org.apache.lucene.index.SegmentInfos;
@@ -31,6 +32,7 @@ public final class SegmentCores {
     private final SegmentMemory.Share memory;
     private final Map<String, SegmentReader> known = new ConcurrentHashMap<>();
     private final Map<String, SegmentReader> warmed = new HashMap<>();
+    private final Map<IndexReader.CacheKey, ChangeFeed> feeds = new ConcurrentHashMap<>();
     private final Recipes recipes = new Recipes();
     private boolean closed;
 
@@ -52,6 +54,19 @@ public final class SegmentCores {
 
     Recipes recipes() {
         return recipes;
+    }
+
+    /** The one feed of an open segment, which begins at this position if it is new. */
+    ChangeFeed feedOf(SegmentReader core, Position position) {
+        IndexReader.CacheHelper segment = core.getCoreCacheHelper();
+        return feeds.computeIfAbsent(segment.getKey(), _ -> {
+            ChangeFeed feed = new ChangeFeed(position, memory.roomForChangeFeeds());
+            segment.addClosedListener(key -> {
+                feeds.remove(key);
+                feed.close();
+            });
+            return feed;
+        });
     }
 
     Directory directory() {

@@ -37,6 +37,7 @@ public final class SegmentMemory {
     private final Account changes;
     private final Account vectors;
     private final Account idFilters;
+    private final Account changeFeeds;
 
     public SegmentMemory(MemoryLedger ledger) {
         this.ledger = ledger;
@@ -45,6 +46,7 @@ public final class SegmentMemory {
         this.unflushedBytes = ledger.account("writes.segments");
         this.changes = ledger.account("index.changes");
         this.vectors = ledger.account("index.vectors");
+        this.changeFeeds = ledger.account("search.changes", heapBytes / 64);
         this.idFilters = ledger.account("writes.ids", heapBytes / 32);
     }
 
@@ -133,6 +135,11 @@ public final class SegmentMemory {
         /** For what spares a writer the search for an id in every segment. It manages without. */
         public Account roomForIdFilters() {
             return idFilters;
+        }
+
+        /** Without it, caches are built anew in place of being corrected. */
+        Account roomForChangeFeeds() {
+            return changeFeeds;
         }
 
         public Unflushed nextSegment() {

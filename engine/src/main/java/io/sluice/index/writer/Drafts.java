@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
 import org.apache.lucene.analysis.Analyzer;
@@ -40,7 +39,6 @@ final class Drafts {
 
         final Deque<SegmentDraft> all = new ConcurrentLinkedDeque<>();
         final Deque<SegmentDraft> idle = new ConcurrentLinkedDeque<>();
-
         volatile boolean hasDocuments;
     }
 
@@ -48,7 +46,6 @@ final class Drafts {
     private final Analyzer analyzer;
     private final Map<String, FieldInfo> knownFields = new ConcurrentHashMap<>();
     private final LongAdder heapBytes = new LongAdder();
-    private final AtomicLong docs = new AtomicLong();
 
     /** Changes that go straight to Lucene share it, and a flush of drafts holds it, since they would get into that flush. */
     private final StampedLock toLucene = new StampedLock();
@@ -78,13 +75,10 @@ final class Drafts {
                 generation.all.add(draft);
             }
             long before = draft.heapBytes();
-            int docsBefore = draft.docs();
             int number = draft.add(id, block);
             heapBytes.add(draft.heapBytes() - before);
-            docs.addAndGet(draft.docs() - docsBefore);
             generation.idle.addFirst(draft);
             if (number == SegmentDraft.NOT_TAKEN) return false;
-
             if (!knownNew || generation.rewritten.containsKey(id))
                 generation.rewritten.put(id, new Latest(draft, number));
             if (!generation.hasDocuments) generation.hasDocuments = true;
@@ -121,7 +115,6 @@ final class Drafts {
             Generation taken = takeGeneration();
             onCut.run();
             write(taken, crew);
-
             flushLucene.run();
         } finally {
             toLucene.unlockWrite(stamp);
@@ -145,7 +138,7 @@ final class Drafts {
         long stamp = adding.writeLock();
         try {
             if (current.hasDocuments) return;
-            current.all.forEach(this::forget);
+            current.all.forEach(draft -> heapBytes.add(-draft.heapBytes()));
             current = new Generation();
         } finally {
             adding.unlockWrite(stamp);
@@ -167,13 +160,8 @@ final class Drafts {
                 return latest == null || latest.equals(new Latest(draft, block));
             });
             if (finished.maxDoc() > 0) lucene.writer.addIndexes(finished);
-            forget(draft);
+            heapBytes.add(-draft.heapBytes());
         });
-    }
-
-    private void forget(SegmentDraft draft) {
-        heapBytes.add(-draft.heapBytes());
-        docs.addAndGet(-draft.docs());
     }
 
     /** Notes the fields that Lucene has accepted, while a load lasts. Flushes call it. */
@@ -189,11 +177,6 @@ final class Drafts {
             }
         }
         segmentsLearnedFrom = names;
-    }
-
-    /** The Lucene documents that wait here. For an instant in a flush, Lucene counts some of them too. */
-    long docs() {
-        return docs.get();
     }
 
     long heapBytes() {

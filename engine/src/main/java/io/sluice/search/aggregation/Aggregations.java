@@ -274,7 +274,7 @@ public final class Aggregations {
             this.readers = readers;
         }
 
-        void collect(int doc, TallyBucket bucket) throws IOException {
+        public void collect(int doc, TallyBucket bucket) throws IOException {
             bucket.count++;
             collectChildren(doc, bucket);
         }

@@ -68,7 +68,7 @@ final class FieldSource {
     }
 
     private Column column(String name, @Nullable JsonNode missing, Scope scope) {
-        if (name.equals("_index")) return new KeywordColumn(null, scope.indexName(), scope.terms());
+        if (name.equals("_index")) return new KeywordColumn(null, scope.indexName(), scope);
         scope.schema().refuseOtherMetadata(name, "[" + aggregationType + "]");
         Schema.refuseInNested(name, scope.level());
         MappedField mapped = scope.schema().field(name);
@@ -77,7 +77,7 @@ final class FieldSource {
             if (pattern != null && mapped != null)
                 throw SluiceException.illegalArgument(field + " does not support a [format]");
             String substitute = missing == null ? null : KeywordColumn.keyOf(field, missing);
-            return new KeywordColumn(mapped, substitute, scope.terms());
+            return new KeywordColumn(mapped, substitute, scope);
         }
         ValueFormat format = field.format(pattern, timeZone);
         NumberColumn numbers = new NumberColumn(field, mapped != null, format, asText ? null : missing, null, scope);

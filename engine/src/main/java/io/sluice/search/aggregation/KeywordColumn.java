@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param field null if the index does not map it
  */
-record KeywordColumn(@Nullable MappedField field, @Nullable String missing, SegmentTerms dictionaries)
-        implements Column {
+record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Scope shard) implements Column {
     @Override
     public Object keyOf(JsonNode value) {
         return keyOf(field, value);
@@ -36,7 +35,15 @@ record KeywordColumn(@Nullable MappedField field, @Nullable String missing, Segm
     public Ordinals open(LeafReaderContext segment) throws IOException {
         if (field == null) return new Ordinals(DocValues.emptySortedSet(), null, missing);
         SortedSetDocValues values = DocValues.getSortedSet(segment.reader(), field.name());
-        return new Ordinals(values, dictionaries.of(segment.reader(), field.name(), values.getValueCount()), missing);
+        return new Ordinals(
+                values,
+                shard.terms()
+                        .of(
+                                segment.reader(),
+                                field.name(),
+                                values.getValueCount(),
+                                shard.conditions().plan()),
+                missing);
     }
 
     @Override

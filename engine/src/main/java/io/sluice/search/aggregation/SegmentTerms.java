@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Technique.Cache;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -35,8 +37,9 @@ public final class SegmentTerms {
 
     /** Null if there are too many to keep. */
     @Nullable
-    Met of(LeafReader segment, String field, long terms) {
-        if (terms > MAX_BYTES_PER_FIELD / BYTES_PER_STRING) return null;
+    Met of(LeafReader segment, String field, long terms, ShardPlan plan) {
+        if (terms > MAX_BYTES_PER_FIELD / BYTES_PER_STRING || !plan.allows(Cache.FACET_TERMS)) return null;
+        plan.onUsed(Cache.FACET_TERMS);
         return cache.get(new Key(LiveSegment.of(segment).coreKey().getKey(), field), key -> new Met(key, (int) terms));
     }
 

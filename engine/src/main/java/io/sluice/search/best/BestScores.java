@@ -3,6 +3,8 @@ package io.sluice.search.best;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.score.ScoreBound;
 import io.sluice.search.column.Thresholds;
+import io.sluice.search.match.OpeningCost;
+import io.sluice.search.plan.Technique.Cache;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,17 +81,19 @@ public final class BestScores {
         ShardScoreState.Functions functions = null;
         if (words instanceof FunctionScoreQuery rescored) {
             ScoreBound bound = rescored.bound(searcher.getIndexReader());
-            if (bound == null || !RandomAccessFilter.openCheaply(rescored.filters())) return null;
+            if (bound == null || !OpeningCost.areLow(rescored.filters())) return null;
             functions = new ShardScoreState.Functions(rescored.functions(searcher), bound);
             words = rescored.query();
         }
         List<Formula> formulas = Formula.alternatives(words, MAX_WORDS);
-        if (!RandomAccessFilter.opensCheaply(words) || (functions == null && isOneForLucene(formulas))) return null;
+        if (!OpeningCost.isLow(words) || (functions == null && isOneForLucene(formulas))) return null;
         // Other words are costly to prepare, beside which estimating a range is nothing.
         boolean plain = functions == null;
         for (Formula formula : formulas) plain &= formula.hasOnlyTerms();
         if (!plain && shard.accessFilter().hasANarrowRange()) return null;
-        keeping &= functions == null && isWorthKeeping(formulas, shard);
+        keeping &= shard.termStates().plan().allows(Cache.FINALISTS)
+                && functions == null
+                && isWorthKeeping(formulas, shard);
         ShardScoreState scoreState = new ShardScoreState(this, shard, words, formulas, functions);
         return scoreState.mayOverflow() ? null : scoreState;
     }

@@ -3,6 +3,7 @@ package io.sluice.search.best;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
+import io.sluice.search.plan.Technique;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.LeafReaderContext;
@@ -42,6 +43,9 @@ public interface ListScorer {
     static ListScorer of(Query query, Conditions shard) throws IOException {
         IndexSearcher searcher = shard.searcher();
         Query rewritten = searcher.rewrite(query);
+        if (!shard.plan().allows(Technique.Query.SCORERS))
+            return of(searcher.createWeight(rewritten, ScoreMode.COMPLETE, 1));
+        shard.plan().onUsed(Technique.Query.SCORERS);
         if (rewritten instanceof FunctionScoreQuery rescored && rescored.keepsEveryMatch())
             return new ListRescorer(of(rescored.query(), shard), rescored, shard);
         Formula formula = Formula.of(rewritten, 1);

@@ -4,6 +4,7 @@ import io.sluice.query.nested.NestedQuery;
 import io.sluice.search.match.Children;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
+import io.sluice.search.match.OpeningCost;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,7 +49,7 @@ final class ListedFamilies implements ListScorer {
         return switch (query) {
             case NestedQuery nested -> answersForAnyDocument(nested.children());
             case BooleanQuery bool -> bool.clauses().stream().allMatch(clause -> answersForAnyDocument(clause.query()));
-            default -> RandomAccessFilter.opensCheaply(query);
+            default -> OpeningCost.isLow(query);
         };
     }
 

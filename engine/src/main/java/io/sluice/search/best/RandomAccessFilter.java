@@ -2,11 +2,10 @@ package io.sluice.search.best;
 
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.Position;
-import io.sluice.query.clause.FilterClause;
-import io.sluice.query.clause.FurtherReading;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.match.Matcher;
+import io.sluice.search.match.OpeningCost;
 import io.sluice.search.term.ShardTerm;
 import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
@@ -16,31 +15,16 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.BoostQuery;
-import org.apache.lucene.search.ConstantScoreQuery;
-import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.FieldExistsQuery;
-import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.MatchAllDocsQuery;
-import org.apache.lucene.search.MatchNoDocsQuery;
-import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
-import org.apache.lucene.search.SynonymQuery;
-import org.apache.lucene.search.TermInSetQuery;
-import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
 
 /** What a hit must satisfy in one shard, for asking about a few scattered documents. */
 public final class RandomAccessFilter {
-    /** Lucene opens the terms of a set up to this size one by one. For a larger one it lists all their documents first. */
-    private static final int MAX_TERMS_OF_A_SET = 16;
-
     private static final int FEW_IN_A_RANGE = 10_000;
     private static final int DOCS_A_MATCH_OF_A_NARROW_RANGE = 50;
 
@@ -64,7 +48,8 @@ public final class RandomAccessFilter {
     private final IndexSearcher searcher;
     private @Nullable Weight narrowestWeight;
 
-    private RandomAccessFilter(Conditions shard, List<Query> filters, List<Query> exclusions) throws IOException {
+    /** Each pass over a segment opens the clauses anew, so their {@link OpeningCost} should be low. */
+    public RandomAccessFilter(Conditions shard, List<Query> filters, List<Query> exclusions) throws IOException {
         this.segments = shard.searcher().getLeafContexts();
         List<Clause> clauses = new ArrayList<>();
         for (Query filter : filters) {
@@ -100,36 +85,6 @@ public final class RandomAccessFilter {
             if (positionOf(segment).amends(term.term().field())) return false;
         }
         return true;
-    }
-
-    /** Null if a clause costs as much to open for one document as for all, since each pass over a segment opens it anew. */
-    public static @Nullable RandomAccessFilter of(Conditions shard, List<Query> filters, List<Query> exclusions)
-            throws IOException {
-        return openCheaply(filters) && openCheaply(exclusions)
-                ? new RandomAccessFilter(shard, filters, exclusions)
-                : null;
-    }
-
-    public static boolean openCheaply(Iterable<Query> queries) {
-        for (Query query : queries) {
-            if (!opensCheaply(query)) return false;
-        }
-        return true;
-    }
-
-    static boolean opensCheaply(Query query) {
-        return switch (query) {
-            case TermQuery _, SynonymQuery _, PhraseQuery _, IndexOrDocValuesQuery _, FieldExistsQuery _ -> true;
-            case MatchAllDocsQuery _, MatchNoDocsQuery _ -> true;
-            case TermInSetQuery set -> set.getTermsCount() <= MAX_TERMS_OF_A_SET;
-            case ConstantScoreQuery constant -> opensCheaply(constant.getQuery());
-            case FilterClause filter -> opensCheaply(filter.query());
-            case FurtherReading further -> opensCheaply(further.query());
-            case BoostQuery boosted -> opensCheaply(boosted.getQuery());
-            case DisjunctionMaxQuery best -> openCheaply(best);
-            case BooleanQuery bool -> bool.clauses().stream().allMatch(clause -> opensCheaply(clause.query()));
-            default -> false;
-        };
     }
 
     /** About how many documents a scan would step through. */

@@ -2,6 +2,7 @@ package io.sluice.search.best;
 
 import io.sluice.query.score.Rescoring;
 import io.sluice.query.score.ScoreBound;
+import io.sluice.search.plan.Technique.Cache;
 import io.sluice.search.term.ShardTerm;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -111,6 +112,7 @@ final class ShardScoreState {
         if (entry == null) return;
         float leftOut = entry.ceiling(scales);
         if (entry.floor() > 0 && !(leftOut < best.bar())) return;
+        shard.termStates().plan().onUsed(Cache.FINALISTS);
         ceiling = entry.floor() > 0 ? Math.nextUp(leftOut) : 0;
         unsearched.removeIf(segment -> entry.docs().containsKey(keyOf(segment)));
     }

@@ -1,6 +1,7 @@
 package io.sluice.search.best;
 
 import io.sluice.search.column.Thresholds;
+import io.sluice.search.plan.Technique.Cache;
 import io.sluice.search.term.ShardTerm;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ final class ShardWalks {
         this.segments = shard.segments();
         ShardTerm among = shard.accessFilter().narrowingTerm();
         // Each later page begins at a key of its own.
-        this.key = order.shown() != null
+        this.key = order.shown() != null || !shard.termStates().plan().allows(Cache.WALKS)
                 ? null
                 : new SortWalkCache.Key(
                         shard.termStates().identity(),
@@ -38,6 +39,7 @@ final class ShardWalks {
     static @Nullable ShardWalks recall(BestValues best, CompetingShard shard, SortWalkCache kept) throws IOException {
         ShardWalks all = new ShardWalks(best.order, shard);
         Map<CacheKey, SortWalkCache.Start> starts = all.key == null ? Map.of() : kept.get(all.key);
+        if (!starts.isEmpty()) shard.termStates().plan().onUsed(Cache.WALKS);
         for (LeafReaderContext segment : all.segments) {
             ValueWalk walk = ValueWalk.of(best, shard, segment);
             if (walk == null) return null;

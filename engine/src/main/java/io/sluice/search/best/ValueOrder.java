@@ -5,6 +5,7 @@ import java.util.List;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSortField;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +27,17 @@ public record ValueOrder(
         @Nullable Long shown,
         @Nullable Long missing) {
 
-    /** Null unless the sort begins with a number that is picked from a document's values. */
-    public static @Nullable ValueOrder of(Sort sort, @Nullable Object after, List<Query> filters) {
-        if (sort.needsScores()
-                || !(sort.getSort()[0] instanceof SortedNumericSortField by)
-                || !(by.getMissingValue() instanceof Long missing)) return null;
+    /** Whether the sort begins with a number that is picked from a document's values, and needs no scores. */
+    public static boolean takes(Sort sort) {
+        return !sort.needsScores()
+                && sort.getSort()[0] instanceof SortedNumericSortField by
+                && by.getMissingValue() instanceof Long;
+    }
+
+    /** For a sort that it {@link #takes}. */
+    public static ValueOrder of(Sort sort, @Nullable Object after, List<Query> filters) {
+        SortField by = sort.getSort()[0];
+        long missing = (Long) by.getMissingValue();
         long flip = by.getReverse() ? -1 : 0;
         Long shown = after instanceof Long value ? value ^ flip : null;
         long first = shown == null ? Long.MIN_VALUE : shown;

@@ -3,6 +3,7 @@ package io.sluice.search.best;
 import io.sluice.index.amendment.AmendedValues;
 import io.sluice.index.amendment.OrderedValues;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.search.plan.Technique.Cache;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.IndexReader.CacheKey;
@@ -29,6 +30,7 @@ final class ValueWalk implements IntersectVisitor {
     private final RandomAccessFilter accessFilter;
     private final LeafReaderContext segment;
     private final int base;
+    private final boolean keeps;
     private final @Nullable PointValues points;
     private final AmendedValues amended;
 
@@ -45,6 +47,7 @@ final class ValueWalk implements IntersectVisitor {
     private ValueWalk(BestValues best, CompetingShard shard, LeafReaderContext segment) throws IOException {
         LiveSegment live = LiveSegment.of(segment.reader());
         this.best = best;
+        this.keeps = shard.termStates().plan().allows(Cache.WALKS);
         this.order = best.order;
         this.accessFilter = shard.accessFilter();
         this.segment = segment;
@@ -110,6 +113,7 @@ final class ValueWalk implements IntersectVisitor {
         walk(all.getPointTree());
         check();
         found = null;
+        if (!keeps) return;
         KeyedDocs admitted = new KeyedDocs();
         for (int i = 0; i < narrowed.size(); i++) {
             if (best.admits(narrowed.key(i), base + narrowed.doc(i))) admitted.add(narrowed.doc(i), narrowed.key(i));
@@ -183,7 +187,7 @@ final class ValueWalk implements IntersectVisitor {
         int checks = pending.size();
         int[] docs = pending.sorted();
         pending.retain(docs, accessFilter.keepNarrowed(segment, docs, checks));
-        for (int i = 0; found != null && i < pending.size(); i++) found.add(pending.doc(i), pending.key(i));
+        for (int i = 0; keeps && found != null && i < pending.size(); i++) found.add(pending.doc(i), pending.key(i));
         offer(found != null);
         affordable &= best.spend(valuesRead, checks);
         if (checks >= batch) batch = Math.min(LARGEST_BATCH, 2 * batch);

@@ -1,10 +1,9 @@
 package io.sluice.search.column;
 
-import io.sluice.index.amendment.AmendedValues;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.mapping.field.MappedField;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -20,24 +19,19 @@ public final class PackedNumbers {
     private final Packed codes;
     private final NumberCoding coding;
     private final boolean everyDocHasOne;
-    private final AmendedValues amended;
+
     private final FavoriteRange favorite;
 
     /** That of the latest amendment that it reflects. */
     final long seqNo;
 
     private PackedNumbers(
-            Packed codes,
-            NumberCoding coding,
-            boolean everyDocHasOne,
-            FavoriteRange favorite,
-            LiveSegment segment,
-            String field) {
+            Packed codes, NumberCoding coding, boolean everyDocHasOne, FavoriteRange favorite, LiveSegment segment) {
         this.codes = codes;
         this.coding = coding;
         this.everyDocHasOne = everyDocHasOne;
         this.favorite = favorite;
-        this.amended = segment.position().values(field);
+
         this.seqNo = seqNoOf(segment);
     }
 
@@ -56,7 +50,7 @@ public final class PackedNumbers {
         for (; values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS; count++)
             codes.set(values.docID(), coding.code(values.longValue()));
         return new PackedNumbers(
-                codes, coding, count == segment.maxDoc(), new FavoriteRange(segment.maxDoc()), segment, field);
+                codes, coding, count == segment.maxDoc(), new FavoriteRange(segment.maxDoc()), segment);
     }
 
     private static NumericDocValues values(LiveSegment segment, String field) throws IOException {
@@ -66,10 +60,10 @@ public final class PackedNumbers {
     /** The same at another position of the segment. Null if a value there has no code. */
     @Nullable
     PackedNumbers at(LiveSegment segment, String field) throws IOException {
-        IntStream.Builder differing = IntStream.builder();
-        segment.position().values(field).forEachDifference(amended, differing);
-        int[] docs = differing.build().toArray();
-        if (docs.length == 0) return new PackedNumbers(codes, coding, everyDocHasOne, favorite, segment, field);
+        int[] amended = segment.amendedSince(seqNo, field);
+        if (amended == null) return null;
+        int[] docs = differing(amended, segment, field);
+        if (docs.length == 0) return new PackedNumbers(codes, coding, everyDocHasOne, favorite, segment);
         Packed changed = codes.copyToChange(docs);
         NumberCoding wider = coding;
         NumericDocValues values = values(segment, field);
@@ -80,11 +74,24 @@ public final class PackedNumbers {
         }
         NumberCoding widest = wider;
         FavoriteRange corrected = favorite.corrected(docs, doc -> widest.docValue(changed.get(doc)));
-        return new PackedNumbers(changed, widest, everyDocHasOne, corrected, segment, field);
+        return new PackedNumbers(changed, widest, everyDocHasOne, corrected, segment);
+    }
+
+    /** A change to a document's other fields must not cost a copy of its page. */
+    private int[] differing(int[] amended, LiveSegment segment, String field) throws IOException {
+        if (amended.length == 0) return amended;
+        NumericDocValues values = values(segment, field);
+        int count = 0;
+        for (int doc : amended) {
+            long code = codes.get(doc);
+            if (code == NO_CODE || !values.advanceExact(doc) || values.longValue() != coding.docValue(code))
+                amended[count++] = doc;
+        }
+        return Arrays.copyOf(amended, count);
     }
 
     long bytes() {
-        return codes.bytes() + favorite.bytes() + (long) Long.BYTES * amended.count();
+        return codes.bytes() + favorite.bytes();
     }
 
     NumberCoding coding() {

@@ -1,8 +1,8 @@
 package io.sluice.search.column;
 
-import io.sluice.index.amendment.AmendedValues;
-import io.sluice.index.amendment.Amendments;
+import io.sluice.index.reader.LiveSegment;
 import io.sluice.mapping.field.MappedField;
+import java.util.Objects;
 
 /**
  * A copy of a field's {@link PackedNumbers} in the rows of the keywords, which spares a match's price a trip to memory. Copying rows for
@@ -42,21 +42,20 @@ final class RowNumbers {
         return rows.equals(some);
     }
 
-    /** Whether it can be read for a view that has these amendments. */
-    boolean serves(Amendments amendments, MappedField mapped) {
-        if (amendments.lastSeqNo() > markedThroughSeqNo) mark(amendments);
-        return amendments.lastSeqNo() >= copiedAtSeqNo && coding.decodesNarrow(mapped);
+    /** Whether it can be read for this view. */
+    boolean serves(LiveSegment view, MappedField mapped) {
+        long seqNo = PackedNumbers.seqNoOf(view);
+        long marked = markedThroughSeqNo;
+        if (seqNo > marked) mark(Objects.requireNonNull(view.amendedSince(marked, field)), seqNo);
+        return seqNo >= copiedAtSeqNo && coding.decodesNarrow(mapped);
     }
 
-    private void mark(Amendments amendments) {
-        AmendedValues amended = amendments.values(field);
+    private void mark(int[] amended, long seqNo) {
         // Another field's marks are in the same words.
         synchronized (rows) {
-            for (int doc : amendments.docsAfter(markedThroughSeqNo)) {
-                if (amended.has(doc)) rows.add(doc, shift + bits, 1);
-            }
+            for (int doc : amended) rows.add(doc, shift + bits, 1);
             rows.onChanged();
-            markedThroughSeqNo = Math.max(markedThroughSeqNo, amendments.lastSeqNo());
+            markedThroughSeqNo = Math.max(markedThroughSeqNo, seqNo);
         }
     }
 

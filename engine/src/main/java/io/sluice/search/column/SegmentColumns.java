@@ -6,6 +6,9 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.search.column.ColumnCache.Held;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Technique.Cache;
+import io.sluice.search.plan.Techniques;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -55,6 +58,7 @@ public final class SegmentColumns {
     private final FacetFieldUsage numbersInUse;
     private final long maxColumnBytes;
     private final boolean hasNumbers;
+    private final ShardPlan plan;
 
     /** @param onDropped hears of a dictionary that no longer counts against the limit, so that nothing else keeps it */
     public SegmentColumns(MemoryLedger memory, Consumer<TermIds> onDropped) {
@@ -67,19 +71,26 @@ public final class SegmentColumns {
         this.numbersInUse = new FacetFieldUsage();
         this.maxColumnBytes = Math.min(memory.heapBytes() / LEAST_COLUMNS, Integer.MAX_VALUE / COLUMNS_IN_ROWS);
         this.hasNumbers = true;
+        this.plan = new ShardPlan(Techniques.NONE);
     }
 
-    private SegmentColumns(SegmentColumns all) {
+    private SegmentColumns(SegmentColumns all, ShardPlan plan, boolean hasNumbers) {
         this.cache = all.cache;
         this.keywordsInUse = all.keywordsInUse;
         this.numbersInUse = all.numbersInUse;
         this.maxColumnBytes = all.maxColumnBytes;
-        this.hasNumbers = false;
+        this.hasNumbers = hasNumbers;
+        this.plan = plan;
+    }
+
+    /** The same columns, as far as one search of one shard may use them. */
+    public SegmentColumns under(ShardPlan search) {
+        return new SegmentColumns(this, search, search.allows(Cache.COLUMNS));
     }
 
     /** For a reader whose numbers are those of no checkpoint. */
     public SegmentColumns withoutNumbers() {
-        return new SegmentColumns(this);
+        return new SegmentColumns(this, plan, false);
     }
 
     /** The field as this view has it, or null if the caller must read its {@code wanted} values from the file. */
@@ -95,6 +106,7 @@ public final class SegmentColumns {
         Object found =
                 entry.values != null ? entry.values : cache.onMiss(key, entry, segment, wanted, numbersPacker(field));
         if (!(found instanceof PackedNumbers known)) return null;
+        plan.onUsed(Cache.COLUMNS);
         long seqNo = PackedNumbers.seqNoOf(segment);
         if (seqNo == known.seqNo) return known;
         if (seqNo < known.seqNo)
@@ -140,6 +152,7 @@ public final class SegmentColumns {
 
         /** Null if the caller must read its {@code wanted} documents from the file. */
         public @Nullable Terms in(LeafReader leaf, int wanted) throws IOException {
+            if (!plan.allows(Cache.ROWS)) return null;
             LiveSegment segment = LiveSegment.of(leaf);
             ColumnKey key = rowsKey(index, segment);
             Held entry = cache.of(key, segment);
@@ -148,7 +161,9 @@ public final class SegmentColumns {
                     ? known
                     : cache.onMiss(key, entry, segment, wanted, rowsPacker(index));
             PackedTerms column = found instanceof FacetRows rows ? rows.column(field, dictionary) : null;
-            return column == null ? null : new Terms(column, dictionary);
+            if (column == null) return null;
+            plan.onUsed(Cache.ROWS);
+            return new Terms(column, dictionary);
         }
     }
 
@@ -172,8 +187,9 @@ public final class SegmentColumns {
         public @Nullable ToIntFunction<MatchBatch> in(LeafReader leaf, int wanted) throws IOException {
             PackedNumbers column = numbers(leaf, field.name(), wanted);
             if (column == null) return null;
-            RowNumbers copy =
-                    wanted < Thresholds.size(LEAST_READS_OF_A_COPY, 1) ? null : copyIn(LiveSegment.of(leaf), wanted);
+            RowNumbers copy = !plan.allows(Cache.ROWS) || wanted < Thresholds.size(LEAST_READS_OF_A_COPY, 1)
+                    ? null
+                    : copyIn(LiveSegment.of(leaf), wanted);
             return batch ->
                     copy != null && copy.suits(batch) ? copy.read(batch, column, field) : column.read(batch, field);
         }
@@ -184,7 +200,7 @@ public final class SegmentColumns {
             if (!(entry.values instanceof FacetRows rows)) return null;
             if (!rows.settlesNumbers(field.name())) cache.onMiss(key, entry, segment, wanted, rowsPacker(index));
             RowNumbers copy = rows.numbers(field.name());
-            return copy != null && copy.serves(segment.position().amendments(), field) ? copy : null;
+            return copy != null && copy.serves(segment, field) ? copy : null;
         }
     }
 

@@ -1,6 +1,6 @@
 package io.sluice.search.count;
 
-import io.sluice.index.reader.ChangeLog.Mark;
+import io.sluice.index.reader.Mark;
 import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
 import java.util.Map;

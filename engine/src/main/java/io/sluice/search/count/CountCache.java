@@ -2,31 +2,19 @@ package io.sluice.search.count;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
-import io.sluice.index.reader.ChangeLog;
-import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.search.column.TermIds;
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.atomic.LongAdder;
-import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.RamUsageEstimator;
 import org.jspecify.annotations.Nullable;
 
-/** What searches have counted in large segments, and what has changed in those since. Any thread may call it. */
+/** What searches have counted in large segments. Any thread may call it. */
 public final class CountCache {
-    private static final int LOGS_SHARE = 5;
-
-    /** A log then holds more changes than are worth correcting for in all but the broadest searches. */
-    private static final int DOCS_PER_LOG_BYTE = 2;
-
     /** No one count may push out most others. */
     private static final int LEAST_COUNTS = 16;
-
-    private static final int LEAST_LOG_BYTES = 16 << 10;
-    private static final int MOST_LOG_BYTES = 4 << 20;
 
     /** Parsed aggregations take about this many times its text. */
     private static final int MEMORY_PER_CHAR = 16;
@@ -50,35 +38,18 @@ public final class CountCache {
     /** It leaves out the segments, so that a popular search keeps its place in the cache through merges. */
     record Key(Question question, int tier) {}
 
-    private record LogKey(IndexReader.CacheKey segment, int bytes) {}
-
     private final HeapCache<Key, CachedCount> counts;
-    private final HeapCache<LogKey, ChangeLog> logs;
 
     private final long maxCountBytes;
-
-    final LongAdder corrected = new LongAdder();
 
     public CountCache(MemoryLedger memory) {
         long maxBytes = memory.heapBytes() / 128 * 3;
         this.maxCountBytes = maxBytes / LEAST_COUNTS;
         this.counts = memory.cache(
                 "counts",
-                maxBytes - maxBytes / LOGS_SHARE,
-                droppingAfter(Duration.ofMinutes(20)),
+                maxBytes,
+                Caffeine.newBuilder().scheduler(Scheduler.systemScheduler()).expireAfterAccess(Duration.ofMinutes(20)),
                 (_, kept) -> kept.bytes());
-        // A log holds its latest position, and an idle one would keep what the shard has since replaced.
-        this.logs = memory.cache(
-                "counts", maxBytes / LOGS_SHARE, droppingAfter(Duration.ofMinutes(2)), (key, _) -> key.bytes());
-    }
-
-    private static Caffeine<Object, Object> droppingAfter(Duration unused) {
-        return Caffeine.newBuilder().scheduler(Scheduler.systemScheduler()).expireAfterAccess(unused);
-    }
-
-    /** How many times a tier of segments was answered by correcting a kept count. */
-    public long corrected() {
-        return corrected.sum();
     }
 
     @Nullable
@@ -104,10 +75,5 @@ public final class CountCache {
     public void dropUsersOf(TermIds dictionary) {
         dictionary.drop();
         counts.asMap().values().removeIf(count -> count.workspace.usesDroppedDictionary());
-    }
-
-    public ChangeLog logOf(LiveSegment segment) {
-        int bytes = Math.clamp(segment.maxDoc() / DOCS_PER_LOG_BYTE, LEAST_LOG_BYTES, MOST_LOG_BYTES);
-        return logs.get(new LogKey(segment.coreKey().getKey(), bytes), _ -> new ChangeLog(segment.position(), bytes));
     }
 }

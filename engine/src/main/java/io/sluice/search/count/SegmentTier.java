@@ -1,13 +1,14 @@
 package io.sluice.search.count;
 
-import io.sluice.index.reader.ChangeLog.Mark;
-import io.sluice.index.reader.ChangeLog.Since;
+import io.sluice.index.reader.Changes;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.index.reader.Mark;
 import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.Thresholds;
+import io.sluice.search.plan.Technique.Cache;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -66,7 +67,7 @@ final class SegmentTier {
 
     /** Adds the kept count to the search's bucket, if there is one and it can be brought up to date. */
     void addKept(MatchBatch batch) throws IOException {
-        CachedCount count = kept.get(key);
+        CachedCount count = shard.plan().allows(Cache.COUNTS) ? kept.get(key) : null;
         if (count == null) return;
         synchronized (count) {
             if (count.spoiled || !correct(count, batch)) return;
@@ -74,7 +75,7 @@ final class SegmentTier {
             kept.put(key, count);
         }
         corrected = true;
-        kept.corrected.increment();
+        shard.plan().onUsed(Cache.COUNTS);
     }
 
     private void addToRoot(TallyBucket counted) {
@@ -84,14 +85,14 @@ final class SegmentTier {
     }
 
     private boolean correct(CachedCount count, MatchBatch batch) throws IOException {
-        Map<LeafReaderContext, Since> changed = changesSince(count);
+        Map<LeafReaderContext, Changes> changed = changesSince(count);
         if (changed == null) return false;
         if (changed.isEmpty()) return true;
         Workspace forWere = workspace.part();
         Workspace forAre = workspace.part();
         TallyBucket were = aggregations.newBucket(forWere);
         TallyBucket are = aggregations.newBucket(forAre);
-        for (Map.Entry<LeafReaderContext, Since> segment : changed.entrySet())
+        for (Map.Entry<LeafReaderContext, Changes> segment : changed.entrySet())
             shard.countChanges(segment.getKey(), segment.getValue(), were, are, batch);
         count.spoiled = true;
         try {
@@ -106,17 +107,17 @@ final class SegmentTier {
     }
 
     /** Null if it is of other segments, or counting afresh is less work. */
-    private @Nullable Map<LeafReaderContext, Since> changesSince(CachedCount count) {
+    private @Nullable Map<LeafReaderContext, Changes> changesSince(CachedCount count) {
         if (count.marks.size() != segments.size()) return null;
         long affordable = work(count.bucket) / MATCHES_PER_CORRECTED_DOC + Thresholds.size(0, 1_000);
-        Map<LeafReaderContext, Since> changed = new HashMap<>();
+        Map<LeafReaderContext, Changes> changed = new HashMap<>();
         for (LeafReaderContext segment : segments) {
             LiveSegment view = LiveSegment.of(segment.reader());
             Mark mark = count.marks.get(view.coreKey().getKey());
             if (mark == null) return null;
-            if (mark.equals(Mark.of(view.position()))) continue;
-            Since changes = kept.logOf(view).since(mark, view.position(), affordable);
-            if (changes == null) return null;
+            if (mark.equals(view.mark())) continue;
+            Changes changes = view.changesSince(mark);
+            if (changes == null || changes.size() > affordable) return null;
             affordable -= changes.size();
             changed.put(segment, changes);
         }
@@ -137,7 +138,9 @@ final class SegmentTier {
         Map<IndexReader.CacheKey, Mark> marks = new HashMap<>();
         for (LeafReaderContext segment : segments) {
             LiveSegment view = LiveSegment.of(segment.reader());
-            marks.put(view.coreKey().getKey(), kept.logOf(view).note(view.position()));
+            // A count whose changes are forgotten still serves its own checkpoint.
+            boolean _ = view.followChanges();
+            marks.put(view.coreKey().getKey(), view.mark());
         }
         return marks;
     }
@@ -186,7 +189,8 @@ final class SegmentTier {
     }
 
     private boolean isWorthKeeping(Part whole) {
-        return work(whole.bucket()) >= (long) Thresholds.size(MATCHES_PER_CORRECTED_SEGMENT, 0) * segments.size()
+        return shard.plan().allows(Cache.COUNTS)
+                && work(whole.bucket()) >= (long) Thresholds.size(MATCHES_PER_CORRECTED_SEGMENT, 0) * segments.size()
                 && kept.hasRoomFor(whole.workspace().usedBytes())
                 && segments.stream().allMatch(shard::lasts);
     }

@@ -1,6 +1,7 @@
 package io.sluice.search.count;
 
-import io.sluice.index.reader.ChangeLog;
+import io.sluice.index.document.Families;
+import io.sluice.index.reader.Changes;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.search.aggregation.Aggregations;
 import io.sluice.search.aggregation.Scope;
@@ -9,6 +10,7 @@ import io.sluice.search.column.MatchBatch;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.match.Scan;
+import io.sluice.search.plan.ShardPlan;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -43,6 +45,10 @@ final class ShardCount {
                 global);
     }
 
+    ShardPlan plan() {
+        return scope.conditions().plan();
+    }
+
     List<LeafReaderContext> segments() {
         return scope.searcher().getLeafContexts();
     }
@@ -71,19 +77,27 @@ final class ShardCount {
     }
 
     /** Counts the changed documents of a segment as they were, and as they are. */
-    void countChanges(
-            LeafReaderContext segment, ChangeLog.Since since, TallyBucket were, TallyBucket are, MatchBatch batch)
+    void countChanges(LeafReaderContext segment, Changes changes, TallyBucket were, TallyBucket are, MatchBatch batch)
             throws IOException {
         // Most changes are to documents that the search's words or keywords rule out, and their old values are costly
         // to open.
-        int[] docs = since.docs();
+        int[] docs = changes.docs();
         int possible = fixedPart.open(segment, docs.length).keep(docs, docs.length);
         if (possible == 0) return;
-        ChangeLog.Changes changes = since.among(Arrays.copyOf(docs, possible), LiveSegment.of(segment.reader()));
-        countAmong(changes.amended(), segment, scope.conditions(), are, batch);
-        LiveSegment before = changes.before();
-        if (before.equals(segment.reader())) countAmong(changes.gone(), segment, scope.conditions(), were, batch);
-        else countAmong(changes.gone(), before.getContext(), scope.conditions().on(before), were, batch);
+        LiveSegment view = LiveSegment.of(segment.reader());
+        Families families = view.position().families();
+        int[] roots = Arrays.stream(docs, 0, possible)
+                .filter(doc -> families == null || families.roots().get(doc))
+                .toArray();
+        countAmong(
+                Arrays.stream(roots).filter(view.position()::isLive).toArray(),
+                segment,
+                scope.conditions(),
+                are,
+                batch);
+        LiveSegment before = changes.before(roots, view);
+        if (before.equals(segment.reader())) countAmong(roots, segment, scope.conditions(), were, batch);
+        else countAmong(roots, before.getContext(), scope.conditions().on(before), were, batch);
     }
 
     private void countAmong(

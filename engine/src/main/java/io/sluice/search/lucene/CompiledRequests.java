@@ -8,6 +8,8 @@ import io.sluice.memory.MemoryLedger;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.SearchContext;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Technique;
 import java.time.Duration;
 
 /** Remembers compiled requests. Any thread may call it. */
@@ -34,9 +36,13 @@ final class CompiledRequests {
     }
 
     /** The index carries the schema's own mapping version. */
-    CompiledRequest of(SearchContext task, IndexRef index, Schema schema) {
-        CompiledRequest plan = task.body().repeats() ? cache.getIfPresent(new Key(task.body(), index)) : null;
-        if (plan != null) return plan;
+    CompiledRequest of(SearchContext task, IndexRef index, Schema schema, ShardPlan firstShard) {
+        boolean mayBeKept = task.body().repeats() && firstShard.allows(Technique.Cache.PLANS);
+        CompiledRequest kept = mayBeKept ? cache.getIfPresent(new Key(task.body(), index)) : null;
+        if (kept != null) {
+            firstShard.onUsed(Technique.Cache.PLANS);
+            return kept;
+        }
         boolean whole = task.body().request().contents().hiddenSource();
         return new CompiledRequest(
                 task.body().request(), index, whole ? schema.hidingNothing() : schema, task.nowMillis());

@@ -1,12 +1,17 @@
 package io.sluice.search.lucene;
 
 import io.sluice.index.amendment.Amendments;
+import io.sluice.index.document.MetadataFields;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.OpenClauses;
+import io.sluice.search.column.Thresholds;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Technique.Cache;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,13 +21,14 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.ConstantScoreScorerSupplier;
 import org.apache.lucene.search.ConstantScoreWeight;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Matches;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.QueryCache;
 import org.apache.lucene.search.QueryCachingPolicy;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.UsageTrackingQueryCachingPolicy;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.RamUsageEstimator;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +43,11 @@ final class FilterCache {
     /** No one entry may push out most others. */
     private static final int LEAST_ENTRIES = 5;
 
+    /** A smaller segment is soon merged away, and is as quick to search as to look up. */
+    private static final int LEAST_DOCS = 2_000;
+    /** How many of the latest uses of filters decide which are frequent. */
+    private static final int HISTORY = 4_096;
+
     private static final int BYTES_PER_ENTRY = 200;
     private static final int BYTES_PER_QUERY = 512;
 
@@ -44,10 +55,9 @@ final class FilterCache {
 
     private final HeapCache<Key, FilterMatches> cache;
     private final Set<IndexReader.CacheKey> segments = ConcurrentHashMap.newKeySet();
-    private final int leastDocs;
+    private final QueryCachingPolicy frequentFilters = new UsageTrackingQueryCachingPolicy(HISTORY);
 
-    FilterCache(MemoryLedger memory, int leastDocs) {
-        this.leastDocs = leastDocs;
+    FilterCache(MemoryLedger memory) {
         this.cache = memory.cache(
                 "filters",
                 memory.heapBytes() / 64,
@@ -56,9 +66,12 @@ final class FilterCache {
                         + matches.heapBytes());
     }
 
-    /** For one search, which holds the matches that it adds even if the cache drops them at once. */
-    QueryCache claimingIn(OpenClauses open) {
-        return (weight, policy) -> weight instanceof Cached ? weight : new Cached(weight, policy, open);
+    /** Has one shard's searcher use it. The search holds the matches that it adds, even if the cache drops them at once. */
+    void attachTo(IndexSearcher searcher, OpenClauses open, ShardPlan plan) {
+        if (!plan.allows(Cache.FILTERS)) return;
+        searcher.setQueryCache(
+                (weight, policy) -> weight instanceof Cached ? weight : new Cached(weight, policy, open, plan));
+        searcher.setQueryCachingPolicy(frequentFilters);
     }
 
     private void put(LiveSegment segment, Key key, FilterMatches matches) {
@@ -92,11 +105,14 @@ final class FilterCache {
         private final Weight filter;
         private final QueryCachingPolicy policy;
         private final OpenClauses open;
+        private final ShardPlan plan;
+        private final int leastDocs = Thresholds.size(LEAST_DOCS, 1);
         private final AtomicBoolean used = new AtomicBoolean();
         private volatile @Nullable Set<String> fields;
 
-        Cached(Weight filter, QueryCachingPolicy policy, OpenClauses open) {
+        Cached(Weight filter, QueryCachingPolicy policy, OpenClauses open, ShardPlan plan) {
             super(filter.getQuery(), 1);
+            this.plan = plan;
             this.filter = filter;
             this.policy = policy;
             this.open = open;
@@ -118,10 +134,15 @@ final class FilterCache {
             if (known.firstSeqNo() > amendments.lastSeqNo()) return filter.scorerSupplier(context);
             if (known.seqNo() < amendments.lastSeqNo()) {
                 known = readsAny(amendments)
-                        ? known.corrected(amendments.docsAfter(known.seqNo()), amendments.lastSeqNo(), filter, context)
+                        ? known.corrected(
+                                Objects.requireNonNull(segment.amendedSince(known.seqNo(), MetadataFields.SEQ_NO)),
+                                amendments.lastSeqNo(),
+                                filter,
+                                context)
                         : known.stillRightAt(amendments.lastSeqNo());
                 cache.put(key, known);
             }
+            plan.onUsed(Cache.FILTERS);
             return known.isEmpty()
                     ? null
                     : ConstantScoreScorerSupplier.fromIterator(

@@ -1,24 +1,21 @@
 package io.sluice.search.lucene;
 
-import io.sluice.index.reader.ChangeLog;
-import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.search.best.SortWalkCache;
 import io.sluice.search.best.TopHitsCache;
 import io.sluice.search.term.TermCache;
 import io.sluice.search.total.MatchListCache;
 import io.sluice.search.total.TotalCache;
-import java.util.function.Function;
 
 /** What searches for hits leave for the next. */
 record HitCaches(
         TermCache terms, TopHitsCache finalists, SortWalkCache walks, TotalCache totals, MatchListCache listings) {
-    static HitCaches within(MemoryLedger memory, Function<LiveSegment, ChangeLog> logs) {
+    static HitCaches within(MemoryLedger memory) {
         return new HitCaches(
                 new TermCache(memory),
                 new TopHitsCache(memory),
                 new SortWalkCache(memory),
                 new TotalCache(memory),
-                new MatchListCache(memory, logs));
+                new MatchListCache(memory));
     }
 }

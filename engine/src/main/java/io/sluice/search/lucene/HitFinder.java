@@ -5,13 +5,17 @@ import com.fasterxml.jackson.databind.node.IntNode;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.hit.Matches;
+import io.sluice.search.plan.StrategyAbandoned;
+import io.sluice.search.plan.Technique.Hits;
+import io.sluice.search.plan.Technique.Total;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.search.Collector;
@@ -83,109 +87,111 @@ final class HitFinder {
         return after != null;
     }
 
+    /**
+     * What a strategy found.
+     *
+     * @param total null unless it counted the matches on its way
+     */
+    private record Page(List<Hit> hits, @Nullable TotalHits total) {}
+
     /** The total is exact if it is at most the limit. */
     Matches find(int countLimit) throws IOException {
-        if (request.window() == 0) return counted(countLimit, List.of());
-        if (plan.collapse != null) return counted(countLimit, collapsed(plan.collapse));
+        boolean countsWithHits = countLimit != SearchRequest.COUNT_NONE
+                && group.shards.getFirst().plan.allows(Total.FROM_HITS);
+        Page page = request.window() == 0 ? new Page(List.of(), null) : page(countsWithHits ? countLimit : 0);
+        if (!countsWithHits || page.total == null) {
+            long total = count(countLimit);
+            return matches(total, total > countLimit, page.hits);
+        }
+        group.onUsed(Total.FROM_HITS);
+        return matches(page.total.value(), page.total.relation() != TotalHits.Relation.EQUAL_TO, page.hits);
+    }
+
+    private Page page(int countLimit) throws IOException {
+        HitSearch search = new HitSearch(plan, group, plan.sort.isEmpty() ? Sort.RELEVANCE : sort(), pageEnd);
+        Set<Hits> abandoned = EnumSet.noneOf(Hits.class);
+        while (true) {
+            Hits strategy = Planner.forHits(search, countLimit, abandoned);
+            try {
+                return switch (strategy) {
+                    case LUCENE, RANGE_MASK -> collected(countLimit);
+                    case MATCH_LIST, PRUNED_SCAN -> ranked(search.order());
+                    case FIRST_MATCHES, TOP_SCORES, VALUE_WALK, KEYWORD_WALK -> {
+                        Page page = skipped(new BestHits(search, strategy));
+                        group.onUsed(strategy);
+                        yield page;
+                    }
+                };
+            } catch (StrategyAbandoned e) {
+                if (!abandoned.add(strategy)) throw e;
+                for (ShardScanner shard : group.shards) shard.plan.onAbandoned(strategy);
+            }
+        }
+    }
+
+    private Page collected(int countLimit) throws IOException {
+        if (plan.collapse != null)
+            return new Page(
+                    collapsed(
+                            plan.collapse,
+                            collector -> group.collect(
+                                    plan.hitQuery, pageEnd == null ? collector : pageEnd.onlyLater(collector))),
+                    null);
         if (pageEnd != null && !pageEnd.isExact()) {
             TopDocsCollector<?> collector = sorted(null, 0);
-            group.scan(plan.hitQuery, pageEnd.onlyLater(collector));
-            return counted(countLimit, hits(collector.topDocs().scoreDocs));
+            group.collect(plan.hitQuery, pageEnd.onlyLater(collector));
+            return new Page(hits(collector.topDocs().scoreDocs), null);
         }
-        if (ranksInOnePass()) return listed(countLimit);
-        ScoreDoc[] best = best(countLimit);
-        if (best != null)
-            // A page that is not full has every match.
-            return best.length < request.window() && pageEnd == null
-                    ? matches(best.length, false, hits(best))
-                    : counted(countLimit, hits(best));
-        if (use() == MatchListPolicy.Use.FIRST_FEW
-                ? group.isShortlisted(plan.hitQuery, use())
-                : group.listsQuickly(plan.hitQuery) || ranksByTerms()) return listed(countLimit);
-        TopDocsCollector<?> collector = collector(Math.max(0, countLimit));
-        group.scan(plan.hitQuery, collector);
+        TopDocsCollector<?> collector = collector(countLimit);
+        group.collect(plan.hitQuery, collector);
         TopDocs top = collector.topDocs();
-        return matches(
-                top.totalHits.value(), top.totalHits.relation() != TotalHits.Relation.EQUAL_TO, hits(top.scoreDocs));
+        return new Page(hits(top.scoreDocs), top.totalHits);
     }
 
-    /** In the documents' own order, Lucene starts at the last page's end and stops at this one's. So it does if all score alike. */
-    private MatchListPolicy.Use use() {
-        boolean inDocOrder = plan.sort.isEmpty()
-                ? plan.hitQuery.scoresAlike()
-                : plan.sort.getFirst().field().getType() == SortField.Type.DOC;
-        return inDocOrder ? MatchListPolicy.Use.FIRST_FEW : MatchListPolicy.Use.RANKING;
-    }
-
-    private boolean ranksInOnePass() throws IOException {
-        if (use() != MatchListPolicy.Use.RANKING) return false;
-        if (group.isShortlisted(plan.hitQuery, use())) return true;
-        if (!plan.sort.isEmpty()) {
-            FirstKey key = FirstKey.of(plan.sort.getFirst().field(), group);
-            if (key == null || key.isComputed()) return key != null;
-        }
-        for (ShardScanner shard : group.shards) {
-            if (!shard.ranksByNotes(plan.hitQuery)) return false;
-        }
-        return true;
-    }
-
-    private boolean ranksByTerms() throws IOException {
-        // With no sort, Lucene skips by itself.
-        if (plan.sort.isEmpty() || !request.sort().getFirst().isBestScoreFirst()) return false;
-        for (ShardScanner shard : group.shards) {
-            if (!shard.scoresOnlyTerms(plan.hitQuery)) return false;
-        }
-        return true;
-    }
-
-    private Matches listed(int countLimit) throws IOException {
+    private Page ranked(Sort order) throws IOException {
         // A collector that has counted enough prepares to skip, which is wasted if it is shown every match anyway.
         TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
-        CompetitiveMatches competitiveMatches = plan.sort.isEmpty()
-                ? new CompetitiveMatches(
-                        group, Sort.RELEVANCE, after == null ? null : after.score(), request.window(), collector)
-                : new CompetitiveMatches(
-                        group, sort(), pageEnd == null ? null : pageEnd.values()[0], request.window(), collector);
-        boolean sawAll = group.list(plan.hitQuery, competitiveMatches);
-        competitiveMatches.finish();
-        List<Hit> hits = hits(collector.topDocs().scoreDocs);
-        return sawAll ? matches(competitiveMatches.seen(), false, hits) : counted(countLimit, hits);
+        Object shown = plan.sort.isEmpty()
+                ? (after == null ? null : after.score())
+                : (pageEnd == null ? null : pageEnd.values()[0]);
+        CompetitiveMatches competitive = new CompetitiveMatches(group, order, shown, request.window(), collector);
+        boolean sawAll = group.rank(plan.hitQuery, competitive);
+        competitive.finish();
+        return new Page(hits(collector.topDocs().scoreDocs), sawAll ? exactly(competitive.seen()) : null);
     }
 
-    private Matches counted(int countLimit, List<Hit> hits) throws IOException {
-        long total = count(countLimit);
-        return matches(total, total > countLimit, hits);
-    }
-
-    /** Null if the matches must be scanned. */
-    private ScoreDoc @Nullable [] best(int countLimit) throws IOException {
-        BestHits best = BestHits.of(group, plan.hitQuery, use(), request.window(), countLimit);
-        if (best == null) return null;
-        if (plan.sort.isEmpty()) return after == null ? best.byScore(request.window()) : null;
-        List<ScoreDoc> page =
-                amongLeaders(best, request.sort().getFirst().isBestScoreFirst() ? SPARE : 1, topMatches -> {
+    private Page skipped(BestHits best) throws IOException {
+        MappedField field = plan.collapse;
+        if (field != null)
+            return new Page(
+                    amongTopMatches(best, SPARE, top -> collapsed(field, collector -> group.replay(top, collector))),
+                    null);
+        List<Hit> hits = plan.sort.isEmpty()
+                ? hits(best.byScore(request.window()))
+                : amongTopMatches(best, best.search().isSortedByScoreFirst() ? SPARE : 1, top -> {
                     TopDocsCollector<?> collector = collector(Integer.MAX_VALUE);
-                    group.replay(topMatches, collector);
-                    return List.of(collector.topDocs().scoreDocs);
+                    group.replay(top, collector);
+                    return hits(collector.topDocs().scoreDocs);
                 });
-        return page == null ? null : page.toArray(ScoreDoc[]::new);
+        // A first page that is not full has every match.
+        return new Page(hits, hits.size() < request.window() && pageEnd == null ? exactly(hits.size()) : null);
     }
 
-    /** Takes more of the first matches until they fill a page. Null if the matches must be scanned. */
-    private <T> @Nullable List<T> amongLeaders(BestHits best, int spare, IOFunction<TopMatches, List<T>> pager)
+    private static TotalHits exactly(long matches) {
+        return new TotalHits(matches, TotalHits.Relation.EQUAL_TO);
+    }
+
+    /** Takes more of the first matches until they fill a page. */
+    private List<Hit> amongTopMatches(BestHits best, int spare, IOFunction<TopMatches, List<Hit>> pager)
             throws IOException {
-        Sort order = plan.sort.isEmpty() ? Sort.RELEVANCE : sort();
-        for (int wanted = spare * request.window(); wanted <= BestHits.MAX_WANTED; wanted *= MORE) {
-            TopMatches topMatches =
-                    best.topMatches(order, pageEnd == null ? List.of() : Arrays.asList(pageEnd.values()), wanted);
-            if (topMatches == null) return null;
-            List<T> page = pager.apply(topMatches);
-            if (topMatches.all() || page.size() == request.window()) return page;
+        for (int wanted = spare * request.window(); wanted <= Planner.MAX_TOP_MATCHES; wanted *= MORE) {
+            TopMatches top = best.topMatches(wanted);
+            List<Hit> page = pager.apply(top);
+            if (top.all() || page.size() == request.window()) return page;
             // The scores lie on a plateau, whose end may be thousands of matches away.
-            if (plan.collapse == null && group.listsQuickly(plan.hitQuery)) return null;
+            if (plan.collapse == null && Planner.scansQuickly(best.search())) break;
         }
-        return null;
+        throw new StrategyAbandoned("the first matches do not fill a page");
     }
 
     private List<Hit> hits(ScoreDoc[] docs) {
@@ -259,18 +265,6 @@ final class HitFinder {
         return rank > own ? IndexWriter.MAX_DOCS : -1;
     }
 
-    private List<Hit> collapsed(MappedField field) throws IOException {
-        BestHits best = pageEnd == null ? BestHits.of(group, plan.hitQuery, use(), request.window(), 0) : null;
-        List<Hit> page = best == null
-                ? null
-                : amongLeaders(
-                        best, SPARE, topMatches -> collapsed(field, collector -> group.replay(topMatches, collector)));
-        if (page != null) return page;
-        return collapsed(
-                field,
-                collector -> group.scan(plan.hitQuery, pageEnd == null ? collector : pageEnd.onlyLater(collector)));
-    }
-
     private List<Hit> collapsed(MappedField field, IOConsumer<Collector> matches) throws IOException {
         GrowingHold memory = newHold();
         List<SortField> keys = countedKeys(memory);
@@ -317,7 +311,7 @@ final class HitFinder {
             return new Matches(total, atLeast, hits.getFirst().score(), hits);
         if (!request.trackScores()) return new Matches(total, atLeast, Float.NaN, hits);
         TopDocsCollector<?> highest = new TopScoreDocCollectorManager(1, 0).newCollector();
-        group.scan(plan.hitQuery, highest);
+        group.collect(plan.hitQuery, highest);
         return new Matches(total, atLeast, highest.topDocs().scoreDocs[0].score, scored(hits));
     }
 

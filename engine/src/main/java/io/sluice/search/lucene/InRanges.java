@@ -6,6 +6,7 @@ import io.sluice.search.match.NumberRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Query;
@@ -31,15 +32,17 @@ final class InRanges implements Bits {
         this.others = others;
     }
 
-    /** The live documents that pass the filters, for each segment. Null unless all are ranges of values in memory. */
+    /** Whether there are some, and all are ranges of numbers. */
+    static boolean takes(List<Query> filters) {
+        return !filters.isEmpty() && filters.stream().allMatch(filter -> NumberRange.of(filter) != null);
+    }
+
+    /** The live documents of each segment that pass filters which it {@link #takes}. Null if some values are not in memory. */
     static @Nullable List<Bits> of(List<Query> filters, List<LeafReaderContext> segments, SegmentColumns columns)
             throws IOException {
-        List<NumberRange> ranges = new ArrayList<>();
-        for (Query filter : filters) {
-            NumberRange range = NumberRange.of(filter);
-            if (range == null) return null;
-            ranges.add(range);
-        }
+        List<NumberRange> ranges = filters.stream()
+                .map(filter -> Objects.requireNonNull(NumberRange.of(filter)))
+                .toList();
         List<Bits> passed = new ArrayList<>();
         boolean complete = true;
         for (LeafReaderContext segment : segments) {

@@ -15,7 +15,6 @@ import io.sluice.search.aggregation.TallyBucket;
 import io.sluice.search.aggregation.Workspace;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.SegmentColumns;
-import io.sluice.search.column.Thresholds;
 import io.sluice.search.count.AggregationPhase;
 import io.sluice.search.count.CountCache;
 import io.sluice.search.hit.Candidates;
@@ -29,6 +28,12 @@ import io.sluice.search.message.NodeQuery;
 import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchContext;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Technique.Cache;
+import io.sluice.search.plan.Technique.Facets;
+import io.sluice.search.plan.Technique.Total;
+import io.sluice.search.plan.TechniqueCounts;
+import io.sluice.search.plan.Techniques;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.suggest.SuggestShard;
 import io.sluice.search.term.IndexTermStates;
@@ -47,8 +52,6 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.QueryCachingPolicy;
-import org.apache.lucene.search.UsageTrackingQueryCachingPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,16 +62,9 @@ import org.jspecify.annotations.Nullable;
  * are never kept, since every checkpoint changes the statistics behind them.
  */
 public final class LuceneSearch {
-    private static final int FILTER_HISTORY = 4_096;
+
     /** A longer page must not fill the disk's queue. */
     private static final int MAX_PREFETCHED = 100;
-
-    private static final int MAX_COUNTED_WITH_HITS = 100_000;
-    /** So few matches are counted as quickly as a kept count is corrected. */
-    private static final int MAX_COUNTED_AFRESH = 16_384;
-
-    /** A smaller segment is soon merged away, and is as quick to search as to look up. */
-    private static final int MIN_DOCS_TO_CACHE = 2_000;
 
     private final SearchLimits limits;
     private final CompiledRequests plans;
@@ -77,23 +73,40 @@ public final class LuceneSearch {
     private final SegmentColumns columns;
     private final CountCache kept;
     private final FilterCache filters;
-    private final QueryCachingPolicy frequentFilters = new UsageTrackingQueryCachingPolicy(FILTER_HISTORY);
+    private final TechniqueCounts used = new TechniqueCounts();
+    private final TechniqueCounts abandoned = new TechniqueCounts();
 
-    /** It is timeless if the same request would find the same at any time. */
-    public record Result(NodeResult nodeResult, boolean timeless) {}
+    /**
+     * What a search found.
+     *
+     * @param timeless whether the same request would find the same at any time
+     * @param plans what ran in each of the shards, in their order
+     */
+    public record Result(NodeResult nodeResult, boolean timeless, List<ShardPlan> plans) {}
 
     public LuceneSearch(MemoryLedger memory) {
         this.limits = new SearchLimits(memory.heapBytes());
         this.plans = new CompiledRequests(memory);
         this.terms = new SegmentTerms(memory);
         this.kept = new CountCache(memory);
-        this.keptHits = HitCaches.within(memory, kept::logOf);
+        this.keptHits = HitCaches.within(memory);
         this.columns = new SegmentColumns(memory, kept::dropUsersOf);
-        this.filters = new FilterCache(memory, MIN_DOCS_TO_CACHE);
+        this.filters = new FilterCache(memory);
     }
 
-    public CountCache countCache() {
-        return kept;
+    public TechniqueCounts used() {
+        return used;
+    }
+
+    public TechniqueCounts abandoned() {
+        return abandoned;
+    }
+
+    /** What the request or any of its shards' indices turns off. */
+    public static Techniques disabledFor(SearchContext task, List<OpenShard> shards) {
+        Techniques disabled = task.body().disabled();
+        for (OpenShard shard : shards) disabled = disabled.and(shard.disabled());
+        return disabled;
     }
 
     /** The shards are in the order of their ranks. */
@@ -116,12 +129,7 @@ public final class LuceneSearch {
         boolean firstPage = task.after() == null;
         Aggregations aggregations = firstPage ? task.body().aggregations() : Aggregations.NONE;
         TallyBucket root = aggregations.isEmpty() ? null : run.count(aggregations, plan -> plan.query);
-        TallyBucket counted = request.postFilter() == null ? root : null;
-        // Counting apart from the hits lets those be found without visiting every match.
-        if (counted == null && firstPage && countLimit > MAX_COUNTED_WITH_HITS)
-            counted = run.count(Aggregations.NONE, plan -> plan.hitQuery);
-        Matches matches = run.find(counted != null || !firstPage ? SearchRequest.COUNT_NONE : countLimit);
-        if (counted != null) matches = new Matches(counted.count(), matches.maxScore(), matches.hits());
+        Matches matches = firstPage ? run.findAndCount(root, countLimit) : run.find(SearchRequest.COUNT_NONE);
         if (share == Share.WHOLE) matches = Candidates.fused(matches, request);
         List<Hit> hits = switch (share) {
             case WHOLE -> run.fetch(matches.hits(), request.from());
@@ -137,13 +145,21 @@ public final class LuceneSearch {
             outdated |= plans.forgetIfOutdated(task, used.getKey(), used.getValue());
         if (outdated) return run(task, shards, share, countLimit, cancellation);
         // A scroll's later pages do not aggregate, so their plans have not shown whether they read the clock.
-        if (firstPage) run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
+        if (firstPage && !run.disabled.contains(Cache.PLANS))
+            run.compiled.forEach((index, plan) -> plans.remember(task, index, plan));
         boolean timeless = true;
         for (CompiledRequest plan : run.compiled.values()) timeless &= !plan.usesClock();
+        List<ShardPlan> ran = new ArrayList<>(shards.size());
+        for (Part part : run.byRank.values()) {
+            ran.add(part.scanner.plan);
+            used.add(part.scanner.plan.used());
+            abandoned.add(part.scanner.plan.abandoned());
+        }
         return new Result(
                 new NodeResult(
                         new Matches(matches.total(), matches.atLeast(), matches.maxScore(), hits), buckets.toBytes()),
-                timeless);
+                timeless,
+                ran);
     }
 
     private static List<Hit> fetchBest(Run run, List<Hit> found) throws IOException {
@@ -212,6 +228,7 @@ public final class LuceneSearch {
         private final SearchRequest request;
         private final CancellationCheck cancellation;
         private final OpenClauses open;
+        private final Techniques disabled;
         private int largestSegment;
         private final Map<IndexRef, CompiledRequest> compiled = new LinkedHashMap<>();
         private final Map<Integer, Part> byRank = new LinkedHashMap<>();
@@ -224,14 +241,16 @@ public final class LuceneSearch {
             this.request = task.body().request();
             this.cancellation = cancellation;
             this.open = new OpenClauses(cancellation::checkAndHold, limits.openClauses());
-            Map<String, IndexTermStates> glossaries = new HashMap<>(2);
+            this.disabled = disabledFor(task, shards);
+            Map<String, IndexTermStates> termsByIndex = new HashMap<>(2);
             for (OpenShard shard : shards) {
-                IndexTermStates indexTerms =
-                        glossaries.computeIfAbsent(shard.index().uuid(), keptHits.terms()::indexTerms);
+                IndexTermStates indexTerms = disabled.contains(Cache.TERMS)
+                        ? IndexTermStates.uncached()
+                        : termsByIndex.computeIfAbsent(shard.index().uuid(), keptHits.terms()::indexTerms);
+                ShardPlan plan = new ShardPlan(disabled);
                 ShardScanner scanner = new ShardScanner(
-                        shard.rank(), shard.reader(), indexTerms, keptHits, columns, open, cancellation);
-                scanner.setQueryCache(filters.claimingIn(open));
-                scanner.setQueryCachingPolicy(frequentFilters);
+                        shard.rank(), shard.reader(), plan, indexTerms, keptHits, columns, open, cancellation);
+                filters.attachTo(scanner, open, plan);
                 scanner.setSimilarity(shard.schema().similarity());
                 for (LeafReaderContext segment : scanner.getLeafContexts())
                     largestSegment = Math.max(largestSegment, segment.reader().maxDoc());
@@ -239,9 +258,22 @@ public final class LuceneSearch {
                         shard.rank(),
                         new Part(
                                 shard,
-                                compiled.computeIfAbsent(shard.index(), index -> plans.of(task, index, shard.schema())),
+                                compiled.computeIfAbsent(
+                                        shard.index(), index -> plans.of(task, index, shard.schema(), plan)),
                                 scanner));
             }
+        }
+
+        /** @param facets the bucket of the aggregations, if there are any */
+        Matches findAndCount(@Nullable TallyBucket facets, int countLimit) throws IOException {
+            Total strategy = Planner.forTotal(request, facets != null, countLimit, disabled);
+            if (strategy == Total.FROM_HITS) return find(countLimit);
+            TallyBucket counted = strategy == Total.FROM_FACETS
+                    ? Objects.requireNonNull(facets)
+                    : count(Aggregations.NONE, plan -> plan.hitQuery);
+            for (Part part : byRank.values()) part.scanner.plan.onUsed(strategy);
+            Matches matches = find(SearchRequest.COUNT_NONE);
+            return new Matches(counted.count(), matches.maxScore(), matches.hits());
         }
 
         TallyBucket count(Aggregations aggregations, Function<CompiledRequest, Conjunction> queries)
@@ -253,18 +285,29 @@ public final class LuceneSearch {
             AggregationPhase aggregationPhase = new AggregationPhase(aggregations, root, workspace, kept, this::lend);
             for (Part part : byRank.values()) {
                 Conjunction query = queries.apply(part.plan);
-                MatchList few = part.scanner.shortlist(
-                        query, request.window() == 0 ? MatchListPolicy.Use.FIRST_FEW : MatchListPolicy.Use.FACETS);
+                Facets strategy = Planner.forFacets(part.scanner, query, request.window() > 0);
+                part.scanner.plan.onUsed(strategy);
+                MatchList few = part.scanner.listFor(Facets.MATCH_LIST, query);
                 Scope scope = scope(part, query.whole, few == null ? Long.MAX_VALUE : few.size(), workspace);
                 if (few != null) scope.conditions().remember(query.whole, few);
-                if (few == null || few.size() > Thresholds.size(MAX_COUNTED_AFRESH, 64))
-                    aggregationPhase.add(part.identity, scope, query.whole, false);
-                else countAfresh(few, aggregations, scope, root);
+                switch (strategy) {
+                    case MATCH_LIST -> countAfresh(Objects.requireNonNull(few), aggregations, scope, root);
+                    case SCAN -> aggregationPhase.add(part.identity, scope, query.whole, false);
+                    case LUCENE -> countInLucene(part, aggregations.bind(scope, false), query.whole, root);
+                }
                 if (hasLargeFilters) aggregationPhase.finish();
             }
             aggregationPhase.finish();
             if (aggregations.hasGlobal()) countGlobal(aggregations, root, workspace);
             return root;
+        }
+
+        private static void countInLucene(Part part, Aggregations.Bound bound, Query query, TallyBucket root)
+                throws IOException {
+            part.scanner.forEachMatch(query, segment -> {
+                Aggregations.Filler filler = bound.open(segment);
+                return doc -> filler.collect(doc, root);
+            });
         }
 
         private void countAfresh(MatchList matches, Aggregations aggregations, Scope scope, TallyBucket root)
@@ -290,8 +333,9 @@ public final class LuceneSearch {
             AggregationPhase aggregationPhase = new AggregationPhase(aggregations, root, workspace, kept, this::lend);
             for (Part part : byRank.values()) {
                 Query everything = part.plan.everything;
-                aggregationPhase.add(
-                        part.identity, scope(part, everything, Long.MAX_VALUE, workspace), everything, true);
+                Scope scope = scope(part, everything, Long.MAX_VALUE, workspace);
+                if (part.scanner.plan.allows(Facets.SCAN)) aggregationPhase.add(part.identity, scope, everything, true);
+                else countInLucene(part, aggregations.bind(scope, true), everything, root);
                 if (hasLargeFilters) aggregationPhase.finish();
             }
             aggregationPhase.finish();

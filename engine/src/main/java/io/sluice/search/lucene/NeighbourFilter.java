@@ -5,6 +5,7 @@ import io.sluice.index.reader.Position;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.MatchList;
+import io.sluice.search.match.OpeningCost;
 import io.sluice.search.match.Scan;
 import io.sluice.vector.nearest.SegmentFilter;
 import java.io.IOException;
@@ -48,9 +49,8 @@ record NeighbourFilter(Condition condition, LeafReaderContext segment, Cancellat
     @Override
     public float shareIfBroad() throws IOException {
         int maxDoc = segment.reader().maxDoc();
-        if (maxDoc < LEAST_BROAD
-                || !MatchListPolicy.opensCheaply(condition)
-                || MatchList.bound(condition, segment) < LEAST_BROAD) return 0;
+        if (maxDoc < LEAST_BROAD || !OpeningCost.isLow(condition) || MatchList.bound(condition, segment) < LEAST_BROAD)
+            return 0;
         // At random, since even steps could fall in with a pattern of the documents.
         SplittableRandom random = new SplittableRandom(maxDoc);
         int stretch = maxDoc / SAMPLES;

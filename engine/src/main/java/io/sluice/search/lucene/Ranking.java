@@ -7,7 +7,9 @@ import io.sluice.search.match.Conditions;
 import io.sluice.search.match.MatchHint;
 import io.sluice.search.match.MatchList;
 import io.sluice.search.match.NumberRange;
+import io.sluice.search.match.OpeningCost;
 import io.sluice.search.match.Scan;
+import io.sluice.search.plan.Technique.Hits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,7 +82,7 @@ final class Ranking {
     }
 
     private boolean isWorthScanningAgain(LeafReaderContext segment, int matches) throws IOException {
-        if (matches < Thresholds.size(LEAST_SCANNED_AGAIN, 4)) return false;
+        if (matches < Thresholds.size(LEAST_SCANNED_AGAIN, 4) || !shard.plan.allows(Hits.PRUNED_SCAN)) return false;
         if (!(sink.ranksByScore() ? scorer != null && scorer.hasFewContenders() : sink.ranksByValue())) return false;
         return (long) matches * POSTINGS_A_MATCH >= MatchList.bound(shard.conditionOf(query), segment);
     }
@@ -99,6 +101,7 @@ final class Ranking {
     }
 
     private void scan(LeafReaderContext segment, int first) throws IOException {
+        shard.plan.onUsed(Hits.PRUNED_SCAN);
         int end = segment.reader().maxDoc();
         for (int from = first; from < end; ) {
             Condition few = contenders();
@@ -122,7 +125,7 @@ final class Ranking {
     /** Null if any match may be one. */
     private @Nullable Condition contenders() throws IOException {
         // A clause that is costly to open must not be opened for each new minimum competitive score.
-        if (given < matchesAScan || !sink.hasRaisedBar() || !MatchListPolicy.opensCheaply(shard.conditionOf(query)))
+        if (given < matchesAScan || !sink.hasRaisedBar() || !OpeningCost.isLow(shard.conditionOf(query)))
             return contenders;
         given = 0;
         NumberRange values = sink.valuesOfInterest();

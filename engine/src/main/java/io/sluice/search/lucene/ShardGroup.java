@@ -1,5 +1,6 @@
 package io.sluice.search.lucene;
 
+import io.sluice.search.plan.Technique;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -32,14 +33,14 @@ final class ShardGroup implements Closeable {
                         shards.stream().map(ShardScanner::getIndexReader).toArray(IndexReader[]::new), false);
     }
 
-    void scan(Conjunction query, Collector collector) throws IOException {
-        forEach(collector, (shard, own) -> shard.scan(query, own));
+    void collect(Conjunction query, Collector collector) throws IOException {
+        forEach(collector, (shard, own) -> shard.collect(query, own));
     }
 
-    /** Only if it {@link #listsQuickly}. Returns whether the sink was given every match. */
-    boolean list(Conjunction query, MatchSink sink) throws IOException {
+    /** Returns whether the sink was given every match. */
+    boolean rank(Conjunction query, MatchSink sink) throws IOException {
         boolean all = true;
-        for (int i = 0; i < starts.length; i++) all &= shards.get(i).list(query, starts[i], sink);
+        for (int i = 0; i < starts.length; i++) all &= shards.get(i).rank(query, starts[i], sink);
         return all;
     }
 
@@ -91,18 +92,19 @@ final class ShardGroup implements Closeable {
         return combined != null ? combined : shards.getFirst().getIndexReader();
     }
 
-    boolean isShortlisted(Conjunction query, MatchListPolicy.Use use) throws IOException {
+    interface Test {
+        boolean holdsFor(ShardScanner shard) throws IOException;
+    }
+
+    boolean all(Test test) throws IOException {
         for (ShardScanner shard : shards) {
-            if (shard.shortlist(query, use) == null) return false;
+            if (!test.holdsFor(shard)) return false;
         }
         return true;
     }
 
-    boolean listsQuickly(Conjunction query) throws IOException {
-        for (ShardScanner shard : shards) {
-            if (!shard.listsQuickly(query)) return false;
-        }
-        return true;
+    void onUsed(Technique technique) {
+        for (ShardScanner shard : shards) shard.plan.onUsed(technique);
     }
 
     ShardScanner shardOf(int doc) {

@@ -6,21 +6,24 @@ import io.sluice.query.clause.KnownTerms;
 import io.sluice.query.knn.QuickFilters;
 import io.sluice.query.limit.OpenClauses;
 import io.sluice.query.pattern.Expansions;
-import io.sluice.search.best.ListScorer;
-import io.sluice.search.best.RandomAccessFilter;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.match.MatchList;
 import io.sluice.search.match.Scan;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Technique;
+import io.sluice.search.plan.Technique.Cache;
+import io.sluice.search.plan.Technique.Hits;
+import io.sluice.search.plan.Technique.Total;
 import io.sluice.search.term.IndexTermStates;
 import io.sluice.search.term.ShardTermStates;
-import io.sluice.search.total.Total;
 import io.sluice.vector.nearest.SegmentFilter;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.apache.lucene.index.DirectoryReader;
@@ -34,22 +37,23 @@ import org.apache.lucene.search.Collector;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.LeafCollector;
-import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.SimpleCollector;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /** Searches one shard for one search, and can be stopped between and within segments. */
 final class ShardScanner extends StoppableSearcher implements Expansions, KnownTerms, QuickFilters {
     private static final int LARGE_SEGMENT_DOCS = 100_000;
-    private static final double MAX_SHARE_TO_LIST = 0.25;
-    private static final double MAX_SHARE_TO_SCORE = 0.125;
-
     private static final int FIRST_POSTINGS = 1_024;
 
     final int rank;
+    final ShardPlan plan;
     final ShardTermStates termStates;
     final HitCaches caches;
     final SegmentColumns columns;
@@ -63,6 +67,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
     ShardScanner(
             int rank,
             DirectoryReader reader,
+            ShardPlan plan,
             IndexTermStates terms,
             HitCaches caches,
             SegmentColumns columns,
@@ -71,8 +76,9 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         super(reader, open);
         this.rank = rank;
         this.caches = caches;
-        this.columns = columns;
-        this.termStates = terms.termStates(reader, System.identityHashCode(reader.directory()));
+        this.plan = plan;
+        this.columns = columns.under(plan);
+        this.termStates = terms.termStates(reader, System.identityHashCode(reader.directory()), plan);
         this.cancellation = cancellation;
     }
 
@@ -83,7 +89,7 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
 
     @Override
     public TermStates statesOf(Term term) throws IOException {
-        return termStates.find(term).states();
+        return plan.allows(Cache.TERMS) ? termStates.find(term).states() : TermStates.build(this, term, true);
     }
 
     @Override
@@ -115,17 +121,35 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         }
     }
 
-    /** Every match, or null if there are many. The last answer is remembered, and serves that query with a post filter too. */
+    /**
+     * Lists every match, or returns null if there are too many. The last answer is remembered, and serves that query with a post filter too.
+     *
+     * @param most gives the longest list that is wanted, or a negative number for none
+     */
     @Nullable
-    MatchList shortlist(Conjunction query, MatchListPolicy.Use use) throws IOException {
+    MatchList list(Conjunction query, IOSupplier<Long> most) throws IOException {
         if (query.equals(listedFor)) return shortlist;
         shortlist = shortlist != null
                         && query.narrowing != null
                         && query.narrowing.wider().equals(listedFor)
                 ? shortlist.narrowed(conditions().of(query.narrowing.filter()), leafContexts, cancellation::check)
-                : MatchListPolicy.of(conditionOf(query), use, this, cancellation);
+                : listUpTo(query, most.get());
         listedFor = query;
         return shortlist;
+    }
+
+    private @Nullable MatchList listUpTo(Conjunction query, long most) throws IOException {
+        if (most < 0) return null;
+        MatchList matches =
+                caches.listings().list(conditionOf(query), leafContexts, termStates, most, cancellation::check);
+        if (matches != null) cancellation.hold((long) Integer.BYTES * matches.size());
+        return matches;
+    }
+
+    /** The query's matches, if they are listed already and the strategy that would read them is allowed. */
+    @Nullable
+    MatchList listFor(Technique strategy, Conjunction query) {
+        return query.equals(listedFor) && plan.allows(strategy) ? shortlist : null;
     }
 
     /** The last is remembered. */
@@ -136,15 +160,51 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         return condition;
     }
 
-    private @Nullable MatchList alreadyListed(Conjunction query) {
-        return query.equals(listedFor) ? shortlist : null;
-    }
-
     /** The number of matches, if that is at most the limit, or else some number above the limit. */
     long count(Conjunction query, long limit) throws IOException {
-        MatchList few = alreadyListed(query);
-        if (few != null) return few.size();
-        return Total.of(conditionOf(query), conditions(), limit, caches.totals(), cancellation::check);
+        Total strategy = Planner.toCount(this, query);
+        plan.onUsed(strategy);
+        return switch (strategy) {
+            case MATCH_LIST -> Objects.requireNonNull(shortlist).size();
+            case SCAN ->
+                io.sluice.search.total.Total.of(
+                        conditionOf(query), conditions(), limit, caches.totals(), cancellation::check);
+            default -> countInLucene(query.whole, limit);
+        };
+    }
+
+    private long countInLucene(Query query, long limit) throws IOException {
+        long[] count = {0};
+        forEachMatch(query, _ -> _ -> {
+            if (++count[0] > limit) throw new CollectionTerminatedException();
+        });
+        return count[0];
+    }
+
+    interface DocAction {
+        void accept(int doc) throws IOException;
+    }
+
+    /** Goes through Lucene's own matches. A segment's action is made when Lucene comes to it, and is given its documents in order. */
+    void forEachMatch(Query query, IOFunction<LeafReaderContext, DocAction> actions) throws IOException {
+        scan(query, new SimpleCollector() {
+            private DocAction action = _ -> {};
+
+            @Override
+            protected void doSetNextReader(LeafReaderContext segment) throws IOException {
+                action = actions.apply(segment);
+            }
+
+            @Override
+            public void collect(int doc) throws IOException {
+                action.accept(doc);
+            }
+
+            @Override
+            public ScoreMode scoreMode() {
+                return ScoreMode.COMPLETE_NO_SCORES;
+            }
+        });
     }
 
     /** The first matches, ascending. */
@@ -163,67 +223,40 @@ final class ShardScanner extends StoppableSearcher implements Expansions, KnownT
         return Arrays.copyOf(docs, found);
     }
 
-    /** Whether to {@link #list} it. Lucene's ways of skipping cost more than they save, unless much of the shard matches. */
-    boolean listsQuickly(Conjunction query) throws IOException {
-        if (shortlist(query, MatchListPolicy.Use.RANKING) != null || leafContexts.isEmpty()) return true;
-        if (query.scoring) {
-            if (query.scored == null) return false;
-            Query scored = rewrite(query.scored);
-            if (!ListScorer.goesByImpacts(scored)) return ListScorer.goesByFamilies(scored);
-        }
-        LeafReaderContext largest = termStates.largest();
-        double share = query.scoring ? MAX_SHARE_TO_SCORE : MAX_SHARE_TO_LIST;
-        // The terms alone mostly tell, and spare estimating a range.
-        return MatchList.bound(conditionOf(query), largest)
-                        <= share * largest.reader().maxDoc()
-                || conditionOf(query).shareOf(largest) <= share;
-    }
-
-    /** Whether a {@link Ranking} can tell which matches may reach a score. */
-    boolean scoresOnlyTerms(Conjunction query) throws IOException {
-        return query.scored != null
-                && ListScorer.goesByImpacts(rewrite(query.scored))
-                && MatchListPolicy.opensCheaply(conditionOf(query));
-    }
-
-    /** Whether terms in memory lead it, so that a {@link Ranking} skips most matches. */
-    boolean ranksByNotes(Conjunction query) throws IOException {
-        if (alreadyListed(query) != null || leafContexts.isEmpty()) return true;
-        if (!listsQuickly(query) || !MatchListPolicy.opensCheaply(conditionOf(query))) return false;
-        // Totals are counted in the first segments, so those are the first to have terms in memory.
-        return Scan.readsNotes(conditionOf(query), termStates.largest())
-                || Scan.readsNotes(conditionOf(query), leafContexts.getFirst());
-    }
-
-    /** As {@link Ranking#run}. */
-    boolean list(Conjunction query, int base, MatchSink sink) throws IOException {
-        MatchList few = alreadyListed(query);
+    /** As {@link Ranking#run}, from the list of the matches if there is one, and else from a scan. */
+    boolean rank(Conjunction query, int base, MatchSink sink) throws IOException {
+        MatchList few = listFor(Hits.MATCH_LIST, query);
+        plan.onUsed(few != null ? Hits.MATCH_LIST : Hits.PRUNED_SCAN);
         return (few != null && few.size() == 0) || new Ranking(this, query, sink).run(few, base);
     }
 
-    /** Lets Lucene skip what the collector has no use for. */
-    void scan(Conjunction query, Collector collector) throws IOException {
-        if (shortlist(query, MatchListPolicy.Use.FIRST_FEW) != null) {
-            MatchFeeder.All showing = new MatchFeeder.All(collector);
-            list(query, 0, showing);
-            showing.finish();
+    /** Offers the collector every match that it does not rule out. */
+    void collect(Conjunction query, Collector collector) throws IOException {
+        switch (Planner.toCollect(this, query)) {
+            case MATCH_LIST -> {
+                MatchFeeder.All feeder = new MatchFeeder.All(collector);
+                rank(query, 0, feeder);
+                feeder.finish();
+            }
+            case RANGE_MASK -> collectAmongRanges(query, collector);
+            default -> collectInLucene(query, collector);
+        }
+    }
+
+    private void collectInLucene(Conjunction query, Collector collector) throws IOException {
+        plan.onUsed(Hits.LUCENE);
+        scan(query.whole, collector);
+    }
+
+    private void collectAmongRanges(Conjunction query, Collector collector) throws IOException {
+        List<Bits> passed = InRanges.of(query.filters, leafContexts, columns);
+        if (passed == null) {
+            plan.onAbandoned(Hits.RANGE_MASK);
+            collectInLucene(query, collector);
             return;
         }
-        boolean onlyFiltered = !query.filters.isEmpty() && query.exclusions.isEmpty();
-        Query words = onlyFiltered && !(query.scored instanceof MatchAllDocsQuery) ? query.scored : null;
-        List<Bits> passed =
-                words == null || hasANarrowRange(query) ? null : InRanges.of(query.filters, leafContexts, columns);
-        if (words == null || passed == null) scan(query.whole, collector);
-        else scanAmong(passed, words, collector);
-    }
-
-    private boolean hasANarrowRange(Conjunction query) throws IOException {
-        RandomAccessFilter accessFilter = RandomAccessFilter.of(conditions(), query.filters, List.of());
-        return accessFilter != null && accessFilter.hasANarrowRange();
-    }
-
-    private void scanAmong(List<Bits> passed, Query query, Collector collector) throws IOException {
-        Weight weight = createWeight(rewrite(query), collector.scoreMode(), 1);
+        plan.onUsed(Hits.RANGE_MASK);
+        Weight weight = createWeight(rewrite(Objects.requireNonNull(query.scored)), collector.scoreMode(), 1);
         collector.setWeight(weight);
         for (LeafReaderContext segment : leafContexts) {
             cancellation.check();

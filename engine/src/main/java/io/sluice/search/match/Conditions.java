@@ -8,6 +8,8 @@ import io.sluice.query.nested.NestedQuery;
 import io.sluice.query.score.FunctionScoreQuery;
 import io.sluice.query.script.ScriptQuery;
 import io.sluice.search.column.SegmentColumns;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Technique;
 import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,9 +46,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the conditions of one search of one shard, and remembers what they were made from. One thread makes them. */
 public final class Conditions {
-    /** Lucene too opens the terms of a set up to this size one by one. */
-    private static final int MAX_TERMS_OF_A_SET = 16;
-
     private final StoppableSearcher searcher;
     private final ShardTermStates termStates;
     private final SegmentColumns columns;
@@ -83,7 +82,10 @@ public final class Conditions {
     /** The same queries, as this shard rewrote them, for a reader that no cache may learn from. */
     public Conditions on(LeafReader segment) {
         return new Conditions(
-                searcher.on(segment), new ShardTermStates(segment), columns.withoutNumbers(), new HashMap<>(rewritten));
+                searcher.on(segment),
+                termStates.uncachedOn(segment),
+                columns.withoutNumbers(),
+                new HashMap<>(rewritten));
     }
 
     public IndexSearcher searcher() {
@@ -92,6 +94,10 @@ public final class Conditions {
 
     public ShardTermStates termStates() {
         return termStates;
+    }
+
+    public ShardPlan plan() {
+        return termStates.plan();
     }
 
     public SegmentColumns columns() {
@@ -123,13 +129,17 @@ public final class Conditions {
     }
 
     public Condition of(Query query) throws IOException {
-        if (isPlain(query)) return compile(query);
+        boolean compiles = plan().allows(Technique.Query.MATCHERS);
+        if (compiles) plan().onUsed(Technique.Query.MATCHERS);
+        if (compiles && isPlain(query)) return compile(query);
         Query meaning = rewritten.get(query);
         if (meaning == null) {
             meaning = searcher.rewrite(query);
             rewritten.put(query, meaning);
         }
-        return FunctionScoreQuery.hasMinimum(meaning) || ScriptQuery.isIn(meaning) ? whole(meaning) : compile(meaning);
+        return !compiles || FunctionScoreQuery.hasMinimum(meaning) || ScriptQuery.isIn(meaning)
+                ? whole(meaning)
+                : compile(meaning);
     }
 
     /** Whether it means the same in every shard. Rewriting a range would read the bounds of every segment. */
@@ -210,13 +220,14 @@ public final class Conditions {
     private Condition whole(Query query) throws IOException {
         Weight weight = searcher.createWeight(query, ScoreMode.COMPLETE_NO_SCORES, 1);
         NumberRange range = NumberRange.of(query);
-        if (range != null) return new Condition.InRange(range, weight, columns);
+        if (range != null && plan().allows(Technique.Query.MATCHERS))
+            return new Condition.InRange(range, weight, columns);
         weights.add(weight);
         return new Condition.Other(weight, false);
     }
 
     private static boolean isSmall(TermInSetQuery set) {
-        return set.getTermsCount() <= MAX_TERMS_OF_A_SET
+        return set.getTermsCount() <= OpeningCost.MAX_TERMS_OF_A_SET
                 && !set.getRewriteMethod().equals(MultiTermQuery.DOC_VALUES_REWRITE);
     }
 

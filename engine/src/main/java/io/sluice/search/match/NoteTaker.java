@@ -1,5 +1,6 @@
 package io.sluice.search.match;
 
+import io.sluice.index.reader.LiveSegment;
 import io.sluice.index.reader.Position;
 import io.sluice.search.column.PackedNumbers;
 import io.sluice.search.column.SegmentColumns;
@@ -46,7 +47,7 @@ final class NoteTaker {
         this.docs = notes.docs();
         this.segment = segment;
         this.position = position;
-        this.touched = notes.touchedAt(position);
+        this.touched = notes.touchedAt(LiveSegment.of(segment.reader()));
     }
 
     /** Where the notes that it has given may be out of date, if any can be. */
@@ -94,7 +95,7 @@ final class NoteTaker {
     }
 
     private boolean followsChanges() {
-        if (touched == null) touched = term.followChanges(segment, notes);
+        if (touched == null) touched = notes.follow(LiveSegment.of(segment.reader()));
         return touched != null;
     }
 

@@ -3,6 +3,7 @@ package io.sluice.search.message;
 import io.sluice.error.SluiceException;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.search.plan.Technique.Cache;
 import java.util.function.Function;
 import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.util.BytesRef;
@@ -49,10 +50,10 @@ public final class SearchBodies {
     private SearchBody recall(byte[] bytes, Function<byte[], SearchBody> parser) {
         BytesRef key = new BytesRef(bytes);
         SearchBody known = cache.getIfPresent(key);
-        if (known != null) return known;
+        if (known != null && !known.disabled().contains(Cache.BODIES)) return known;
         SearchBody body = parser.apply(bytes);
         int slot = BitMixer.mix32(body.hashCode()) >>> (Integer.SIZE - RECENT_BITS);
-        if (recent[slot] == body.hashCode()) {
+        if (known != null || recent[slot] == body.hashCode()) {
             body.cameAgain();
             cache.put(key, body);
         }

@@ -8,6 +8,7 @@ import io.sluice.json.JsonOptions;
 import io.sluice.query.limit.Automatons;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.search.aggregation.Aggregations;
+import io.sluice.search.plan.Techniques;
 import io.sluice.search.request.HitContents;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.syntax.Options;
@@ -38,6 +39,7 @@ public final class SearchBody {
     private final List<String> aggregatedFields;
     private final boolean usesStoredScripts;
     private final boolean profiled;
+    private final Techniques disabled;
     private final boolean namesIndexField;
     private int automatonBytes;
     private volatile boolean repeats;
@@ -56,6 +58,8 @@ public final class SearchBody {
         this.aggregations = RequestWork.reportingTo(
                 this::countAutomaton, () -> Automatons.sharingEffort(() -> Aggregations.parse(options)));
         this.profiled = options.flag("profile", false);
+        JsonNode patterns = options.get(Techniques.OPTION);
+        this.disabled = patterns == null ? Techniques.NONE : Techniques.parse(patterns);
         options.finish();
         this.namesIndexField = mentions.namesIndexField;
         this.lookups = mentions.mayReferElsewhere ? TermsLookup.in(json) : List.of();
@@ -71,6 +75,7 @@ public final class SearchBody {
         this.aggregations = frame.aggregations;
         this.automatonBytes = frame.automatonBytes;
         this.profiled = frame.profiled;
+        this.disabled = frame.disabled;
         this.namesIndexField = frame.namesIndexField || inQuery.namesIndexField;
         this.lookups = List.of();
         this.aggregatedFields = frame.aggregatedFields;
@@ -171,6 +176,11 @@ public final class SearchBody {
     /** If so, it must be run even if its answer is known. */
     public boolean profiled() {
         return profiled;
+    }
+
+    /** Those that the request turns off. Its indices may turn off more. */
+    public Techniques disabled() {
+        return disabled;
     }
 
     /** Whether it has come more than once lately, so that what is made from it is worth keeping. */

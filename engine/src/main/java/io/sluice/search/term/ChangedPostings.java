@@ -1,7 +1,8 @@
 package io.sluice.search.term;
 
-import io.sluice.index.reader.ChangeLog.Mark;
-import io.sluice.index.reader.Position;
+import io.sluice.index.reader.Changes;
+import io.sluice.index.reader.LiveSegment;
+import io.sluice.index.reader.Mark;
 import io.sluice.search.column.Thresholds;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -13,46 +14,59 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangedPostings {
     private final PostingList docs;
-    private final ChangedDocs changes;
+
     private final Mark since;
     private final long[] bits;
 
-    /** How many of the segment's changes it has, or -1 once it has missed some. */
-    private volatile long read;
-
+    /** The latest checkpoint whose changes it has, or null once it has missed some. */
+    private volatile @Nullable Mark through;
     /** Counts that race may be lost. */
     private long checks;
 
-    private ChangedPostings(PostingList docs, ChangedDocs changes, Mark since, long read) {
+    private ChangedPostings(PostingList docs, Mark since) {
         this.docs = docs;
-        this.changes = changes;
         this.since = since;
-        this.read = read;
+        this.through = since;
         this.bits = new long[FixedBitSet.bits2words(docs.size())];
     }
 
-    /** Null if a later position has been seen. */
-    static @Nullable ChangedPostings from(Position position, PostingList docs, ChangedDocs changes) {
-        Mark mark = Mark.of(position);
-        changes.reach(position, mark);
-        long count = changes.countAt(mark);
-        return count < 0 ? null : new ChangedPostings(docs, changes, mark, count);
+    /** Null if the view is too old for its later changes to be known. */
+    static @Nullable ChangedPostings from(LiveSegment view, PostingList docs) {
+        return view.followChanges() ? new ChangedPostings(docs, view.mark()) : null;
     }
 
-    /** Brings it up to the position, and returns whether it could. */
-    boolean covers(Position position) {
-        Mark mark = Mark.of(position);
-        return !since.isAfter(mark) && (changes.reach(position, mark) <= read || catchUp());
+    /** Brings it up to the view, and returns whether it could. */
+    boolean covers(LiveSegment view) {
+        Mark mark = view.mark();
+        Mark known = through;
+        return known != null && !since.isAfter(mark) && (!mark.isAfter(known) || catchUp(view));
     }
 
-    private synchronized boolean catchUp() {
-        if (read >= 0) read = changes.mark(docs, read, Thresholds.size(docs.size(), Integer.MAX_VALUE), bits);
-        return read >= 0;
+    private synchronized boolean catchUp(LiveSegment view) {
+        Mark known = through;
+        if (known == null || !view.mark().isAfter(known)) return known != null;
+        Changes changes = view.changesSince(known);
+        // With more changes than postings, making the notes anew is less work.
+        if (changes == null || changes.size() > Thresholds.size(docs.size(), Integer.MAX_VALUE)) {
+            through = null;
+            return false;
+        }
+        int[] changed = PostingsBuffer.ofThisThread().owners;
+        int[] places = PostingsBuffer.ofThisThread().places;
+        for (int first = 0, count; first < changes.size(); first += count) {
+            count = changes.copy(first, changed);
+            docs.find(changed, 0, count, places);
+            for (int i = 0; i < count; i++) {
+                if (places[i] >= 0) bits[places[i] >>> 6] |= 1L << places[i];
+            }
+        }
+        through = view.mark();
+        return true;
     }
 
     /** Whether to start again. Checking a document costs about as much as noting all of it anew. */
     boolean isWornOut() {
-        return read < 0 || checks > docs.size();
+        return through == null || checks > docs.size();
     }
 
     public void onChecked(int count) {

@@ -3,6 +3,7 @@ package io.sluice.search.term;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
+import io.sluice.search.column.Thresholds;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.index.IndexReader.CacheKey;
@@ -77,7 +78,7 @@ final class HeldNorms {
 
     /** Null if the caller must read its {@code wanted} norms from the file. */
     byte @Nullable [] of(LeafReader leaf, String field, int wanted) {
-        if (leaf.maxDoc() < LEAST_DOCS) return null;
+        if (leaf.maxDoc() < Thresholds.size(LEAST_DOCS, 1)) return null;
         LiveSegment segment = LiveSegment.of(leaf);
         segment.keepReady(new NormsOf(field), merged -> {
             if (merged.maxDoc() >= LEAST_DOCS) slotOf(merged, field).read(merged);

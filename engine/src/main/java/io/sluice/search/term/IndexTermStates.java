@@ -1,5 +1,6 @@
 package io.sluice.search.term;
 
+import io.sluice.search.plan.ShardPlan;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.index.IndexReader;
@@ -20,14 +21,20 @@ public final class IndexTermStates {
         this.segmentSlots = segmentSlots;
     }
 
+    /** For a search that looks every term up in the files. */
+    public static IndexTermStates uncached() {
+        return new IndexTermStates(null, null);
+    }
+
     /** The identity is the same at each checkpoint of a shard. Two shards that share one only push out each other's dictionaries. */
-    public ShardTermStates termStates(IndexReader shard, int identity) {
+    public ShardTermStates termStates(IndexReader shard, int identity, ShardPlan plan) {
         return new ShardTermStates(
                 kept == null || segmentSlots == null
                         ? new ShardFields(shard, null, null)
                         : kept.fieldsOf(shard, identity, segmentSlots),
                 identity,
-                this);
+                this,
+                plan);
     }
 
     Headword find(Term term) {

@@ -1,6 +1,6 @@
 package io.sluice.search.term;
 
-import io.sluice.index.reader.Position;
+import io.sluice.index.reader.LiveSegment;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +42,11 @@ public final class PostingNotes {
         return docs;
     }
 
-    /** What a search at this position must check itself. If null, it can use only the notes that no change affects. */
-    public @Nullable ChangedPostings touchedAt(Position position) {
+    /** What a search of this view must check itself. If null, it can use only the notes that no change affects. */
+    public @Nullable ChangedPostings touchedAt(LiveSegment view) {
         ChangedPostings known = touched;
         if (known == null) return null;
-        boolean covers = known.covers(position);
+        boolean covers = known.covers(view);
         if (!known.isWornOut()) return covers ? known : null;
         forget(known);
         return null;
@@ -60,13 +60,12 @@ public final class PostingNotes {
         }
     }
 
-    /** The same, but it begins to follow changes if it does not yet. */
-    @Nullable
-    ChangedPostings follow(Position position, ChangedDocs changes) {
+    /** The same, before a note is made that a change can outdate. It begins to follow changes if it does not yet. */
+    public @Nullable ChangedPostings follow(LiveSegment view) {
         synchronized (this) {
-            if (touched == null) touched = ChangedPostings.from(position, docs, changes);
+            if (touched == null) touched = ChangedPostings.from(view, docs);
         }
-        return touchedAt(position);
+        return touchedAt(view);
     }
 
     /** Equal questions have equal answers. */

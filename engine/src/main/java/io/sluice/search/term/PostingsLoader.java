@@ -1,6 +1,8 @@
 package io.sluice.search.term;
 
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Technique.Cache;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.PostingsEnum;
@@ -17,7 +19,8 @@ record PostingsLoader(
         Term term,
         SegmentTerm here,
         TermCache.Entry entry,
-        @Nullable HeldNorms norms) {
+        @Nullable HeldNorms norms,
+        ShardPlan plan) {
     /** A search reads so many itself, in about a millisecond. It does not wait for more. */
     private static final int MOST_POSTINGS_READ_AT_ONCE = 1 << 17;
 
@@ -50,7 +53,8 @@ record PostingsLoader(
     }
 
     private HeldImpacts.Norms normsOf(HeldNorms all, LeafReader segment) throws IOException {
-        byte[] held = all.of(segment, term.field(), here.docFreq);
+        byte[] held = plan.allows(Cache.NORMS) ? all.of(segment, term.field(), here.docFreq) : null;
+        if (held != null) plan.onUsed(Cache.NORMS);
         return held != null ? HeldImpacts.Norms.in(held) : HeldImpacts.Norms.in(segment.getNormValues(term.field()));
     }
 

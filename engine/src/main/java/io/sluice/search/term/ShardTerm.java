@@ -4,6 +4,8 @@ import io.sluice.index.amendment.TermBits;
 import io.sluice.index.document.BooleanTerms;
 import io.sluice.index.reader.LiveSegment;
 import io.sluice.search.column.Thresholds;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Technique.Cache;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -44,11 +46,13 @@ public final class ShardTerm {
 
     private final SegmentSlot[] segmentSlots;
     private final long hash;
+    private final ShardPlan plan;
 
     private final @Nullable TermCache kept;
     private final TermCache.@Nullable Entry entry;
 
-    ShardTerm(IndexTermStates.Headword word, ShardField field, @Nullable TermCache kept) {
+    ShardTerm(IndexTermStates.Headword word, ShardField field, @Nullable TermCache kept, ShardPlan plan) {
+        this.plan = plan;
         this.term = word.term();
         this.field = field;
         this.written = word.places();
@@ -90,7 +94,7 @@ public final class ShardTerm {
 
     /** It lacks most terms, which its vocabulary tells from one read. */
     private SegmentTerm findInSmall(LeafReaderContext segment) throws IOException {
-        Vocabularies.Slot slot = field.vocabulary(segment);
+        Vocabularies.Slot slot = plan.allows(Cache.VOCABULARIES) ? field.vocabulary(segment) : null;
         Vocabulary vocabulary = slot == null ? null : slot.held;
         if (vocabulary != null) return vocabulary.mayHave(hash) ? find(segment) : segmentSlots[segment.ord].absent;
         SegmentTerm known = find(segment);
@@ -189,9 +193,13 @@ public final class ShardTerm {
      * @param work what the caller would spend on the file, in postings decoded
      */
     public @Nullable HeldDocs docs(LeafReaderContext segment, long work) throws IOException {
+        if (!plan.allows(Cache.POSTINGS)) return null;
         SegmentTerm here = in(segment);
         HeldDocs known = here.docs;
-        if (known != null) return known;
+        if (known != null) {
+            plan.onUsed(Cache.POSTINGS);
+            return known;
+        }
         here.spentOnDocs += work + Thresholds.size(POSTINGS_AN_OPENING, 4);
         if (here.spentOnDocs < here.docFreq) return null;
         here.spentOnDocs = 0;
@@ -201,12 +209,13 @@ public final class ShardTerm {
 
     private void hold(LeafReaderContext segment, SegmentTerm here, boolean withImpacts) throws IOException {
         if (entry != null && kept != null)
-            new PostingsLoader(term, here, entry, withImpacts ? kept.norms : null)
+            new PostingsLoader(term, here, entry, withImpacts ? kept.norms : null, plan)
                     .begin(segment.reader(), flags -> postings(segment, flags));
     }
 
     /** Likewise, where the work is in postings that could have been given their frequencies and norms. */
     public @Nullable HeldImpacts impacts(LeafReaderContext segment, long work) throws IOException {
+        if (!plan.allows(Cache.POSTINGS)) return null;
         SegmentTerm here = in(segment);
         HeldImpacts known = here.impacts;
         if (known != null || entry == null || here.tooFrequent) return known;
@@ -224,13 +233,15 @@ public final class ShardTerm {
     public boolean surelyLacks(LeafReaderContext segment, int[] wanted, int size) throws IOException {
         SegmentTerm here = in(segment);
         HeldDocs docs = here.docs;
-        return here.impacts == null && docs != null && !docs.hasAny(wanted, size);
+        return plan.allows(Cache.POSTINGS) && here.impacts == null && docs != null && !docs.hasAny(wanted, size);
     }
 
     /** Null unless its postings are in memory. */
     public @Nullable PostingNotes notes(LeafReaderContext segment) throws IOException {
+        if (!plan.allows(Cache.POSTINGS) || !plan.allows(Cache.NOTES)) return null;
         SegmentTerm here = in(segment);
         PostingNotes known = here.notes;
+        if (known != null) plan.onUsed(Cache.NOTES);
         if (known != null || entry == null || !isNeverAmended()) return known;
         HeldDocs docs = docs(segment, here.docFreq <= Thresholds.size(POSTINGS_A_LEAD_READS, 100) ? here.docFreq : 0);
         if (docs == null) return null;
@@ -252,13 +263,6 @@ public final class ShardTerm {
 
     public void onNoted(long bytes) {
         if (entry != null) entry.onGrown(Math.clamp(bytes, 0, Integer.MAX_VALUE));
-    }
-
-    /** As {@link PostingNotes#touchedAt}, before a note is made that a change can outdate. */
-    public @Nullable ChangedPostings followChanges(LeafReaderContext segment, PostingNotes notes) {
-        LiveSegment view = LiveSegment.of(segment.reader());
-        ChangedDocs changes = kept == null ? null : kept.changes.of(view);
-        return changes == null ? null : notes.follow(view.position(), changes);
     }
 
     /** For a Lucene query of the term, which then looks in no dictionary. */

@@ -1,6 +1,9 @@
 package io.sluice.search.term;
 
 import io.sluice.query.clause.KnownTerms;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Technique.Cache;
+import io.sluice.search.plan.Techniques;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,21 +21,33 @@ public final class ShardTermStates {
     private final AtomicLong unclaimed = new AtomicLong();
     private final ShardFields fields;
     private final int identity;
+    private final ShardPlan plan;
     private final IndexTermStates indexTerms;
 
-    /** For a reader that nothing is kept of. */
+    /** For a reader that nothing is cached of. */
     public ShardTermStates(IndexReader shard) {
-        this(new ShardFields(shard, null, null), 0, new IndexTermStates(null, null));
+        this(new ShardFields(shard, null, null), 0, IndexTermStates.uncached(), new ShardPlan(Techniques.NONE));
     }
 
-    ShardTermStates(ShardFields fields, int identity, IndexTermStates indexTerms) {
+    ShardTermStates(ShardFields fields, int identity, IndexTermStates indexTerms, ShardPlan plan) {
+        this.plan = plan;
         this.fields = fields;
         this.identity = identity;
         this.indexTerms = indexTerms;
     }
 
+    /** For the same search, on a reader that no cache may learn from. */
+    public ShardTermStates uncachedOn(IndexReader other) {
+        return IndexTermStates.uncached().termStates(other, 0, plan);
+    }
+
+    public ShardPlan plan() {
+        return plan;
+    }
+
     public ShardTerm find(Term term) {
-        return new ShardTerm(indexTerms.find(term), fields.get(term.field()), indexTerms.kept);
+        if (indexTerms.kept != null) plan.onUsed(Cache.TERMS);
+        return new ShardTerm(indexTerms.find(term), fields.get(term.field()), indexTerms.kept, plan);
     }
 
     /** Stands for the shard, where a wrong guess only costs time. */
@@ -52,7 +67,10 @@ public final class ShardTermStates {
 
     /** In the terms' order. Null if Lucene must find them. */
     public @Nullable List<KnownTerms.Neighbour> neighbours(FuzzyQuery word, int most) throws IOException {
-        return FuzzyTerms.of(word, most, fields.get(word.getField()), this);
+        if (!plan.allows(Cache.VOCABULARIES)) return null;
+        List<KnownTerms.Neighbour> near = FuzzyTerms.of(word, most, fields.get(word.getField()), this);
+        if (near != null) plan.onUsed(Cache.VOCABULARIES);
+        return near;
     }
 
     /** Whether the search may open so many more terms of a set without claiming their memory, as Lucene's clauses do. */

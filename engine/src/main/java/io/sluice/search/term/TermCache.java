@@ -80,7 +80,7 @@ public final class TermCache {
 
     private final HeapCache<Key, Entry> terms;
     private final Vocabularies vocabularies;
-    final SegmentChanges changes;
+
     final HeldNorms norms;
     private final Cache<CacheKey, Map<String, Integer>> leastNorms =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
@@ -99,7 +99,7 @@ public final class TermCache {
     public TermCache(MemoryLedger memory) {
         this.vocabularies = new Vocabularies(memory);
         this.norms = new HeldNorms(memory);
-        this.changes = new SegmentChanges(memory);
+
         this.terms = memory.cache("terms", memory.heapBytes() / 3, (_, entry) -> entry.weight);
     }
 

@@ -1,9 +1,9 @@
 package io.sluice.search.total;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.sluice.index.reader.ChangeLog;
-import io.sluice.index.reader.ChangeLog.Mark;
+import io.sluice.index.reader.Changes;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.index.reader.Mark;
 import io.sluice.index.reader.Position;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;
@@ -11,13 +11,13 @@ import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.DocLists;
 import io.sluice.search.match.MatchList;
+import io.sluice.search.plan.Technique.Cache;
 import io.sluice.search.term.ShardTermStates;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.apache.lucene.index.IndexReader.CacheKey;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +42,8 @@ public final class MatchListCache {
     private record Entry(Map<CacheKey, Part> parts, long moreThan) {}
 
     private final HeapCache<ConditionKey, Entry> lists;
-    private final Function<LiveSegment, ChangeLog> logs;
 
-    public MatchListCache(MemoryLedger memory, Function<LiveSegment, ChangeLog> logs) {
-        this.logs = logs;
+    public MatchListCache(MemoryLedger memory) {
         this.lists = memory.cache(
                 "listings",
                 memory.heapBytes() / 32,
@@ -67,10 +65,13 @@ public final class MatchListCache {
             Runnable checkCancelled)
             throws IOException {
         int leastDocs = Thresholds.size(LEAST_DOCS, 1);
-        boolean costly = !segments.isEmpty() && MatchList.bound(condition, termStates.largest()) >= leastDocs;
+        boolean costly = termStates.plan().allows(Cache.LISTINGS)
+                && !segments.isEmpty()
+                && MatchList.bound(condition, termStates.largest()) >= leastDocs;
         ConditionKey conditionKey =
                 costly && isOfOneDocument(condition) ? ConditionKey.of(termStates.identity(), condition) : null;
         Entry entry = conditionKey == null ? null : lists.getIfPresent(conditionKey);
+        if (entry != null) termStates.plan().onUsed(Cache.LISTINGS);
         if (entry != null && entry.moreThan >= most) return null;
         Map<CacheKey, Part> earlier = entry == null ? Map.of() : entry.parts;
         MatchList listing = MatchList.of(
@@ -88,9 +89,7 @@ public final class MatchListCache {
         for (LeafReaderContext segment : segments) {
             if (segment.reader().maxDoc() < leastDocs || MatchList.bound(condition, segment) < leastDocs) continue;
             LiveSegment view = LiveSegment.of(segment.reader());
-            parts.put(
-                    termStates.keyOf(segment),
-                    new Part(listing.in(segment), logs.apply(view).note(view.position())));
+            if (view.followChanges()) parts.put(termStates.keyOf(segment), new Part(listing.in(segment), view.mark()));
         }
         if (!parts.equals(earlier)) lists.put(conditionKey, new Entry(parts, -1));
         return listing;
@@ -104,8 +103,8 @@ public final class MatchListCache {
         Position now = view.position();
         if (part.mark.equals(Mark.of(now))) return part.docs;
         long affordable = MatchList.bound(condition, segment) / DOCS_A_CHANGE + Thresholds.size(0, 1_000);
-        ChangeLog.Since since = logs.apply(view).since(part.mark, now, affordable);
-        if (since == null) return null;
+        Changes since = view.changesSince(part.mark);
+        if (since == null || since.size() > affordable) return null;
         int[] changed = since.docs();
         int[] matching = changed.clone();
         int live = 0;

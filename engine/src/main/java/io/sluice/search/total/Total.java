@@ -1,13 +1,14 @@
 package io.sluice.search.total;
 
-import io.sluice.index.reader.ChangeLog.Mark;
 import io.sluice.index.reader.LiveSegment;
+import io.sluice.index.reader.Mark;
 import io.sluice.index.reader.Position;
 import io.sluice.search.column.MatchBatch;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.Condition;
 import io.sluice.search.match.Conditions;
 import io.sluice.search.match.Scan;
+import io.sluice.search.plan.Technique.Cache;
 import io.sluice.search.term.ShardTermStates;
 import io.sluice.search.total.TotalCache.Tally;
 import java.io.IOException;
@@ -47,7 +48,8 @@ public final class Total {
     public static long of(Condition condition, Conditions shard, long limit, TotalCache kept, Runnable checkCancelled)
             throws IOException {
         Total total = new Total(condition, shard, checkCancelled);
-        boolean large = limit >= Thresholds.size(LEAST_LIMIT, 0)
+        boolean large = shard.plan().allows(Cache.TOTALS)
+                && limit >= Thresholds.size(LEAST_LIMIT, 0)
                 && shard.searcher().getIndexReader().maxDoc() >= Thresholds.size(LEAST_SHARD_DOCS, 1);
         ConditionKey conditionKey = large ? ConditionKey.of(total.termStates.identity(), condition) : null;
         return conditionKey == null ? total.afresh(limit) : total.with(kept, conditionKey, limit);
@@ -66,7 +68,10 @@ public final class Total {
     private long with(TotalCache kept, ConditionKey conditionKey, long limit) throws IOException {
         Map<CacheKey, Tally> earlier = kept.tallies.getIfPresent(conditionKey);
         long least = earlier == null ? 0 : leastNow(earlier, !isFixed(condition));
-        if (least > limit) return least;
+        if (least > limit) {
+            termStates.plan().onUsed(Cache.TOTALS);
+            return least;
+        }
         Map<CacheKey, Tally> tallies = new HashMap<>();
         long goal = limit + limit / LIMIT_PER_SPARE;
         long count = 0;

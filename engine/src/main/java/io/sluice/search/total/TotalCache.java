@@ -2,7 +2,7 @@ package io.sluice.search.total;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.sluice.index.reader.ChangeLog.Mark;
+import io.sluice.index.reader.Mark;
 import io.sluice.index.reader.Position;
 import io.sluice.memory.HeapCache;
 import io.sluice.memory.MemoryLedger;

@@ -15,6 +15,8 @@ import io.sluice.query.StoppableSearcher;
 import io.sluice.search.column.SegmentColumns;
 import io.sluice.search.column.Thresholds;
 import io.sluice.search.match.Conditions;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Techniques;
 import io.sluice.search.term.ShardTermStates;
 import io.sluice.search.term.TermCache;
 import java.io.IOException;
@@ -228,8 +230,9 @@ class BestHitsTest {
 
     private static List<CompetingShard> shard(IndexSearcher searcher, List<Query> filters, List<Query> exclusions)
             throws IOException {
-        ShardTermStates termStates = TERMS.indexTerms("index").termStates(searcher.getIndexReader(), 0);
-        RandomAccessFilter accessFilter = RandomAccessFilter.of(
+        ShardTermStates termStates =
+                TERMS.indexTerms("index").termStates(searcher.getIndexReader(), 0, new ShardPlan(Techniques.NONE));
+        RandomAccessFilter accessFilter = new RandomAccessFilter(
                 new Conditions(new StoppableSearcher(searcher.getIndexReader(), _ -> {}), termStates, COLUMNS),
                 filters,
                 exclusions);

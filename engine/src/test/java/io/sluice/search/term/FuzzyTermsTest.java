@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.clause.KnownTerms;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Techniques;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +46,7 @@ class FuzzyTermsTest {
             try (DirectoryReader reader = DirectoryReader.open(writer)) {
                 TermCache kept = new TermCache(new MemoryLedger(1L << 30));
                 for (int i = 0; i < 1_000; i++)
-                    check(reader, kept.indexTerms("index").termStates(reader, 0));
+                    check(reader, kept.indexTerms("index").termStates(reader, 0, new ShardPlan(Techniques.NONE)));
             }
         }
     }

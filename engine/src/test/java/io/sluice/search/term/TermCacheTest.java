@@ -3,6 +3,8 @@ package io.sluice.search.term;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.memory.MemoryLedger;
+import io.sluice.search.plan.ShardPlan;
+import io.sluice.search.plan.Techniques;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 
 class TermCacheTest {
+    private final ShardPlan plan = new ShardPlan(Techniques.NONE);
     private final TermCache kept = new TermCache(new MemoryLedger(128 << 20));
 
     @Test
@@ -31,8 +34,10 @@ class TermCacheTest {
             for (int red : new int[] {3, 0, 2, 7}) {
                 try (DirectoryReader passing = shardWithRed(red)) {
                     IndexTermStates search = kept.indexTerms("index");
-                    assertThat(redIn(passing, search.termStates(passing, 0))).isEqualTo(red);
-                    assertThat(redIn(lasting, search.termStates(lasting, 1))).isEqualTo(5);
+                    assertThat(redIn(passing, search.termStates(passing, 0, plan)))
+                            .isEqualTo(red);
+                    assertThat(redIn(lasting, search.termStates(lasting, 1, plan)))
+                            .isEqualTo(5);
                 }
             }
         }
@@ -55,7 +60,7 @@ class TermCacheTest {
         try (IndexWriter writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig())) {
             writer.addDocument(List.of(new StringField("colour", "red", Field.Store.NO)));
             try (DirectoryReader shard = DirectoryReader.open(writer)) {
-                kept.indexTerms("index").termStates(shard, 0).find(new Term("colour", "red"));
+                kept.indexTerms("index").termStates(shard, 0, plan).find(new Term("colour", "red"));
                 return new WeakReference<>(shard);
             }
         }

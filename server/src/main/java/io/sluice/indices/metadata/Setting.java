@@ -1,12 +1,14 @@
 package io.sluice.indices.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.ReplicaRange;
 import io.sluice.catalog.SnapshotTimetable;
 import io.sluice.error.SluiceException;
 import io.sluice.json.TimeValues;
 import io.sluice.search.insight.SlowLog;
+import io.sluice.search.plan.Techniques;
 import io.sluice.source.Wildcards;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +44,7 @@ public record Setting(String name, @Nullable String fallback, boolean dynamic, B
             new Setting(SnapshotTimetable.RETENTION, SnapshotTimetable.DEFAULT_RETENTION, true, lasting("1s", "3660d")),
             new Setting("max_result_window", "10000", true, between(1, ANY)),
             new Setting("search.default_pipeline", "_none", true, (name, value) -> Bodies.scalar(value, name)),
+            new Setting("search." + Techniques.OPTION, null, true, Setting::checkTechniques),
             new Setting("max_terms_count", "65536", true, between(1, ANY)),
             new Setting("max_ngram_diff", "1", true, between(0, ANY)),
             new Setting("max_shingle_diff", "3", true, between(0, ANY)),
@@ -121,6 +124,11 @@ public record Setting(String name, @Nullable String fallback, boolean dynamic, B
                 throw badValue(name, text, "supports only " + List.of(supported));
             }
         };
+    }
+
+    /** A node of the level before would ignore it. */
+    private static void checkTechniques(String name, JsonNode value) {
+        if (!Techniques.parse(value).equals(Techniques.NONE)) Formats.requireLevel(3, "[" + name + "]");
     }
 
     static void checkFlag(String name, JsonNode value) {

@@ -15,6 +15,7 @@ import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
+import io.sluice.search.plan.Techniques;
 import io.sluice.search.request.InnerRequest;
 import io.sluice.search.request.Refinements;
 import io.sluice.search.request.SearchRequest;
@@ -129,6 +130,8 @@ final class GroupExpansion {
         if (request.refinements().namedScores()) body.put("include_named_queries_score", true);
         body.set(Refinements.ALIASES, request.refinements().aliases());
         SearchContext task = search.task();
+        for (String label : task.body().disabled().labels())
+            body.withArray(Techniques.OPTION).add(label);
         return new ResolvedSearch(
                 new SearchContext(
                         new SearchBody(Json.toBytes(body)),

@@ -55,6 +55,13 @@ final class Profiles {
                 aggregations.add(
                         step("aggregations", "all of them, in one pass", call.countNanos(), AGGREGATION_BREAKDOWN));
             entry.put("fetch_time_in_nanos", call.fetchNanos());
+            ArrayNode techniques = entry.putArray("techniques");
+            for (CallProfile.Shard shard : call.shards()) {
+                ObjectNode ran =
+                        techniques.addObject().put("index", shard.index()).put("shard", shard.number());
+                shard.used().forEach(ran.putArray("used")::add);
+                shard.abandoned().forEach(ran.putArray("abandoned")::add);
+            }
         }
         return profile;
     }

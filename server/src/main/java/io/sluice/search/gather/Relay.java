@@ -50,7 +50,7 @@ public final class Relay {
 
     /** It leaves out the shards for which no copy was ready. */
     static List<Passed> decode(byte[] reply) {
-        return new Decoder(reply).list(in -> new Passed(in.string(), NodeAnswer.readFrom(in)));
+        return Decoder.message(reply).list(in -> new Passed(in.string(), NodeAnswer.readFrom(in)));
     }
 
     private CompletableFuture<byte[]> relay(Decoder request) {
@@ -64,7 +64,7 @@ public final class Relay {
                 search, chooser, peers, arrivedNanos + timeLeft.toNanos(), CallWording.relayed(search, asked));
         return memory.closeAfter(Cancellable.map(
                 fanOut.run(),
-                parts -> new Encoder()
+                parts -> Encoder.message()
                         .list(
                                 pass(parts, search, arrivedNanos),
                                 (passed, out) -> passed.answer().writeTo(out.string(passed.node())))

@@ -62,7 +62,7 @@ public final class RemoteSearcher implements SearchHost {
     }
 
     private static byte[] encode(Reply reply) {
-        return new Encoder()
+        return Encoder.message()
                 .number(reply.expectedWait().nowNanos())
                 .number(reply.expectedWait().usualNanos())
                 .optional(reply.answer(), NodeAnswer::writeTo)
@@ -70,7 +70,7 @@ public final class RemoteSearcher implements SearchHost {
     }
 
     private static Reply decode(byte[] reply) {
-        Decoder in = new Decoder(reply);
+        Decoder in = Decoder.message(reply);
         return new Reply(new ExpectedWait(in.number(), in.number()), in.optional(NodeAnswer::readFrom));
     }
 

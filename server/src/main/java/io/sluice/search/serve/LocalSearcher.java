@@ -17,8 +17,10 @@ import io.sluice.mapping.Schemas;
 import io.sluice.memory.MemoryLedger;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.search.hit.Hit;
+import io.sluice.search.insight.TechniqueMetrics;
 import io.sluice.search.lucene.LuceneSearch;
 import io.sluice.search.lucene.OpenShard;
+import io.sluice.search.message.CallProfile;
 import io.sluice.search.message.IndexRef;
 import io.sluice.search.message.NodeAnswer;
 import io.sluice.search.message.NodeAnswer.Cause;
@@ -30,6 +32,8 @@ import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.ShardSearcher;
+import io.sluice.search.plan.Technique;
+import io.sluice.search.plan.Techniques;
 import io.sluice.shard.Freshness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,6 +95,7 @@ public final class LocalSearcher implements ShardSearcher {
                 memory.account("scrolls.views", memory.heapBytes() / 64), MemoryMappings.ofThisProcess()::areScarce);
         this.lucene = new LuceneSearch(memory);
         this.results = new ResultCache(memory, meters);
+        TechniqueMetrics.register(lucene, meters);
         for (Cause cause : Cause.values())
             refused.put(
                     cause,
@@ -249,7 +254,11 @@ public final class LocalSearcher implements ShardSearcher {
                     index,
                     freshness,
                     new OpenShard(
-                            shard.rank(), local, schemas.of(index), view.view().reader()));
+                            shard.rank(),
+                            local,
+                            schemas.of(index),
+                            view.view().reader(),
+                            Techniques.disabledBy(newest.settings())));
         } catch (RuntimeException e) {
             view.release();
             throw e;
@@ -266,15 +275,29 @@ public final class LocalSearcher implements ShardSearcher {
         SearchJobKind kind = SearchJobKind.ofSearch(task.wide());
         Supplier<CompletableFuture<LuceneSearch.Result>> search = () -> submit(
                 kind, task, taken, cancellation -> lucene.search(task, taken.open, share, countLimit, cancellation));
+        if (task.body().profiled()) return Cancellable.map(search.get(), result -> profiled(result, taken));
         if (task.after() != null
                 || task.mixedSort()
                 || !task.body().repeats()
-                || task.body().profiled()) return Cancellable.map(search.get(), LuceneSearch.Result::nodeResult);
+                || LuceneSearch.disabledFor(task, taken.open).contains(Technique.Cache.RESULTS))
+            return Cancellable.map(search.get(), LuceneSearch.Result::nodeResult);
         CompletableFuture<NodeResult> found = results.get(
                 new ResultCache.Question(task.body(), share, countLimit, taken.named), taken.checkpoints, search);
         // It may yet have to search by itself.
         if (taken.retain()) found.whenComplete((_, _) -> taken.release());
         return found;
+    }
+
+    private static NodeResult profiled(LuceneSearch.Result result, TakenViews taken) {
+        List<CallProfile.Shard> shards = new ArrayList<>();
+        for (int i = 0; i < taken.named.size(); i++)
+            shards.add(new CallProfile.Shard(
+                    taken.named.get(i).index().name(),
+                    taken.named.get(i).number(),
+                    result.plans().get(i).used().labels(),
+                    result.plans().get(i).abandoned().labels()));
+        taken.profile = Objects.requireNonNull(taken.profile).with(shards);
+        return result.nodeResult();
     }
 
     @Override

@@ -33,7 +33,7 @@ class ResultCacheTest {
         CompletableFuture<NodeResult> first = ask(1);
         CompletableFuture<NodeResult> joined = ask(1);
         first.cancel(false);
-        searches.getFirst().complete(new Result(NodeResult.NONE, true));
+        searches.getFirst().complete(new Result(NodeResult.NONE, true, List.of()));
         assertThat(joined).isCompletedWithValue(NodeResult.NONE);
         assertThat(ask(1)).isCompletedWithValue(NodeResult.NONE);
         assertThat(ask(2)).isNotDone();
@@ -44,10 +44,10 @@ class ResultCacheTest {
     void aSearchThatReadTheClockAnswersNoLaterOne() {
         CompletableFuture<NodeResult> first = ask(1);
         CompletableFuture<NodeResult> later = ask(1);
-        searches.getFirst().complete(new Result(NodeResult.NONE, false));
+        searches.getFirst().complete(new Result(NodeResult.NONE, false, List.of()));
         assertThat(first).isCompleted();
         assertThat(later).isNotDone();
-        searches.getLast().complete(new Result(NodeResult.NONE, false));
+        searches.getLast().complete(new Result(NodeResult.NONE, false, List.of()));
         assertThat(later).isCompleted();
     }
 

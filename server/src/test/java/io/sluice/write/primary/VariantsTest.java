@@ -25,6 +25,7 @@ import io.sluice.search.message.NodeQuery.Share;
 import io.sluice.search.message.NodeResult;
 import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.SearchContext;
+import io.sluice.search.plan.Technique;
 import io.sluice.search.syntax.JsonOutput;
 import io.sluice.shard.CommitPoint;
 import io.sluice.write.Operation;
@@ -72,7 +73,7 @@ class VariantsTest {
     void fastPathsFindWhatTheSourcesSay(long seed) throws IOException {
         System.setProperty(Thresholds.EAGER, "true");
         run(seed, 500, 12, 16);
-        assertThat(lucene.countCache().corrected()).isPositive();
+        assertThat(lucene.used().of(Technique.Cache.COUNTS)).isPositive();
     }
 
     @Test

@@ -1,0 +1,67 @@
+package io.sluice.search.match;
+
+import io.sluice.query.clause.FilterClause;
+import io.sluice.query.clause.FurtherReading;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.IndexOrDocValuesQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.SynonymQuery;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+
+/**
+ * Tells the clauses that are cheap to open from those, such as wildcards, that find all their matches in a segment before they
+ * answer for one document. A strategy that opens a clause several times must have only cheap ones.
+ */
+public final class OpeningCost {
+    /** Lucene opens the terms of a set up to this size one by one. For a larger one it lists all their documents first. */
+    static final int MAX_TERMS_OF_A_SET = 16;
+
+    private OpeningCost() {}
+
+    public static boolean areLow(Iterable<Query> queries) {
+        for (Query query : queries) {
+            if (!isLow(query)) return false;
+        }
+        return true;
+    }
+
+    public static boolean isLow(Query query) {
+        return switch (query) {
+            case TermQuery _, SynonymQuery _, PhraseQuery _, IndexOrDocValuesQuery _, FieldExistsQuery _ -> true;
+            case MatchAllDocsQuery _, MatchNoDocsQuery _ -> true;
+            case TermInSetQuery set -> set.getTermsCount() <= MAX_TERMS_OF_A_SET;
+            case ConstantScoreQuery constant -> isLow(constant.getQuery());
+            case FilterClause filter -> isLow(filter.query());
+            case FurtherReading further -> isLow(further.query());
+            case BoostQuery boosted -> isLow(boosted.getQuery());
+            case DisjunctionMaxQuery best -> areLow(best);
+            case BooleanQuery bool -> bool.clauses().stream().allMatch(clause -> isLow(clause.query()));
+            default -> false;
+        };
+    }
+
+    public static boolean isLow(Condition condition) {
+        return switch (condition) {
+            case Condition.All all -> allAreLow(all.required()) && allAreLow(all.excluded());
+            case Condition.HasChild nested -> isLow(nested.child());
+            case Condition.Any any -> allAreLow(any.members());
+            case Condition.Other other -> isLow(other.weight().getQuery());
+            default -> true;
+        };
+    }
+
+    private static boolean allAreLow(Iterable<Condition> members) {
+        for (Condition member : members) {
+            if (!isLow(member)) return false;
+        }
+        return true;
+    }
+}
