@@ -19,7 +19,8 @@ final class SlowAndLostStoreIT {
     @BeforeEach
     void stock() {
         cluster.createIndex("items", "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 2}}");
-        cluster.call("PUT", "/items/_doc/1?refresh=true", "{}").ok();
+        cluster.call("PUT", "/items/_doc/1?refresh=true", "{\"similar\": [\"1\"]}")
+                .ok();
         cluster.call("PUT", "/_scripts/all", "{\"script\": {\"lang\": \"painless\", \"source\": \"true\"}}")
                 .ok();
     }
@@ -54,6 +55,16 @@ final class SlowAndLostStoreIT {
             assertThat(cluster.callOn(node, "GET", "/_ready", "").status()).isEqualTo(200);
             assertThat(defaultOn(node)).isEqualTo("30m");
         }
+        String lookup = """
+                {"query": {"terms": {"_id": {"index": "items", "id": "1", "path": "similar"}}}}""";
+        JsonNode similar = cluster.call("POST", "/items/_search", lookup).ok();
+        assertThat(similar.at("/hits/total/value").asInt()).isOne();
+        assertThat(similar.path("staleness_millis").asLong()).isGreaterThan(18_000);
+        assertThat(cluster.call("POST", "/items/_explain/1", lookup)
+                        .ok()
+                        .path("matched")
+                        .asBoolean())
+                .isTrue();
 
         setDefault("null").ok();
         assertThat(search("node-2", "").status()).isEqualTo(503);

@@ -35,6 +35,9 @@ final class GlobalStateIT {
         for (Stored one : STATE) call("PUT", one.path(), one.body()).ok();
         List<String> saved = state();
         assertThat(take("full", "")).isTrue();
+        assertThat(CLUSTER.get("/_snapshot/bucket/full?verbose=false").body())
+                .contains("SUCCESS")
+                .doesNotContain("start_time");
         assertThat(take("bare", "{'include_global_state': false}")).isFalse();
         for (Stored one : STATE.reversed()) call("DELETE", one.path(), "").ok();
         call("PUT", "/_scripts/one", "{'script': {'lang': 'painless', 'source': '2'}}")

@@ -11,6 +11,7 @@ import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedText;
+import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.memory.MemoryClaim;
 import java.io.IOException;
 import java.io.StringReader;
@@ -66,7 +67,9 @@ public final class AnalyzeRequest {
         ObjectNode response = Json.object();
         try {
             return meter.run(() -> {
-                listTokens(analysis, texts, response.putArray("tokens"));
+                ArrayNode tokens = response.putArray("tokens");
+                listTokens(analysis, texts, tokens);
+                if (schema != null) schema.rules().require(OptionalLimit.ANALYZED_TOKENS, tokens.size());
                 return response;
             });
         } catch (IOException e) {

@@ -2,6 +2,8 @@ package io.sluice.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.error.SluiceException;
+import io.sluice.mapping.field.IndexRules;
+import io.sluice.mapping.field.OptionalLimit;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,8 @@ final class MappingSize {
     private MappingSize() {}
 
     /** Both have their dotted names expanded. */
-    static void requireWithinLimits(JsonNode stored, JsonNode next) {
-        requireNewNames(stored, next, "");
+    static void requireWithinLimits(JsonNode stored, JsonNode next, IndexRules rules) {
+        requireNewNames(stored, next, "", rules);
         long size = characters(next);
         if (size > MAX_CHARACTERS && size > characters(stored)) throw tooLarge();
     }
@@ -84,12 +86,15 @@ final class MappingSize {
         return size;
     }
 
-    private static void requireNewNames(JsonNode stored, JsonNode next, String prefix) {
+    private static void requireNewNames(JsonNode stored, JsonNode next, String prefix, IndexRules rules) {
         for (String kind : CHILDREN) {
             next.path(kind).forEachEntry((name, child) -> {
                 JsonNode known = stored.path(kind).path(name);
-                if (known.isMissingNode()) requireName(prefix, name);
-                if (!known.equals(child)) requireNewNames(known, child, prefix + name + ".");
+                if (known.isMissingNode()) {
+                    requireName(prefix, name);
+                    rules.require(OptionalLimit.FIELD_NAME_LENGTH, name.length());
+                }
+                if (!known.equals(child)) requireNewNames(known, child, prefix + name + ".", rules);
             });
         }
     }

@@ -312,7 +312,7 @@ public final class Schema {
 
     private static ObjectNode merged(IndexRules rules, ObjectNode stored, ObjectNode addition, boolean keepExisting) {
         ObjectNode merged = new MappingMerger(rules.maxDepth(), keepExisting).merge(stored, addition);
-        MappingSize.requireWithinLimits(stored, merged);
+        MappingSize.requireWithinLimits(stored, merged, rules);
         return merged;
     }
 

@@ -6,6 +6,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.Descent;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.nested.NestedQuery;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class NestedQueries {
     private final QueryCompiler compiler;
     private final Schema schema;
     private Place place = new Place("", "", "");
+    private int depth;
 
     NestedQueries(QueryCompiler compiler, Schema schema) {
         this.compiler = compiler;
@@ -96,10 +98,13 @@ public final class NestedQueries {
             throw QueryScope.failure(
                     "[nested] path [" + path + "] is not inside [" + level + "], whose objects the query is about");
         var children = new Within(level, path, query);
+        schema.rules().require(OptionalLimit.NESTED_QUERY_DEPTH, ++depth);
+        Query matching = at(children, "");
+        depth--;
         return new NestedQuery(
                 level,
                 path,
-                at(children, ""),
+                matching,
                 fold,
                 shown == null ? null : new NestedQuery.Shown(shown, new POJONode(children)));
     }

@@ -3,6 +3,7 @@ package io.sluice.query;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.Bounds;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.pattern.Fuzziness;
@@ -206,6 +207,7 @@ final class QueryString extends QueryParser {
 
     @Override
     protected Query getRegexpQuery(@Nullable String name, String pattern) {
+        matcher.scope().schema().rules().require(OptionalLimit.REGEXP_LENGTH, pattern.length());
         return matcher.each(
                 fields(name),
                 tieBreaker,

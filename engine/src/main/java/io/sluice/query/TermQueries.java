@@ -5,6 +5,7 @@ import io.sluice.error.SluiceException;
 import io.sluice.json.JsonOptions;
 import io.sluice.mapping.field.Bounds;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.query.clause.Queries;
 import io.sluice.query.limit.QueryScope;
 import io.sluice.query.pattern.Fuzziness;
@@ -92,6 +93,7 @@ record TermQueries(QueryScope scope) {
 
     Query regexp(String name, JsonOptions options) {
         String pattern = options.requireText("value");
+        scope.schema().rules().require(OptionalLimit.REGEXP_LENGTH, pattern.length());
         int syntax = Regexps.syntax(options);
         boolean ignoreCase = options.flag("case_insensitive", false);
         options.onlyDefault("rewrite", "constant_score");

@@ -96,7 +96,7 @@ class RandomHistoryTest {
                 } else if (action == 20) {
                     writer.forceMerge(1 + random.nextInt(3));
                 } else if (action == 21) {
-                    writer.expungeDeletes();
+                    writer.expungeDeletes(10);
                 } else {
                     publish(primary, writer);
                     follow(node);

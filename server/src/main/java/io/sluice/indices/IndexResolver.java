@@ -61,7 +61,12 @@ public final class IndexResolver {
 
     /** The one index that a name or alias stands for, to get a document from. */
     public CompletableFuture<IndexTarget> single(String name) {
-        return lookUp(catalog -> single(catalog, name).requireOpen());
+        return single(name, Duration.ZERO);
+    }
+
+    /** The same, for a search that may have asked for an older view. */
+    public CompletableFuture<IndexTarget> single(String name, Duration maxStaleness) {
+        return lookUp(catalog -> single(catalog, name).requireOpen(), maxStaleness);
     }
 
     /** The index that takes writes sent to a name or alias. {@link IndexCreator} also creates a missing one. */

@@ -40,7 +40,7 @@ public final class IndexParams {
     }
 
     /** No index is hidden, so {@code hidden} adds nothing. */
-    private static boolean expands(List<String> states, String wanted, boolean fallback) {
+    public static boolean expands(List<String> states, String wanted, boolean fallback) {
         for (String state : states) {
             if (!List.of("open", "closed", "hidden", "none", "all").contains(state)) {
                 throw SluiceException.illegalArgument("No valid expand wildcard value [" + state + "]");

@@ -170,7 +170,7 @@ class RandomFieldsTest {
     private final Map<String, Set<String>> withUsualValue = new HashMap<>();
 
     @ParameterizedTest
-    @EnumSource(names = "SINCE_0_4", mode = EnumSource.Mode.MATCH_ALL)
+    @EnumSource(names = {"SINCE_0_4", "SINCE_0_6"})
     void existsAndPatternsFindWhatTheModelFinds(Edition edition, @TempDir Path root) throws IOException {
         for (int seed = 0; seed < SEEDS; seed++) {
             existing.clear();

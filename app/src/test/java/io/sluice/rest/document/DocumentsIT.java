@@ -197,6 +197,31 @@ class DocumentsIT {
     }
 
     @Test
+    void anExpungeObeysTheAllowedShareOfDeletes() {
+        create("erased", "{'settings':{'number_of_shards':1,'refresh_interval':'30s'}}");
+        String hundred = "{'index':{}}\n{}\n".repeat(100);
+        call("POST", "/erased/_bulk", hundred + "{'index':{'_id':'a'}}\n{}\n{'index':{'_id':'b'}}\n{}\n")
+                .ok();
+        call("POST", "/erased/_forcemerge?max_num_segments=1", "").ok();
+        call("DELETE", "/erased/_doc/a", "").ok();
+        assertThat(deletedAfterAnExpunge("{'merge.policy.expunge_deletes_allowed':5}"))
+                .isOne();
+        assertThat(deletedAfterAnExpunge("{'merge.policy.expunge_deletes_allowed':0}"))
+                .isZero();
+        call("DELETE", "/erased/_doc/b", "").ok();
+        assertThat(deletedAfterAnExpunge("{'merge.policy':'tiered'}")).isZero();
+    }
+
+    private static int deletedAfterAnExpunge(String settings) {
+        call("PUT", "/erased/_settings", settings).ok();
+        call("POST", "/erased/_forcemerge?only_expunge_deletes=true", "").ok();
+        return CLUSTER.get("/erased/_stats")
+                .ok()
+                .at("/_all/primaries/docs/deleted")
+                .asInt(-1);
+    }
+
+    @Test
     void aSearchWithAWritesTokenSeesTheWrite() {
         create("tokens", "{'settings':{'number_of_shards':2,'number_of_replicas':2}}");
         String token = call("PUT", "/tokens/_doc/1?token=true", "{}")

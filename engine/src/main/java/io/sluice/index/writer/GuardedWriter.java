@@ -23,6 +23,7 @@ final class GuardedWriter implements Closeable {
 
     final IndexWriter writer;
     final ShardMerges merges;
+    final ShardMergePolicy tiers;
     /** Set when a merge finishes. */
     volatile boolean merged;
 
@@ -48,12 +49,10 @@ final class GuardedWriter implements Closeable {
         this.audit = home.audit();
         this.room = new MergeRoom(home.room(), home.folder(), this::planMerges);
         this.merges = new ShardMerges(home, directory, room, filters, link, this::fail);
+        this.tiers = new ShardMergePolicy(home.maxSegmentBytes(), this::docsInShard);
         this.folding = new FoldingMergePolicy(
                 new CrowdingMergePolicy(
-                        new LoadMergePolicy(
-                                new ShardMergePolicy(home.maxSegmentBytes(), this::docsInShard),
-                                home.maxSegmentBytes(),
-                                () -> loading),
+                        new LoadMergePolicy(tiers, home.maxSegmentBytes(), () -> loading),
                         home.cores().memory()::pressure,
                         home.cores().memory()::isNodeFull),
                 amender);

@@ -37,6 +37,11 @@ final class ShardMergePolicy extends FilterMergePolicy {
         setNoCFSRatio(1.0);
     }
 
+    /** Sets the percentage of deleted documents up to which a merge that is forced for its deletes leaves a segment alone. */
+    void allowDeletes(double percent) {
+        ((TieredMergePolicy) in).setForceMergeDeletesPctAllowed(percent);
+    }
+
     @Override
     public @Nullable MergeSpecification findMerges(MergeTrigger trigger, SegmentInfos segments, MergeContext context)
             throws IOException {

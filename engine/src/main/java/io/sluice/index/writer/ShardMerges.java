@@ -132,12 +132,20 @@ final class ShardMerges extends MergeScheduler implements IndexWriter.IndexReade
      * merging their segments, and Lucene would then report success.
      */
     synchronized void awaitDropped() throws InterruptedIOException {
-        List<Job> ending = jobs.stream().filter(job -> job.merge.isAborted()).toList();
+        awaitEnd(jobs.stream().filter(job -> job.merge.isAborted()).toList());
+    }
+
+    /** Returns once the merges that have begun so far have ended. */
+    synchronized void awaitRunning() throws InterruptedIOException {
+        awaitEnd(List.copyOf(jobs));
+    }
+
+    private synchronized void awaitEnd(List<Job> ending) throws InterruptedIOException {
         try {
             while (ending.stream().anyMatch(jobs::contains)) wait();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted while a dropped merge ended");
+            throw new InterruptedIOException("interrupted while it waited for a merge to end");
         }
     }
 

@@ -265,9 +265,16 @@ public final class ShardWriter implements Closeable {
         mergeNow(() -> writer.forceMerge(maxSegments, true));
     }
 
-    /** Like {@link #forceMerge}, for the segments that have over a tenth of their documents deleted. */
-    public void expungeDeletes() throws IOException {
-        mergeNow(() -> writer.forceMergeDeletes(true));
+    /** Like {@link #forceMerge}, for the segments that have more than that percentage of their documents deleted. */
+    public void expungeDeletes(double allowedPercent) throws IOException {
+        mergeNow(() -> {
+            // Lucene passes over segments that are being merged. A merge that began before a delete keeps the document.
+            writer.flush();
+            lucene.merges.awaitRunning();
+            lucene.tiers.allowDeletes(allowedPercent);
+            writer.forceMergeDeletes(true);
+            lucene.merges.awaitRunning();
+        });
     }
 
     private void mergeNow(IORunnable merge) throws IOException {

@@ -8,7 +8,10 @@ import io.sluice.json.JsonOptions;
 import io.sluice.mapping.analysis.Analyzers;
 import io.sluice.mapping.analysis.Edition;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
@@ -29,6 +32,7 @@ public record IndexRules(
         boolean coerce,
         boolean ignoreMalformed,
         int maxTerms,
+        Map<OptionalLimit, Integer> optionalLimits,
         List<String> defaultFields,
         IndexOrder order,
         Similarities similarities,
@@ -56,11 +60,18 @@ public record IndexRules(
                 mapping.flag("coerce", true),
                 mapping.flag("ignore_malformed", false),
                 index.integer("max_terms_count", 65_536, 1, Integer.MAX_VALUE),
+                Stream.of(OptionalLimit.values())
+                        .collect(Collectors.toUnmodifiableMap(limit -> limit, limit -> limit.in(settings))),
                 defaultFields.isEmpty() ? List.of("*") : defaultFields,
                 IndexOrder.of(group(settings, "/sort")),
                 new Similarities(settings.path("similarity")),
                 edition.includes(Edition.SINCE_0_3),
-                false);
+                edition.includes(Edition.SINCE_0_6));
+    }
+
+    /** Throws a 400 if the index sets that limit, and the size is above it. */
+    public void require(OptionalLimit limit, long size) {
+        limit.require(size, Objects.requireNonNull(optionalLimits.get(limit)));
     }
 
     private static JsonOptions group(ObjectNode settings, String pointer) {

@@ -11,6 +11,7 @@ import io.sluice.mapping.field.MappedField;
 import io.sluice.mapping.field.MappedKeyword;
 import io.sluice.mapping.field.MappedTerms;
 import io.sluice.mapping.field.MappedText;
+import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.query.WantedText;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.search.request.Highlight;
@@ -104,6 +105,7 @@ public final class Highlighter {
                     .toList();
             if (values.isEmpty()) continue;
             String text = String.join(String.valueOf(Fragments.BETWEEN_VALUES), values);
+            schema.rules().require(OptionalLimit.HIGHLIGHTED_LENGTH, text.length());
             if (text.length() > MAX_TEXT_LENGTH) {
                 throw SluiceException.illegalArgument(
                         "a hit's [" + target.field().name() + "] has more than the " + MAX_TEXT_LENGTH

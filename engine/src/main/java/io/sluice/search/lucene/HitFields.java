@@ -11,6 +11,7 @@ import io.sluice.json.Json;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.ShownField;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.query.limit.RequestWork;
 import io.sluice.search.request.HitContents;
 import io.sluice.search.request.HitContents.FieldPattern;
@@ -54,6 +55,7 @@ final class HitFields {
                 if (field.docValues() != MappedField.DocValues.NONE) fromDocValues.add(shown(field, pattern));
             }
         }
+        schema.rules().require(OptionalLimit.DOC_VALUE_FIELDS, fromDocValues.size());
         if (collapse != null
                 && fromDocValues.stream()
                         .noneMatch(shown -> shown.field().name().equals(collapse.name())))

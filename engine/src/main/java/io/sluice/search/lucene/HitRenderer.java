@@ -10,6 +10,7 @@ import io.sluice.json.Json;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
 import io.sluice.mapping.field.MappedField;
+import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.search.highlight.Highlighter;
 import io.sluice.search.hit.Hit;
 import io.sluice.search.message.IndexRef;
@@ -64,6 +65,8 @@ final class HitRenderer {
         this.index = index;
         this.schema = schema;
         this.contents = request.contents();
+        schema.rules()
+                .require(OptionalLimit.SCRIPT_FIELDS, contents.scriptFields().size());
         this.asked = contents.source().compiled();
         this.shown = schema.shownSource().compiled();
         this.indexName = new SerializedString(index.name());

@@ -2,14 +2,16 @@ package io.sluice.indices.metadata;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sluice.catalog.ReplicaRange;
+import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
- * The settings that an index definition brings from OpenSearch, and that Sluice need not act on. Tools such as elasticdump hide a
- * refusal and go on without the index's analyzers, so only what could change an answer is refused.
+ * The settings that an index definition brings from OpenSearch. Tools such as elasticdump hide a refusal and go on without the index's
+ * analyzers, so only what would change an answer, and cannot be obeyed, is refused. The {@link OptionalLimit}s and
+ * {@code merge.policy.expunge_deletes_allowed} are obeyed. The rest are hints.
  */
 public final class CopiedSettings {
     /** Shown among a target's settings until it is whole, since only an admin sees the task. It is not stored. */
@@ -69,22 +71,14 @@ public final class CopiedSettings {
             "load_fixed_bitset_filters_eagerly",
             "search.concurrent_segment_search.enabled");
 
-    /** Most only make OpenSearch refuse a request. Sluice has limits of its own for those. */
+    /** They place copies, or limit a feature that Sluice lacks. A refresh here has no listeners to run out of. */
     private static final List<String> NUMBERS = List.of(
             "priority",
             "number_of_search_replicas",
-            "max_rescore_window",
-            "max_docvalue_fields_search",
-            "max_script_fields",
             "max_adjacency_matrix_filters",
             "max_refresh_listeners",
-            "max_regex_length",
             "max_slices_per_scroll",
-            "max_slices_per_pit",
-            "analyze.max_token_count",
-            "highlight.max_analyzed_offset",
-            "query.max_nested_depth",
-            "mapping.field_name_length.limit");
+            "max_slices_per_pit");
 
     private CopiedSettings() {}
 
@@ -94,6 +88,9 @@ public final class CopiedSettings {
                         hints(TUNING, (_, _) -> {}),
                         hints(TUNING_FLAGS, Setting::checkFlag),
                         hints(NUMBERS, Setting.between(0, Integer.MAX_VALUE)),
+                        Stream.of(OptionalLimit.values())
+                                .map(limit -> new Setting(
+                                        limit.setting(), null, true, Setting.between(0, Integer.MAX_VALUE))),
                         choices(),
                         onlyAsSluiceWorks())
                 .flatMap(settings -> settings);

@@ -103,7 +103,8 @@ public record IndexSettings(SortedMap<String, JsonNode> values) {
             ObjectNode mappings,
             Edition edition,
             BiFunction<ObjectNode, ObjectNode, Schema> compiler) {
-        ObjectNode own = Json.object().put(Edition.SETTING, edition.stored());
+        ObjectNode own =
+                Json.object().put(Edition.SETTING, edition.forNewIndex().stored());
         SortedMap<String, JsonNode> kept = new TreeMap<>(values);
         kept.keySet().removeIf(CopiedSettings::describesTheOriginal);
         return new IndexSettings(kept)

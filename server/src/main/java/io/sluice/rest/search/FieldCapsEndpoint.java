@@ -1,5 +1,7 @@
 package io.sluice.rest.search;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
@@ -22,7 +24,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,7 +39,12 @@ record FieldCapsEndpoint(IndexResolver resolver, Schemas schemas) {
     private static final int BYTES_A_USE = 96;
 
     /** A field in one index. */
-    private record Use(String index, String type, boolean searchable, boolean aggregatable) {}
+    private record Use(String index, String type, boolean searchable, boolean aggregatable, JsonNode meta) {
+        /** One that has no values of its own. */
+        Use(String index, String type) {
+            this(index, type, false, false, MissingNode.getInstance());
+        }
+    }
 
     Route route() {
         return Route.named("field_caps", Role.READ)
@@ -75,7 +84,7 @@ record FieldCapsEndpoint(IndexResolver resolver, Schemas schemas) {
             uses.forEach((name, byIndex) -> {
                 if (request.flag("include_unmapped", false)) {
                     request.memory().add((long) BYTES_A_USE * (indices.size() - byIndex.size()));
-                    indices.forEach(index -> byIndex.putIfAbsent(index, new Use(index, "unmapped", false, false)));
+                    indices.forEach(index -> byIndex.putIfAbsent(index, new Use(index, "unmapped")));
                 }
                 describe(byIndex.values(), fields.putObject(name));
             });
@@ -97,13 +106,12 @@ record FieldCapsEndpoint(IndexResolver resolver, Schemas schemas) {
                                     index.name(),
                                     METADATA.contains(name) ? name : field.type(),
                                     field.searchable(),
-                                    field.docValues() != MappedField.DocValues.NONE));
+                                    field.docValues() != MappedField.DocValues.NONE,
+                                    field.definition().path("meta")));
                     for (int dot = name.indexOf('.'); dot > 0; dot = name.indexOf('.', dot + 1)) {
                         String parent = name.substring(0, dot);
                         if (schema.isObject(parent))
-                            uses.put(
-                                    parent,
-                                    new Use(index.name(), schema.isNested(parent) ? "nested" : "object", false, false));
+                            uses.put(parent, new Use(index.name(), schema.isNested(parent) ? "nested" : "object"));
                     }
                 });
         return uses;
@@ -118,7 +126,18 @@ record FieldCapsEndpoint(IndexResolver resolver, Schemas schemas) {
                         entry.putPOJO("indices", alike.stream().map(Use::index).toList());
                     describeAbility("searchable", Use::searchable, alike, entry);
                     describeAbility("aggregatable", Use::aggregatable, alike, entry);
+                    describeMeta(alike, entry);
                 });
+    }
+
+    /** Each key lists the values that any index gives it. */
+    private static void describeMeta(List<Use> uses, ObjectNode entry) {
+        Map<String, SortedSet<String>> values = new TreeMap<>();
+        for (Use use : uses)
+            use.meta()
+                    .forEachEntry((key, value) ->
+                            values.computeIfAbsent(key, _ -> new TreeSet<>()).add(value.asText()));
+        if (!values.isEmpty()) entry.putPOJO("meta", values);
     }
 
     private static void describeAbility(String ability, Predicate<Use> has, List<Use> uses, ObjectNode entry) {

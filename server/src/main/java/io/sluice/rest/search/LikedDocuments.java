@@ -4,15 +4,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.capacity.Cancellable;
 import io.sluice.error.SluiceException;
 import io.sluice.json.Json;
-import io.sluice.json.RawJson;
 import io.sluice.search.answer.SearchInputs;
-import io.sluice.search.message.SearchBody;
 import io.sluice.search.message.TermsLookup;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.source.Wildcards;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -61,31 +58,13 @@ record LikedDocuments(
     }
 
     private ObjectNode bodyFor(TermsLookup liked) {
-        return Json.object()
-                .put("size", 1)
-                .put("hidden_source", true)
-                .put("track_total_hits", false)
-                .put("timeout", parameters.timeout(outer).toMillis() + "ms")
-                .set("query", Json.object().set("term", Json.object().put("_id", liked.id())));
+        return DocumentSearch.bodyFor(liked.id(), parameters.timeout(outer));
     }
 
     private CompletableFuture<Optional<byte[]>> firstSource(SearchParameters inner) {
         return Cancellable.then(
-                searches.asAsked(inner, new SearchBody(inner.request().body()), false)
-                        .answer(),
-                answer -> {
-                    inputs.accept(answer.asPremises());
-                    return answer.gathered().page().stream()
-                            .map(hit -> RawJson.of(hit.json()).members())
-                            .findFirst()
-                            .map(hit ->
-                                    likeable(Json.parse(member(hit, "_index")).asText(), member(hit, "_source")))
-                            .orElseGet(LikedDocuments::none);
-                });
-    }
-
-    private static byte[] member(Map<String, RawJson> hit, String name) {
-        return Objects.requireNonNull(hit.get(name)).toBytes();
+                new DocumentSearch(searches, inputs).first(inner),
+                found -> found.map(hit -> likeable(hit.index(), hit.source())).orElseGet(LikedDocuments::none));
     }
 
     private static CompletableFuture<Optional<byte[]>> none() {

@@ -48,7 +48,7 @@ record QueryEndpoints(Searches searches) {
     private CompletableFuture<RestResponse> explain(RestRequest request) {
         JsonNode query = queryOf(request);
         if (query.isMissingNode()) throw SluiceException.invalid("query is missing");
-        return Cancellable.then(searches.resolver().single(request.required("index")), target -> {
+        return Cancellable.then(searches.single(request.required("index")), target -> {
             ObjectNode reply = Json.object()
                     .put("_index", target.index().name())
                     .put("_id", request.required("id"))

@@ -91,7 +91,7 @@ record SearchParameters(
             case ONLY_LOCAL, ONLY_NODES, REPLICA -> true;
             default -> false;
         };
-        if (!rulesOutCopies) params.put("preference", preference.text());
+        if (!rulesOutCopies) params.putIfAbsent("preference", preference.text());
         return new SearchParameters(
                 new RestRequest(
                         "POST", params, body, request.memory(), request.user(), request.arrival(), request.caller()),
@@ -101,6 +101,11 @@ record SearchParameters(
 
     SearchParameters inner(String index, @Nullable String routing, byte[] body) {
         return inner(routing == null ? Map.of("index", index) : Map.of("index", index, "routing", routing), body);
+    }
+
+    /** The same in any copy of one shard. A routing key would not do, since it may have a comma. */
+    SearchParameters inShard(String index, int shard, byte[] body) {
+        return inner(Map.of("index", index, "preference", "_shards:" + shard), body);
     }
 
     boolean totalAsInt() {

@@ -12,6 +12,7 @@ import io.sluice.indices.IndexResolver;
 import io.sluice.indices.IndexTarget;
 import io.sluice.json.JsonSize;
 import io.sluice.mapping.Schema;
+import io.sluice.mapping.field.OptionalLimit;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.rest.IndexParams;
 import io.sluice.rest.RestRequest;
@@ -29,6 +30,7 @@ import io.sluice.search.message.SearchContext;
 import io.sluice.search.message.ShardRef;
 import io.sluice.search.message.StoredScriptUses;
 import io.sluice.search.message.TermsLookup;
+import io.sluice.search.request.Rescore;
 import io.sluice.search.request.SearchRequest;
 import io.sluice.search.request.SortKey;
 import io.sluice.search.request.SortTypes;
@@ -95,8 +97,24 @@ record Searches(
     RetriedSearch of(SearchParameters parameters, SearchBody body, boolean countOnly) {
         RetriedSearch asked = asAsked(parameters, body, countOnly);
         Duration limit = fallback.limit();
-        if (limit == null || parameters.namesStaleness() || body.request().pointInTime() != null) return asked;
+        if (limit == null || !mayFallBack(parameters, body.request())) return asked;
         return asked.orStale(() -> asAsked(new SearchParameters(parameters.request(), limit, null), body, countOnly));
+    }
+
+    /** Whether the search starts again under the operator's default for {@code max_staleness} if it is refused. */
+    boolean mayFallBack(SearchParameters parameters, SearchRequest request) {
+        return fallback.limit() != null
+                && !parameters.namesStaleness()
+                && request.pointInTime() == null
+                && !parameters.request().has("scroll");
+    }
+
+    /** The one index of an endpoint that is put as a search. Its name may be as old as that search accepts. */
+    CompletableFuture<IndexTarget> single(String name) {
+        Duration limit = fallback.limit();
+        return limit == null
+                ? resolver.single(name)
+                : fallback.either(() -> resolver.single(name), () -> resolver.single(name, limit));
     }
 
     /** Without the operator's default for {@code max_staleness}, unless the parameters have it already. */
@@ -172,7 +190,7 @@ record Searches(
                     lookup,
                     _ -> lookup.path().isEmpty()
                             ? new LikedDocuments(this, parameters, body.request(), inputs).sourceOf(lookup)
-                            : sources.get(lookup.index(), lookup.id(), lookup.routing(), memory));
+                            : new LookupDocuments(this, parameters, body.request(), inputs).sourceOf(lookup));
         // A large source must not be parsed on an I/O thread.
         return CompletableFuture.allOf(documents.values().toArray(CompletableFuture<?>[]::new))
                 .thenApplyAsync(_ -> TermsLookup.inline(body, lookup -> {
@@ -314,6 +332,11 @@ record Searches(
 
     /** The index is null if it has been deleted, or is too new for this node to know. */
     private static void requireWindow(SearchRequest request, @Nullable IndexMetadata index) {
+        if (index != null) {
+            for (Rescore rescore : request.refinements().rescores())
+                OptionalLimit.RESCORE_WINDOW.require(
+                        rescore.window(), OptionalLimit.RESCORE_WINDOW.in(index.settings()));
+        }
         int setting = index == null
                 ? DEFAULT_MAX_WINDOW
                 : index.settings().path("max_result_window").asInt(DEFAULT_MAX_WINDOW);

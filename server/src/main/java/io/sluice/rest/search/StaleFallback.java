@@ -67,7 +67,7 @@ final class StaleFallback {
         return reading;
     }
 
-    private static boolean isRefusal(Throwable failure) {
+    static boolean isRefusal(Throwable failure) {
         return Failures.unwrap(failure) instanceof SluiceException refusal && refusal.status() == 503;
     }
 }

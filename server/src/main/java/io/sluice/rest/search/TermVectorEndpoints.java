@@ -82,7 +82,7 @@ record TermVectorEndpoints(Searches searches) {
         SearchParameters asked = new SearchParameters(request)
                 .inner(index, entry.path("routing").asText(request.param("routing")), search.bytes());
         return Cancellable.then(
-                searches.resolver().single(index),
+                searches.single(index),
                 target -> Cancellable.map(searches.of(asked, search, false).answer(), answer -> {
                     byte[] rendered = answer.render().body();
                     request.memory().add(JsonSize.of(rendered).treeBytes());

@@ -1,5 +1,7 @@
 package io.sluice.write.primary;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.index.LuceneStorage;
@@ -31,6 +33,9 @@ record PrimaryRequests(
         PrimaryLink link,
         ShardCounts counts,
         HeldChoices choices) {
+    /** OpenSearch's default for {@code index.merge.policy.expunge_deletes_allowed}. */
+    private static final double DEFAULT_DELETES_PERCENT = 10;
+
     CompletableFuture<ShardReply> read(List<Operation> operations, MemoryClaim memory) throws IOException {
         if (!primary.isActive()) return CompletableFuture.completedFuture(new ShardReply.NotHere());
         List<Outcome> outcomes;
@@ -117,9 +122,18 @@ record PrimaryRequests(
 
     /** Blocks until the merge is done. */
     CompletableFuture<ShardReply> merge(ShardRequest.Merge merge) throws IOException {
-        if (primary.isActive() && merge.onlyDeletes()) writer.expungeDeletes();
+        if (primary.isActive() && merge.onlyDeletes()) writer.expungeDeletes(allowedDeletesPercent());
         else if (primary.isActive() && merge.maxSegments() > 0) writer.forceMerge(merge.maxSegments());
         return refresh();
+    }
+
+    private double allowedDeletesPercent() {
+        IndexMetadata index = mappings.index();
+        JsonNode merge =
+                index == null ? MissingNode.getInstance() : index.settings().path("merge");
+        // Beside a value for merge.policy itself, the rest of the name keeps its dot.
+        double besideAPolicy = merge.path("policy.expunge_deletes_allowed").asDouble(DEFAULT_DELETES_PERCENT);
+        return Math.clamp(merge.at("/policy/expunge_deletes_allowed").asDouble(besideAPolicy), 0, 100);
     }
 
     ShardStats stats(int forcedMerges) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.sluice.binary.AtFeatureLevel;
+import io.sluice.binary.Formats;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.json.Json;
 import io.sluice.mapping.AnalyzeRequest;
@@ -91,6 +93,20 @@ class IndexSettingsTest {
         IndexMetadata older =
                 IndexSettings.parse(json("{'number_of_replicas': 2}")).update(created, false);
         assertThat(tokens(older)).containsExactlyInAnyOrder("sofa", "telly", "mum", "mother", "cafe", "owner");
+    }
+
+    /** A node of an earlier release would index documents that {@code exists} then misses. */
+    @Test
+    @AtFeatureLevel(2)
+    void onlyAnIndexThatNoOlderNodeCanWriteTrustsItsListsOfFields() {
+        IndexSettings none = IndexSettings.parse(Json.object());
+        assertThat(Edition.of(none.newIndex("early", "u1", 0, Json.object()).settings()))
+                .isEqualTo(Edition.SINCE_0_4);
+        Formats.learnOfLevel(3);
+        assertThat(Edition.of(none.newIndex("late", "u2", 0, Json.object()).settings()))
+                .isEqualTo(Edition.SINCE_0_6);
+        IndexMetadata rebuilt = none.newIndex("next", "u3", 0, Json.object(), Edition.SINCE_0_4, Schema::ofNew);
+        assertThat(Edition.of(rebuilt.settings())).isEqualTo(Edition.SINCE_0_6);
     }
 
     @Test

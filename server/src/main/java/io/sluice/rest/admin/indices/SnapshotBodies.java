@@ -5,18 +5,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
 import io.sluice.indices.metadata.Bodies;
+import io.sluice.rest.IndexParams;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** What the bodies of a snapshot and of a restore have in common. */
 final class SnapshotBodies {
-    private static final List<String> FIELDS =
-            List.of("indices", "ignore_unavailable", "include_global_state", "partial");
+    private static final List<String> FIELDS = List.of(
+            "expand_wildcards", "allow_no_indices", "indices", "ignore_unavailable", "include_global_state", "partial");
 
-    /** The high-level Java client always writes these. The path names the repository and the snapshot, and its default for wildcards would leave closed indices out of a backup. */
-    private static final List<String> IGNORED =
-            List.of("repository", "snapshot", "expand_wildcards", "allow_no_indices", "ignore_throttled");
+    /** The high-level Java client always writes these. The path names the repository and the snapshot, and no index is throttled. */
+    private static final List<String> IGNORED = List.of("repository", "snapshot", "ignore_throttled");
 
     /** And these, whose other values would ask for what does not exist here. */
     private static final Map<String, String> DEFAULTS =
@@ -48,7 +48,15 @@ final class SnapshotBodies {
         // The usual way to ask for the global state alone.
         if (parts.equals(List.of("-*"))) return NO_INDEX;
         boolean all = parts.isEmpty() || parts.equals(List.of("*")) || parts.equals(List.of("_all"));
-        return new IndexExpression(parts, lenient, lenient || all, true, true);
+        List<String> states = words(body, "expand_wildcards");
+        boolean open = IndexParams.expands(states, "open", true);
+        return new IndexExpression(
+                parts,
+                lenient,
+                (lenient || all) && flag(body, "allow_no_indices", true),
+                open,
+                // The high-level Java client sends "open" unasked, which must not leave closed indices out of a backup.
+                open || IndexParams.expands(states, "closed", true));
     }
 
     static boolean flag(ObjectNode body, String field, boolean fallback) {

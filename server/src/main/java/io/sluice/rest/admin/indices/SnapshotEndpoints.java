@@ -50,6 +50,9 @@ public record SnapshotEndpoints(
         HealthWatch health,
         WildcardDeletes wildcards) {
     private static final String REPOSITORY = "bucket";
+    /** What {@code verbose=false} shows of a snapshot. */
+    private static final List<String> BRIEF = List.of("snapshot", "uuid", "indices", "data_streams", "state");
+
     private static final int MAX_METADATA_BYTES = 1024;
 
     public List<Route> routes() {
@@ -150,12 +153,13 @@ public record SnapshotEndpoints(
     private CompletableFuture<RestResponse> get(RestRequest request) {
         requireRepository(request);
         boolean lenient = request.flag("ignore_unavailable", false);
-        request.flag("verbose", true);
+        boolean verbose = request.flag("verbose", true);
         return resolver.latest().thenApply(catalog -> {
             ObjectNode answer = Json.object();
             ArrayNode list = answer.putArray("snapshots");
             SnapshotNames.matching(catalog.holds().snapshots(), request.list("snapshot"), lenient)
-                    .forEach(entry -> list.add(describe(entry)));
+                    .forEach(entry ->
+                            list.add(verbose ? describe(entry) : describe(entry).retain(BRIEF)));
             return RestResponse.ok(answer);
         });
     }
