@@ -3,6 +3,7 @@ package io.sluice.cluster;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
 import io.sluice.load.NodeLoad;
+import io.sluice.shard.Freshness;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,9 +64,9 @@ public record NodeStatus(
      *
      * @param applied {@link CheckpointId#NONE} until it has caught up once
      * @param latest the newest checkpoint that it knows of
-     * @param serving false while it refuses searches
+     * @param following whether it has had the latest checkpoint within the limit. It may refuse even so: see {@link #serving}
      * @param lagMillis for how long it has known of a checkpoint that it has not applied
-     * @param proofAgeMillis how long ago its checkpoint was last shown to be the latest; {@link #NO_PROOF} if never
+     * @param proofAgeMillis its {@link Freshness}; {@link #NO_PROOF} if it has none, or its age is unknown
      * @param bytesFetched a running total
      * @param progress it grows while the copy is getting nearer, however slowly, waiting its turn included
      * @param failure why its disk keeps it out of service, or null
@@ -74,7 +75,7 @@ public record NodeStatus(
             ShardId shard,
             CheckpointId applied,
             CheckpointId latest,
-            boolean serving,
+            boolean following,
             long lagMillis,
             long proofAgeMillis,
             long sizeBytes,
@@ -90,8 +91,23 @@ public record NodeStatus(
         /** A copy may serve while it is seconds behind, as it does on its way back from an absence. */
         public static final long KEEPS_UP_MILLIS = 1_500;
 
+        /** False while it refuses searches. */
+        public boolean serving() {
+            return following && proofAgeMillis != NO_PROOF && proofAgeMillis <= Freshness.LIMIT_MILLIS;
+        }
+
+        /** Whether it has loaded a checkpoint, and is too stale to serve it. */
+        public boolean refuses() {
+            return !serving() && (following || proofAgeMillis != NO_PROOF);
+        }
+
+        /** Whether it refuses only because acknowledged writes may be overdue. That is its primary's fault, as a rule. */
+        public boolean awaitsPublishing() {
+            return following && !serving();
+        }
+
         public boolean keepsUp() {
-            return serving && lagMillis < KEEPS_UP_MILLIS;
+            return following && lagMillis < KEEPS_UP_MILLIS;
         }
 
         /** The lag to show. A copy that is cut off hears of no checkpoint, and may have been behind since its last proof. */

@@ -98,8 +98,9 @@ public final class StatusDelta {
         return byShard;
     }
 
+    /** A copy that only awaits publishing passes for one that serves, so that the planner can still make it the primary. */
     private static CopyStatus blur(CopyStatus copy) {
-        if (!copy.serving()) return copy;
+        if (!copy.following()) return copy;
         long step = Math.max(1L << 20, Long.highestOneBit(copy.sizeBytes()) / 8);
         long sizeBytes = Math.ceilDiv(copy.sizeBytes(), step) * step;
         return new CopyStatus(
@@ -173,7 +174,7 @@ public final class StatusDelta {
         copy.shard().writeTo(out);
         copy.applied().writeTo(out);
         copy.latest().writeTo(out);
-        out.flag(copy.serving())
+        out.flag(copy.following())
                 .number(copy.lagMillis())
                 .number(copy.proofAgeMillis() + 1)
                 .number(copy.sizeBytes())

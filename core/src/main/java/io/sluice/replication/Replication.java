@@ -8,6 +8,7 @@ import io.sluice.format.Head;
 import io.sluice.id.ShardId;
 import io.sluice.replication.follow.Copy;
 import io.sluice.replication.follow.Follower;
+import io.sluice.replication.message.Acknowledged;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.publish.PlannedStops;
@@ -16,6 +17,7 @@ import io.sluice.replication.publish.WriterFigures;
 import io.sluice.replication.takeover.Seals;
 import io.sluice.replication.takeover.Takeover;
 import io.sluice.replication.takeover.Witnesses;
+import io.sluice.schema.Records;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +63,18 @@ public final class Replication {
                             return new Encoder()
                                     .string(running == null ? "" : running.id())
                                     .toBytes();
+                        }));
+        node.transport()
+                .register(
+                        Messages.ACKNOWLEDGED,
+                        (_, request) -> node.fibers().supply(() -> {
+                            Writer running = runningWriter();
+                            String asked = Records.fromBytes(request, Acknowledged.Question.class)
+                                    .writer();
+                            return Records.toBytes(
+                                    running != null && running.id().equals(asked)
+                                            ? running.acknowledged()
+                                            : Acknowledged.NOTHING);
                         }));
         node.transport()
                 .register(

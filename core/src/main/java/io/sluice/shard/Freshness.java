@@ -1,11 +1,32 @@
 package io.sluice.shard;
 
-/** An instant at which a copy's checkpoint was shown to be the latest. */
+import java.time.Duration;
+
+/**
+ * An instant at which a copy was shown to be current: its checkpoint was the latest, and lacked no acknowledged write whose refresh
+ * was due.
+ */
 @FunctionalInterface
 public interface Freshness {
-    /** A copy refuses searches once its proof is older than this. */
+    /** A copy refuses searches once that instant is older than this. */
     long LIMIT_MILLIS = 10_000;
 
-    /** The time since that instant, by whichever clock shows more. It grows from call to call. */
+    /** The age of a copy that may lack a write, and cannot tell since when. */
+    long UNKNOWN_AGE_MILLIS = Duration.ofDays(36_500).toMillis();
+
+    /** A refresh interval under which not even a write of unknown age is due. */
+    long NEVER_DUE_MILLIS = 2 * UNKNOWN_AGE_MILLIS;
+
+    /** The time since that instant, by whichever clock shows more. It never shrinks from call to call. */
     long ageMillis();
+
+    /** How long after its acknowledgment a write is due, given {@link ShardHost#refreshIntervalMillis}. */
+    static long dueAfterMillis(long refreshIntervalMillis) {
+        return refreshIntervalMillis <= 0 ? NEVER_DUE_MILLIS : Math.min(refreshIntervalMillis, NEVER_DUE_MILLIS);
+    }
+
+    /** Whether that age is {@link #UNKNOWN_AGE_MILLIS}, give or take a refresh interval. */
+    static boolean isUnknown(long ageMillis) {
+        return ageMillis > UNKNOWN_AGE_MILLIS / 2;
+    }
 }

@@ -40,6 +40,9 @@ public interface ShardHost extends HistoryContext {
         return new byte[0];
     }
 
+    /** The highest sequence number in a log record, or -1 if it wrote nothing. It does not block. */
+    long maxSeqNoOf(byte[] record);
+
     /** The index's refresh interval in milliseconds, or -1 for the longest allowed. It does not block. */
     long refreshIntervalMillis(ShardId shard);
 }

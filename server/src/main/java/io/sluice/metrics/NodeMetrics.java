@@ -116,9 +116,7 @@ public final class NodeMetrics {
                 gauge(
                         "copies.refusing",
                         "Copies that served and now refuse searches",
-                        () -> copies(index)
-                                .filter(copy -> hasServed(copy) && !copy.serving())
-                                .count(),
+                        () -> copies(index).filter(CopyStatus::refuses).count(),
                         "index",
                         index),
                 gauge(
@@ -143,7 +141,7 @@ public final class NodeMetrics {
 
     private double worstSeconds(String index, ToLongFunction<CopyStatus> millis) {
         return copies(index)
-                        .filter(NodeMetrics::hasServed)
+                        .filter(copy -> copy.proofAgeMillis() != CopyStatus.NO_PROOF)
                         .mapToLong(millis)
                         .max()
                         .orElse(0)
@@ -161,7 +159,7 @@ public final class NodeMetrics {
     }
 
     private static boolean hasServed(CopyStatus copy) {
-        return copy.proofAgeMillis() != CopyStatus.NO_PROOF;
+        return copy.serving() || copy.refuses();
     }
 
     private static boolean isActive(PrimaryStatus primary) {

@@ -149,6 +149,11 @@ final class LuceneHost implements ShardHost {
     }
 
     @Override
+    public long maxSeqNoOf(byte[] record) {
+        return RecordSummaries.maxSeqNoOf(record);
+    }
+
+    @Override
     public Gist gistOf(byte[] record) {
         return RecordSummaries.of(record);
     }

@@ -38,10 +38,11 @@ final class Clients {
     CompletableFuture<Void> write(ShardId shard, ModelPrimary primary) {
         int operation = operations++;
         boolean retired = promises.history(shard).retired;
+        long refreshMillis = nodes.getFirst().run().refreshIntervalMillis(shard);
         try {
             return primary.write(operation).thenAccept(seqNo -> {
                 promises.require(!retired, () -> shard + " takes a write after it was deleted");
-                promises.onAcknowledged(shard, primary.term(), operation);
+                promises.onAcknowledged(shard, primary.term(), operation, refreshMillis);
                 if (world.chance(refreshRate)) refresh(shard, primary, seqNo);
             });
         } catch (SluiceException rejected) {

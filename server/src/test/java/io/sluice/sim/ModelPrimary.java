@@ -55,6 +55,10 @@ final class ModelPrimary implements Primary {
         }
     }
 
+    static long seqNoOf(byte[] record) {
+        return ByteBuffer.wrap(record).getLong();
+    }
+
     static int operationOf(byte[] record) {
         return ByteBuffer.wrap(record).getInt(Long.BYTES);
     }

@@ -135,7 +135,8 @@ final class Promises implements SimBucket.Observer {
                 () -> "P2: " + shard + " " + id + " is applied with other content");
     }
 
-    void onAcknowledged(ShardId shard, long term, int operation) {
+    /** @param refreshMillis the shard's interval when it took the write, or -1 */
+    void onAcknowledged(ShardId shard, long term, int operation, long refreshMillis) {
         ShardHistory history = history(shard);
         require(
                 history.logged.get(operation),
@@ -145,6 +146,8 @@ final class Promises implements SimBucket.Observer {
                 latest.id.term() == term || latest.operations.get(operation),
                 () -> "P1: operation " + operation + " is acknowledged after " + latest.id + " left it out");
         history.acknowledged.set(operation);
+        if (refreshMillis >= 0)
+            history.dueWrites.add(new ShardHistory.DueWrite(operation, world.now() + refreshMillis));
         history.acknowledgedInTerm.computeIfAbsent(term, _ -> new BitSet()).set(operation);
     }
 
@@ -167,7 +170,7 @@ final class Promises implements SimBucket.Observer {
         require(
                 before == null || !before.isAfter(served),
                 () -> "P2: " + shard + " on " + node + " goes back from " + before + " to " + served);
-        long trueAge = world.now() - history.published.get(served).supersededAt;
+        long trueAge = world.now() - history.staleSince(history.published.get(served));
         require(
                 trueAge <= claimedAge,
                 () -> "P3: " + shard + " on " + node + " is " + trueAge + " ms stale and claims " + claimedAge);

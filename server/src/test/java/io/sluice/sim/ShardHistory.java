@@ -1,8 +1,10 @@
 package io.sluice.sim;
 
 import io.sluice.id.CheckpointId;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -21,6 +23,11 @@ final class ShardHistory {
         final long at;
         long supersededAt = Long.MAX_VALUE;
 
+        /** When the first acknowledged write that it lacks was due, among so many of {@link #dueWrites}. */
+        private long firstDueAt = Long.MAX_VALUE;
+
+        private int writesChecked;
+
         Published(CheckpointId id, BitSet operations, Set<String> keys, int files, long at) {
             this.files = files;
             this.id = id;
@@ -30,6 +37,10 @@ final class ShardHistory {
         }
     }
 
+    /** An acknowledged write, and the time of its acknowledgment plus its refresh interval. */
+    record DueWrite(int operation, long dueAt) {}
+
+    final List<DueWrite> dueWrites = new ArrayList<>();
     final NavigableMap<CheckpointId, Published> published = new TreeMap<>();
     final BitSet acknowledged = new BitSet();
     final BitSet logged = new BitSet();
@@ -50,6 +61,16 @@ final class ShardHistory {
 
     /** A refresh has returned for the operations up to this one. */
     long visibleSeqNo = -1;
+
+    /** Since when a copy of that checkpoint is stale: it was superseded, or a write that it lacks fell due. */
+    long staleSince(Published checkpoint) {
+        while (checkpoint.writesChecked < dueWrites.size()) {
+            DueWrite write = dueWrites.get(checkpoint.writesChecked++);
+            if (!checkpoint.operations.get(write.operation()))
+                checkpoint.firstDueAt = Math.min(checkpoint.firstDueAt, write.dueAt());
+        }
+        return Math.min(checkpoint.supersededAt, checkpoint.firstDueAt);
+    }
 
     @Nullable
     Published latest() {

@@ -6,8 +6,10 @@ import io.sluice.transport.Transport;
 import io.sluice.transport.UnreachableException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Calls between simulated nodes. They can be lost, held up for long, reordered, or cut one way. */
@@ -17,6 +19,7 @@ public final class SimNetwork {
     private final World world;
     private final Map<String, Endpoint> endpoints = new HashMap<>();
     private final Map<List<String>, Long> cutUntil = new HashMap<>();
+    private final Set<List<String>> refused = new HashSet<>();
     private double faultRate;
 
     public SimNetwork(World world) {
@@ -31,6 +34,21 @@ public final class SimNetwork {
         cutUntil.put(List.of(from, to), world.now() + millis);
     }
 
+    /** Calls to that node fail at once, as when nothing listens at its port, until the result is run. */
+    Runnable refuseCalls(String from, String to) {
+        return refuse(List.of(from, to));
+    }
+
+    /** The same for one action of every node, as when they run a release that lacks it. */
+    Runnable refuseAction(String name) {
+        return refuse(List.of(name));
+    }
+
+    private Runnable refuse(List<String> what) {
+        refused.add(what);
+        return () -> refused.remove(what);
+    }
+
     void heal() {
         faultRate = 0;
         cutUntil.clear();
@@ -42,6 +60,8 @@ public final class SimNetwork {
         return new Transport() {
             @Override
             public CompletableFuture<byte[]> call(String node, Action action, byte[] request, Duration timeout) {
+                if (refused.contains(List.of(name, node)) || refused.contains(List.of(action.name())))
+                    return CompletableFuture.failedFuture(new UnreachableException("refused", false));
                 CompletableFuture<byte[]> reply = new CompletableFuture<>();
                 process.deliver(timeout.toMillis(), () -> {
                     if (!reply.isDone()) reply.completeExceptionally(new UnreachableException("no reply", true));

@@ -40,6 +40,7 @@ final class SimNode implements Machine {
     private long diskFullUntil;
     boolean foldersFail;
     private long refreshMillis;
+    private final Map<ShardId, Long> ownRefreshMillis = new HashMap<>();
     private double requestShare = 30;
     private Run run;
 
@@ -97,6 +98,10 @@ final class SimNode implements Machine {
 
     void setRefreshMillis(long millis) {
         refreshMillis = millis;
+    }
+
+    void setRefreshMillis(ShardId shard, long millis) {
+        ownRefreshMillis.put(shard, millis);
     }
 
     void setRequestShare(double perSecond) {
@@ -197,8 +202,13 @@ final class SimNode implements Machine {
         }
 
         @Override
+        public long maxSeqNoOf(byte[] record) {
+            return ModelPrimary.seqNoOf(record);
+        }
+
+        @Override
         public long refreshIntervalMillis(ShardId shard) {
-            return refreshMillis;
+            return ownRefreshMillis.getOrDefault(shard, refreshMillis);
         }
     }
 }

@@ -5,6 +5,7 @@ import io.sluice.format.LogSlot;
 import io.sluice.id.ShardId;
 import io.sluice.replication.cleanup.Janitor;
 import io.sluice.replication.follow.Copy;
+import io.sluice.replication.message.Messages;
 import io.sluice.replication.takeover.Retirement;
 import io.sluice.runtime.Fibers;
 import io.sluice.shard.Freshness;
@@ -35,6 +36,7 @@ final class Simulation {
     private final Map<ShardId, Long> deletedAt = new HashMap<>();
     private final List<ShardId> shards;
     private final Promises promises;
+    private final SimNetwork network;
     private final SimController controller;
     private final Clients clients;
     private final Nemesis<SimNode> nemesis;
@@ -45,7 +47,7 @@ final class Simulation {
                 .mapToObj(number -> new ShardId("index", number))
                 .toList();
         promises = new Promises(world, bucket, nodes, shards);
-        SimNetwork network = new SimNetwork(world);
+        network = new SimNetwork(world);
         SimNode.Settings settings = new SimNode.Settings(
                 world.pick(List.of(250L, 1_000L, 1_000L)),
                 world.pick(List.of(1_000L, 2_000L, 5_000L)),
@@ -69,6 +71,22 @@ final class Simulation {
     /** Busy shards' log slots then leave ahead of the beat. */
     Simulation withRequestsToSpare() {
         nodes.forEach(node -> node.setRequestShare(400));
+        return this;
+    }
+
+    /**
+     * Now and then a node can store its log but no packs. The last shard refreshes rarely until the faults end, and in half of the runs no writer says
+     * what it has acknowledged, so that copies must read the log.
+     */
+    Simulation withStalledPublishing() {
+        long rarely = world.pick(List.of(-1L, 1_000L, 2_000L));
+        nodes.forEach(node -> node.setRefreshMillis(shards.getLast(), rarely));
+        world.after(FAULT_MILLIS, () -> nodes.forEach(node -> node.setRefreshMillis(shards.getLast(), 1_000)));
+        if (world.chance(0.5)) network.refuseAction(Messages.ACKNOWLEDGED.name());
+        world.every(4_000, () -> {
+            long until = Math.min(FAULT_MILLIS, world.now() + nemesis.duration());
+            world.pick(nodes).storeFaults().unwritable = key -> key.contains("/pack") && world.now() < until;
+        });
         return this;
     }
 

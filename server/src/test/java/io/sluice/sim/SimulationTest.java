@@ -26,6 +26,11 @@ final class SimulationTest {
     }
 
     @Test
+    void theyAlsoHoldWhenPublishingStalls() {
+        requireNoFailure(Math.ceilDiv(COUNT, 5), seed -> new Simulation(seed).withStalledPublishing());
+    }
+
+    @Test
     void aScheduleThatOnceBrokeARefreshKeepsThem() {
         assertThat(failureOf(1_007_212, Simulation::new)).isEmpty();
     }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** P3 for a replica that loses the store, its primary, or both. */
+/** P3 for a replica that loses the store, its primary, or both, and for copies whose primary cannot publish. */
 final class CutOffReplicaIT {
     private static final Duration PAST_THE_LIMIT = Duration.ofSeconds(11);
 
@@ -108,6 +108,50 @@ final class CutOffReplicaIT {
         String id = write();
 
         eventually(() -> assertThat(hits(searchReplica(id, ""))).isOne());
+    }
+
+    /** The primary fails over meanwhile, and no successor can publish either. */
+    @Test
+    void whileNothingCanBePublishedOnlyCopiesThatLackAnOverdueWriteRefuse() throws Exception {
+        for (String index : List.of("idle", "manual")) {
+            String interval = index.equals("idle") ? "1s" : "-1";
+            String settings =
+                    "{\"settings\": {\"number_of_replicas\": 3, \"refresh_interval\": \"%s\"}}".formatted(interval);
+            assertThat(primary.send("PUT", "/" + index, settings).ok()).isTrue();
+            assertThat(primary.send("PUT", "/" + index + "/_doc/1?refresh=true", "{}")
+                            .ok())
+                    .isTrue();
+        }
+        eventually(() -> assertThat(health(primary)).isEqualTo("green"));
+        String rule = "{\"methods\": [\"PUT\"], \"keyPattern\": \"/packs/\", \"errorRate\": 1}";
+        rig.changeStoreRules(rules -> rules.add(rule));
+        try {
+            assertThat(primary.send("PUT", "/manual/_doc/2", "{}").ok()).isTrue();
+            String id = write();
+            Thread.sleep(PAST_THE_LIMIT.plusMillis(1_500));
+
+            for (Http node : rig.nodes()) {
+                String local = "?preference=_only_local";
+                assertThat(node.get("/items/_count" + local).call().status()).isEqualTo(503);
+                assertThat(node.get("/items/_search" + local + "&scroll=1m")
+                                .call()
+                                .status())
+                        .isEqualTo(503);
+                Answer old = node.get("/items/_search" + local + "&max_staleness=5m&q=_id:" + id);
+                assertThat(hits(old)).isZero();
+                assertThat(old.body().path("staleness_millis").asLong()).isGreaterThanOrEqualTo(11_500);
+                assertThat(hits(node.get("/idle,manual/_search" + local))).isEqualTo(2);
+            }
+            assertThat(health(replica)).isEqualTo("red");
+            assertThat(replica.get("/_cat/shards/items?format=json&h=reason")
+                            .body()
+                            .toString())
+                    .contains("may lack acknowledged writes");
+        } finally {
+            rig.changeStoreRules(rules -> rules.remove(rule));
+        }
+        eventually(() -> assertThat(health(primary)).isEqualTo("green"));
+        assertThat(primary.send("DELETE", "/idle,manual", "").ok()).isTrue();
     }
 
     private void assertRefusesWithout(String... others) throws InterruptedException {

@@ -5,6 +5,7 @@ import io.sluice.blob.BlobException;
 import io.sluice.cluster.NodeStatus;
 import io.sluice.format.Head;
 import io.sluice.format.Manifest;
+import io.sluice.format.Owner;
 import io.sluice.format.Pointer;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
@@ -46,6 +47,8 @@ public final class Copy {
     private final SliceFetcher sliceFetcher;
     private final FollowedWriter source = new FollowedWriter();
     private final Proofs proofs;
+    private final UnseenWrites unseen;
+    private final Runnable onNewTerm;
     private final Lag lag = new Lag();
     private final Changes changes;
     private volatile @Nullable CheckpointLoader loader;
@@ -59,18 +62,27 @@ public final class Copy {
     private @Nullable String failure;
     private @Nullable CorruptDataException damage;
 
-    Copy(NodeContext node, ShardId shard, SliceFetcher sliceFetcher) {
+    /** @param closed the shard's last copy on this node, if this one takes its place */
+    Copy(NodeContext node, ShardId shard, SliceFetcher sliceFetcher, Runnable onNewTerm, @Nullable Copy closed) {
         this.node = node;
         this.shard = shard;
         this.sliceFetcher = sliceFetcher;
+        this.onNewTerm = onNewTerm;
         this.proofs = new Proofs(node.now());
         this.changes = new Changes(node.fibers());
+        this.unseen = closed != null ? closed.unseen : nothingKnown(node, shard);
+        // A disk that fails its reads has its copy reopened for each file, so only an applied checkpoint clears its
+        // record.
+        if (closed != null) {
+            failures = closed.failures;
+            failure = closed.failure;
+        }
     }
 
-    /** A disk that fails its reads has its copy reopened for each file, so only a checkpoint that is applied clears its record. */
-    void inheritFailures(Copy closed) {
-        failures = closed.failures;
-        failure = closed.failure;
+    private static UnseenWrites nothingKnown(NodeContext node, ShardId shard) {
+        return new UnseenWrites(
+                Moment.now(node.fibers()),
+                () -> Freshness.dueAfterMillis(node.host().refreshIntervalMillis(shard)));
     }
 
     public ShardId shard() {
@@ -79,8 +91,9 @@ public final class Copy {
 
     /** Null until it has applied a checkpoint that was read from the bucket since it was opened. */
     public @Nullable Freshness freshness() {
-        Moment proven = proofs.proven();
-        return proven == null || !open ? null : proven::ageMillis;
+        if (proofs.proven() == null || !open) return null;
+        Moment current = unseen.currentAsOf();
+        return () -> Math.min(current.ageMillis(), Freshness.UNKNOWN_AGE_MILLIS);
     }
 
     /** Not null once {@link #freshness} is not. */
@@ -134,6 +147,29 @@ public final class Copy {
         boolean known = entry.equals(source.entry());
         source.onEntry(head, entry);
         if (!known) aimAt(entry.checkpoint());
+        onUnpublished(entry.checkpoint().id(), UnseenWrites.logOf(head, entry));
+    }
+
+    /** As {@link UnseenWrites#onCheckpoint}. */
+    void onUnpublished(CheckpointId checkpoint, Owner.@Nullable LogRange log) {
+        if (unseen.onCheckpoint(checkpoint, log, proofs.proven())) onNewTerm.run();
+    }
+
+    UnseenWrites unseen() {
+        return unseen;
+    }
+
+    /** Call it after each change to its proofs or to {@link #unseen}. */
+    void reviewFreshness() {
+        Moment proven = proofs.proven();
+        if (proven == null) return;
+        boolean wasCurrent = isCurrent();
+        unseen.review(proven);
+        if (!wasCurrent && isCurrent()) node.statusChanged().run();
+    }
+
+    private boolean isCurrent() {
+        return unseen.currentAsOf().ageMillis() <= Freshness.LIMIT_MILLIS;
     }
 
     /** Learns of a published checkpoint. */
@@ -153,6 +189,7 @@ public final class Copy {
     void prove(CheckpointId latestThen, Moment sentAt) {
         boolean wasServing = proofs.serving();
         proofs.onRead(latestThen, sentAt);
+        reviewFreshness();
         if (!wasServing) node.statusChanged().run();
     }
 
@@ -163,10 +200,9 @@ public final class Copy {
 
     /** Whether it would serve, but that its proof is from when another process may have had this node's name. */
     boolean awaitsProofInOwnName() {
-        Moment proven = proofs.proven();
-        return proven != null
-                && proofs.serving()
-                && proven.ageMillis() > node.cluster().soleForMillis();
+        return proofs.serving()
+                && isCurrent()
+                && unseen.currentAsOf().ageMillis() > node.cluster().soleForMillis();
     }
 
     boolean hasRecentProof() {
@@ -223,14 +259,16 @@ public final class Copy {
 
     NodeStatus.CopyStatus status() {
         CheckpointLoader current = loader;
-        Moment proven = proofs.proven();
+        long ageMillis = unseen.currentAsOf().ageMillis();
         return new NodeStatus.CopyStatus(
                 shard,
                 appliedId(),
                 latestId(),
                 proofs.serving() && !awaitsProofInOwnName(),
                 lag.millis(node.now()),
-                proven == null ? NodeStatus.CopyStatus.NO_PROOF : Math.max(0, proven.ageMillis()),
+                proofs.proven() == null || Freshness.isUnknown(ageMillis)
+                        ? NodeStatus.CopyStatus.NO_PROOF
+                        : Math.max(0, ageMillis),
                 applied == null ? 0 : applied.sizeBytes(),
                 current == null ? 0 : current.bytesBehind(),
                 current == null ? 0 : current.bytesFetched(),
@@ -293,7 +331,9 @@ public final class Copy {
         boolean wasLate = lag.millis(node.now()) >= NOTICED_LAG_MILLIS;
         lag.onApplied(manifest.id());
         failures = 0;
+        unseen.onApplied(manifest.id(), manifest.maxSeqNo());
         proofs.onApplied(manifest.id());
+        reviewFreshness();
         changes.announce();
         if (!wasServing || wasLate) node.statusChanged().run();
     }

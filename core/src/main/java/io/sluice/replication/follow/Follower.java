@@ -9,6 +9,7 @@ import io.sluice.format.Keys;
 import io.sluice.format.Manifest;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.replication.message.Acknowledged;
 import io.sluice.replication.message.CopyReport;
 import io.sluice.replication.message.Messages;
 import io.sluice.replication.message.NodeContext;
@@ -51,6 +52,7 @@ public final class Follower {
     private final Consumer<String> onDamaged;
     private final SliceFetcher sliceFetcher;
     private final HeadReader headReader;
+    private final LogWatch logWatch;
     private final Signal wake;
     private final ConcurrentMap<ShardId, Copy> copies = new ConcurrentSkipListMap<>();
     private final Set<String> reading = new HashSet<>();
@@ -65,6 +67,7 @@ public final class Follower {
         this.sliceFetcher = new SliceFetcher(node);
         this.wake = new Signal(node.fibers());
         this.headReader = new HeadReader(node, this::learn, wake::raise);
+        this.logWatch = new LogWatch(node, copies);
     }
 
     public void start() {
@@ -92,6 +95,7 @@ public final class Follower {
                         .flag(stopped && !node.cluster().mayHaveTwin())
                         .toBytes());
         node.fibers().start(this::scheduleReads);
+        node.fibers().start(logWatch::run);
     }
 
     /** The writer repeats its call at once. */
@@ -156,21 +160,21 @@ public final class Follower {
     }
 
     /** This node's own writer has stored a head. That write proves as much as a read would. */
-    public void onPublishedHere(Head head, List<Manifest> manifests, Moment sentAt) {
+    public void onPublishedHere(Head head, List<Manifest> manifests, Moment sentAt, Acknowledged acknowledged) {
         for (Manifest manifest : manifests) {
             Copy copy = copy(manifest.shard());
             if (copy != null) copy.remember(manifest);
         }
         List<Copy> concerned = copiesIn(head);
         learn(head, concerned);
+        logWatch.onAnswer(acknowledged, sentAt);
         for (Copy copy : concerned) {
             if (headReader.proveIfHeld(head, copy, sentAt)) copy.source().onRead(sentAt.millis());
         }
     }
 
     private void open(ShardId shard, @Nullable Copy closed) {
-        Copy copy = new Copy(node, shard, sliceFetcher);
-        if (closed != null) copy.inheritFailures(closed);
+        Copy copy = new Copy(node, shard, sliceFetcher, logWatch::askSoon, closed);
         copies.put(shard, copy);
         wake.raise();
         node.fibers().start(() -> {

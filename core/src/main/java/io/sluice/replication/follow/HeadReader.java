@@ -127,6 +127,8 @@ final class HeadReader {
         Owner owner = readOwner(node.bucket().requests(Priority.URGENT, wanted), copy);
         if (owner == null || owner.term() != term) return;
         Head.Entry entry = head.entry(copy.shard(), term);
+        Pointer base = owner.base().checkpoint();
+        if (base != null) copy.onUnpublished(base.id(), owner.base().log());
         prove(copy, entry == null ? owner.base() : Owner.Base.of(entry, null), sentAt);
     }
 

@@ -27,6 +27,10 @@ public final class Messages {
     /** The reply is the id of the node's running writer, or empty. */
     public static final Transport.Action WRITER_ID = new Transport.Action("replication.writer", Transport.Lane.CONTROL);
 
+    /** An {@link Acknowledged.Question}. The reply is what that writer has {@link Acknowledged}. Release 0.5.0 refuses the call. */
+    public static final Transport.Action ACKNOWLEDGED =
+            new Transport.Action("replication.acknowledged", Transport.Lane.CONTROL);
+
     /** A writer, and how many slots its log has stored. */
     public static final Transport.Action SLOTS_STORED =
             new Transport.Action("replication.stored", Transport.Lane.CONTROL);

@@ -32,7 +32,7 @@ final class Hints {
 
     /** Only for a head that is known to be stored. */
     void announceHead(Head head, List<Manifest> manifests, Moment sentAt) {
-        local.onPublished(head, manifests, sentAt);
+        local.onPublished(head, manifests, sentAt, writer.acknowledged());
         send(head);
     }
 

@@ -92,6 +92,10 @@ final class Packer {
         return uploading.isEmpty() ? nextPack : uploading.first();
     }
 
+    boolean isUploading() {
+        return !uploading.isEmpty();
+    }
+
     void wake() {
         wake.raise();
     }

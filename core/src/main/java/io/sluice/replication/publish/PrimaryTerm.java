@@ -8,9 +8,12 @@ import io.sluice.format.Owner;
 import io.sluice.history.ChapterRoom;
 import io.sluice.id.CheckpointId;
 import io.sluice.id.ShardId;
+import io.sluice.replication.message.Acknowledged;
 import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Moment;
 import io.sluice.runtime.Signal;
 import io.sluice.shard.DeposedException;
+import io.sluice.shard.Freshness;
 import io.sluice.shard.Primary;
 import io.sluice.shard.ShardStorage;
 import io.sluice.snapshot.PinnedShard;
@@ -46,6 +49,7 @@ public final class PrimaryTerm {
     private final PublishWaiters rounds;
     private final HistoryKeeper history;
     private final UnpublishedRecords unpublished;
+    private final AcknowledgedWrites acknowledged = new AcknowledgedWrites();
     private final PublishTimes publishTimes = new PublishTimes();
     private final HandOverPreparation preparation = new HandOverPreparation();
 
@@ -206,9 +210,18 @@ public final class PrimaryTerm {
     /** Adds a record to the log, to be published within the refresh interval of this moment. Any thread may call it. */
     CompletableFuture<Void> append(byte[] record) {
         long interval = refreshMillis();
-        CompletableFuture<Void> stored = history.recent().append(record, node.now() + interval);
+        long maxSeqNo = node.host().maxSeqNoOf(record);
+        long dueAfter = Freshness.dueAfterMillis(node.host().refreshIntervalMillis(shard));
+        Runnable onAcknowledged = () -> acknowledged.onAcknowledged(maxSeqNo, Moment.now(node.fibers()), dueAfter);
+        CompletableFuture<Void> stored = history.recent().append(record, node.now() + interval, onAcknowledged);
         promisedMillis.accumulateAndGet(interval, Math::min);
         return stored;
+    }
+
+    /** Null until its first checkpoint is published, before which it takes no write. */
+    Acknowledged.@Nullable Shard acknowledged() {
+        Checkpoints.Staged published = checkpoints.published();
+        return published == null ? null : acknowledged.report(published.manifest());
     }
 
     private long refreshMillis() {
@@ -317,6 +330,7 @@ public final class PrimaryTerm {
         if (!entry.checkpoint().id().isAfter(status().published())) return;
         if (checkpoints.stagedBytes() > node.packBytes()) preparation.onLargeCheckpoint(node.now());
         checkpoints.onPublished(writer.id());
+        acknowledged.onPublished(Objects.requireNonNull(checkpoints.published()).manifest());
         publishTimes.onPublished(node.now());
         unpublished.onCapturePublished();
         visibility.onPublished(entry.checkpoint().id());

@@ -57,13 +57,14 @@ final class RecentRecords {
         this.onFull = onFull;
     }
 
-    synchronized CompletableFuture<Void> append(byte[] payload, long dueAt) {
-        if (!recording) return log.append(new LogSlot.Item(shard, term, payload), dueAt);
+    /** As {@link WriterLog#append}. */
+    synchronized CompletableFuture<Void> append(byte[] payload, long dueAt, Runnable onAcknowledged) {
+        if (!recording) return log.append(new LogSlot.Item(shard, term, payload), dueAt, onAcknowledged);
         var record =
                 new LogSlot.Item(shard, term, payload, Math.max(1, node.fibers().wallMillis()));
         highestStamp = Math.max(highestStamp, record.stampMillis());
         if (firstSlot == NO_SLOT) firstSlot = log.confirmedSlots();
-        last = log.append(record, dueAt);
+        last = log.append(record, dueAt, onAcknowledged);
         if (writersBytes.get() + payload.length > roomBytes) {
             lacksBelow = log.usedSlots();
         } else {

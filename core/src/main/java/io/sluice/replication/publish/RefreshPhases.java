@@ -11,6 +11,9 @@ final class RefreshPhases {
 
     private static final long MEASURED_MILLIS = 5_000;
 
+    /** A refresh that is left out uses up part of the 10 s for which copies may lack a write that is due. */
+    private static final long LONGEST_DELAY_MILLIS = 2_000;
+
     private final long origin;
 
     private long measuredSince;
@@ -37,7 +40,8 @@ final class RefreshPhases {
      * refreshes are left out too: every other one of a second when slots are 430 ms apart.
      */
     static long stretched(long intervalMillis, long logIntervalMillis) {
-        return intervalMillis * (1 + 3 * (logIntervalMillis - WriterLog.INTERVAL_MILLIS) / intervalMillis);
+        long delay = Math.min(LONGEST_DELAY_MILLIS, 3 * (logIntervalMillis - WriterLog.INTERVAL_MILLIS));
+        return intervalMillis * (1 + delay / intervalMillis);
     }
 
     /** How many phases a second has. */

@@ -15,6 +15,7 @@ import io.sluice.format.Stored;
 import io.sluice.history.ChapterRoom;
 import io.sluice.history.Chapters;
 import io.sluice.id.ShardId;
+import io.sluice.replication.message.Acknowledged;
 import io.sluice.replication.message.NodeContext;
 import io.sluice.replication.takeover.WitnessReceipts;
 import io.sluice.replication.takeover.Witnesses;
@@ -45,7 +46,7 @@ public final class Writer {
     /** Hears of each stored head before the other nodes do. */
     @FunctionalInterface
     public interface Listener {
-        void onPublished(Head head, List<Manifest> manifests, Moment sentAt);
+        void onPublished(Head head, List<Manifest> manifests, Moment sentAt, Acknowledged acknowledged);
     }
 
     private final NodeContext node;
@@ -88,7 +89,7 @@ public final class Writer {
         if (!(outcome instanceof Requests.Outcome.Won won))
             throw new CancellationException("the new head was sealed at once");
         Writer writer = new Writer(node, new Stored<>(head, won.etag()), witnesses.begin(head.writer()), listener);
-        writer.startFiber(writer.log::run);
+        writer.startFiber(() -> writer.log.run(writer::isPublishing));
         writer.startFiber(() -> writer.log.acknowledge(writer.publisher::wake));
         writer.startFiber(writer.packer::run);
         writer.startFiber(writer.publisher::run);
@@ -229,6 +230,15 @@ public final class Writer {
                         .orElse(null);
     }
 
+    public Acknowledged acknowledged() {
+        return new Acknowledged(
+                log.confirmedSlots(),
+                primaryTerms.values().stream()
+                        .map(PrimaryTerm::acknowledged)
+                        .filter(Objects::nonNull)
+                        .toList());
+    }
+
     public WriterFigures figures() {
         if (!running) return new WriterFigures(1, fencedManifests, 0, 0, 0);
         return new WriterFigures(
@@ -250,6 +260,12 @@ public final class Writer {
                 .filter(primaryTerm -> primaryTerm.checkpoints().hasUnpublished())
                 .count();
         end("its " + object + " is sealed");
+    }
+
+    private boolean isPublishing() {
+        return packer.isUploading()
+                || primaryTerms.values().stream()
+                        .anyMatch(primaryTerm -> primaryTerm.checkpoints().hasUnpublished());
     }
 
     /** A shard that pins much of the log publishes ahead of its refresh. Any thread may call it. */

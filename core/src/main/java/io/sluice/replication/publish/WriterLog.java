@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ final class WriterLog {
     /** With slots this far apart the store is short of requests, and a second slot would only take a turn from the first or from a pack. */
     private static final long SINGLE_FILE_MILLIS = 400;
 
+    /** A checkpoint that is stuck must not stop the log. */
+    private static final long YIELDS_FOR_MILLIS = 4_000;
+
     /** A log that has been full for this long is stuck, and its writes are refused without a wait. */
     private static final long ROOM_PATIENCE_MILLIS = 3_000;
 
@@ -68,6 +72,7 @@ final class WriterLog {
     private static final class Slot {
         final long number;
         final List<LogSlot.Item> items = new ArrayList<>();
+        final List<Runnable> onAcknowledged = new ArrayList<>();
         final CompletableFuture<Void> confirmed = new CompletableFuture<>();
         long bytes;
         boolean needed;
@@ -128,13 +133,15 @@ final class WriterLog {
         this.length = new LogLength(node.logBytes());
     }
 
-    synchronized CompletableFuture<Void> append(LogSlot.Item item, long dueAt) {
+    /** @param onAcknowledged runs on a fiber, in the step that counts the record's slot as confirmed, and before any caller is told */
+    synchronized CompletableFuture<Void> append(LogSlot.Item item, long dueAt, Runnable onAcknowledged) {
         byte[] payload = item.payload();
         if (!ended) {
             if (length.hasRoom()) lastHadRoomAt = node.now();
             if (open.bytes > 0 && open.bytes + payload.length > length.fullSlotBytes()) closeSlot();
             marks.putIfAbsent(item.shard(), new Mark(open.number, length.appendedBytes(), dueAt));
             open.items.add(item);
+            open.onAcknowledged.add(onAcknowledged);
             open.bytes += payload.length;
             if (length.onAppended(payload.length)) onGrown.run();
         }
@@ -248,11 +255,16 @@ final class WriterLog {
         shrunk.announce();
     }
 
-    /** The fiber that cuts slots. A quiet log sends its next record at once. */
-    void run() {
+    /**
+     * The fiber that cuts slots. A quiet log sends its next record at once.
+     *
+     * @param isPublishing whether a pack or a head with a new checkpoint is on its way to the store
+     */
+    void run(BooleanSupplier isPublishing) {
         long beatAt = 0;
         boolean early = false;
         while (!isEnded()) {
+            yieldWhile(isPublishing);
             List<Slot> due = cut(mostUploads() - uploading.size());
             if (due.isEmpty()) {
                 wake.await(Fibers.FOREVER);
@@ -263,6 +275,13 @@ final class WriterLog {
             if (!early) beatAt = node.now() + millisToNextBeat();
             early = awaitNextCut(beatAt);
         }
+    }
+
+    /** While requests are scarce, a slot would take a turn from writes that are acknowledged already, and whose time is running. */
+    private void yieldWhile(BooleanSupplier isPublishing) {
+        long deadline = node.now() + YIELDS_FOR_MILLIS;
+        while (intervalMillis() > INTERVAL_MILLIS && isPublishing.getAsBoolean() && node.now() < deadline)
+            node.fibers().sleep(INTERVAL_MILLIS / 2);
     }
 
     /**
@@ -362,6 +381,7 @@ final class WriterLog {
                 if (ended) return;
                 confirmedSlots = done.nextNumber();
             }
+            done.onAcknowledged.forEach(Runnable::run);
             done.confirmed.complete(null);
         }
     }

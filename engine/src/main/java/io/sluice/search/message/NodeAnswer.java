@@ -3,6 +3,7 @@ package io.sluice.search.message;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.id.CheckpointId;
+import io.sluice.shard.Freshness;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,11 @@ public record NodeAnswer(List<Served> served, List<Refusal> refusals, NodeResult
     /** The reason follows the node's name in a sentence. */
     public record Refusal(int rank, Cause cause, String reason) {
         public static Refusal stale(int rank, CheckpointId checkpoint, long ageMillis, long limitMillis) {
+            if (Freshness.isUnknown(ageMillis))
+                return new Refusal(
+                        rank,
+                        Cause.STALE,
+                        "refuses: its checkpoint " + checkpoint + " may lack acknowledged writes of unknown age");
             return new Refusal(
                     rank,
                     Cause.STALE,

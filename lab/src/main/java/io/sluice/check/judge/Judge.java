@@ -175,7 +175,7 @@ public final class Judge {
             if (revision != null)
                 judge.judge(write, revision, ledger(write.change().shard()));
         }
-        answered.forEach(search -> search.views().forEach(view -> judge.judge(search, view)));
+        answered.forEach(search -> search.views().forEach(view -> judge.judge(search, view, ledger(view.shard()))));
         all(Event.Barrier.class).forEach(judge::judge);
         HealthyCopyJudge copies = new HealthyCopyJudge(bucket, all(Event.Overload.class), verdict, limits);
         healthyStretches().forEach(stretch -> copies.judge(stretch, answered));

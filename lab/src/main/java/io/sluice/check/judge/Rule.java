@@ -34,6 +34,7 @@ public enum Rule {
     PUBLISHED_CHECKPOINT(Promise.P2),
     NEVER_BACKWARD(Promise.P2),
     FRESH_ENOUGH(Promise.P3),
+    SHOWS_OVERDUE_WRITES(Promise.P3),
     HONEST_AGE(Promise.P3),
     HEALTHY_COPY_KEEPS_UP(Promise.P3, false),
     STALLED_PRIMARY_REFUSES(Promise.P3),

@@ -12,11 +12,16 @@ import io.sluice.check.history.Event.View;
 import io.sluice.check.history.Event.Write;
 import io.sluice.check.judge.Timeline.Published;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 
 /** Holds what clients were told against what the store had at the time. */
 record StoreJudge(BucketReplay bucket, List<Pause> pauses, Namesakes namesakes, Verdict verdict, Limits limits) {
+    /** Of the indices whose writes and searches are judged here. */
+    private static final long REFRESH_INTERVAL = Limits.SECOND;
+
     /** The refresh interval and 10 s, on a clock that may run 1% slow. */
-    private static final long LONGEST_UNPUBLISHED = (Limits.SECOND + Limits.STALENESS) * 101 / 100;
+    private static final long LONGEST_UNPUBLISHED = (REFRESH_INTERVAL + Limits.STALENESS) * 101 / 100;
 
     void judge(Write write, Revision revision, WriteSequence ledger) {
         Call call = write.call();
@@ -68,7 +73,7 @@ record StoreJudge(BucketReplay bucket, List<Pause> pauses, Namesakes namesakes, 
                 "a write reached the log at " + last);
     }
 
-    void judge(Search search, View view) {
+    void judge(Search search, View view, WriteSequence ledger) {
         Call call = search.call();
         Timeline timeline = bucket.timeline(view.shard());
         Published published = timeline.published.get(view.checkpoint());
@@ -83,14 +88,20 @@ record StoreJudge(BucketReplay bucket, List<Pause> pauses, Namesakes namesakes, 
         long limit = asked > 0 ? asked : Limits.STALENESS;
         long claimed = view.ageMillis() * Limits.MILLI;
         verdict.check(Rule.FRESH_ENOUGH, leastAge <= limit, search, "superseded at " + supersededAt);
-        boolean bounded =
-                asked == 0 || (search.stalenessMillis() >= 0 && leastAge <= search.stalenessMillis() * Limits.MILLI);
+        LongFunction<Highwater.Mark> dueBefore =
+                age -> ledger.acknowledged.before(earliestAnswer(call) - age - REFRESH_INTERVAL);
+        Highwater.Mark overdue = dueBefore.apply(limit);
+        verdict.check(Rule.SHOWS_OVERDUE_WRITES, overdue.value() <= view.maxSeqNo(), search, overdue);
+        LongPredicate isBound =
+                age -> age >= 0 && leastAge <= age && dueBefore.apply(age).value() <= view.maxSeqNo();
+        boolean bounded = asked == 0 || isBound.test(search.stalenessMillis() * Limits.MILLI);
         if (!search.query().fixed())
             verdict.check(
                     Rule.HONEST_AGE,
-                    claimed >= 0 && leastAge <= claimed && claimed <= limit && bounded,
+                    isBound.test(claimed) && claimed <= limit && bounded,
                     search,
-                    "superseded at " + supersededAt);
+                    "superseded at " + supersededAt,
+                    dueBefore.apply(claimed));
         else verdict.count("fixed_views");
         if (asked == 0)
             verdict.keepHighest("stalest_answer_ms", Math.max(0, call.start() - supersededAt) / Limits.MILLI);

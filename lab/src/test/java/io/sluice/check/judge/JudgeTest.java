@@ -279,6 +279,18 @@ final class JudgeTest {
                 .containsExactly(Rule.HONEST_AGE);
     }
 
+    /** The second write is acknowledged at 6 s, and never published. */
+    @Test
+    void aCopyThatLacksAnOverdueWriteMustRefuseOrSayItsAge() {
+        assertThat(withSecond().search(17, WITH_FIRST, 0, FIRST).broken()).isEmpty();
+        assertThat(withSecond().search(17.1, WITH_FIRST, 0, FIRST).broken()).contains(Rule.SHOWS_OVERDUE_WRITES);
+        Function<Long, Set<Rule>> claiming = ageMillis -> withSecond()
+                .search(call(60, 200, ""), ANY_AGE, WITH_FIRST, 0, ageMillis, FIRST)
+                .broken();
+        assertThat(claiming.apply(53_000L)).isEmpty();
+        assertThat(claiming.apply(52_900L)).containsExactly(Rule.HONEST_AGE);
+    }
+
     @Test
     void aWokenNodeIsJudgedFromWhenItWoke() {
         Story story = new Story().search(new Call(NODE, at(5), at(31), 200, ""), PLAIN, EMPTY, -1, 10_000);

@@ -37,6 +37,8 @@ public final class Causes {
 
     private static String cause(ShardHealth shard, NodeStatus.CopyStatus copy, NodeStatus node) {
         if (copy.failure() != null) return "The local disk has failed (" + copy.failure() + ")";
+        if (copy.awaitsPublishing() && shard.checkpointsBehind(copy) == 0)
+            return "Acknowledged writes have not been published in time";
         if (node.storeFailingMillis() > STORE_FAILING_MILLIS) return "The blob store cannot be reached";
         if (!node.problems().isEmpty())
             return "A node has a problem (" + node.problems().getFirst().reason() + ")";

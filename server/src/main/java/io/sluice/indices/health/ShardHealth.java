@@ -110,6 +110,7 @@ public record ShardHealth(List<WantedCopy> copies, @Nullable PrimaryStatus write
         if (status != null && status.failure() != null) reason = status.failure();
         else if (status != null && status.keepsUp() && orders.loading().contains(node)) reason = "warming up";
         else if (status == null || neverLoaded || orders.loading().contains(node)) reason = "loading";
+        else if (status.awaitsPublishing()) reason = "refuses searches: may lack acknowledged writes that are overdue";
         else if (!status.serving())
             reason = "refuses searches: not shown to be fresh in the last " + Freshness.LIMIT_MILLIS / 1000 + " s";
         return new WantedCopy(

@@ -38,9 +38,9 @@ public record WantedCopy(
         return status != null && status.serving();
     }
 
-    /** Whether it has served before and does not now. */
+    /** As {@link NodeStatus.CopyStatus#refuses}. */
     public boolean refuses() {
-        return status != null && !status.serving() && status.proofAgeMillis() != NodeStatus.CopyStatus.NO_PROOF;
+        return status != null && status.refuses();
     }
 
     /** Why it keeps failing to load, or null. */

@@ -4,8 +4,9 @@ import io.sluice.catalog.Definition;
 import io.sluice.shard.HistoryContext;
 import io.sluice.shard.WriteCounts;
 import io.sluice.write.ReplacedOriginal;
+import java.util.List;
 
-/** Tells a shard's history what is in a log record. */
+/** Tells replication and a shard's history what is in a log record. */
 public final class RecordSummaries {
     private RecordSummaries() {}
 
@@ -21,6 +22,12 @@ public final class RecordSummaries {
         }
         return new HistoryContext.Gist(
                 record.number(), idOf(record.definition()), new WriteCounts(whole, amended, deleted));
+    }
+
+    /** -1 if the record wrote nothing. */
+    public static long maxSeqNoOf(byte[] bytes) {
+        List<Logged> written = LogRecord.parse(bytes).written();
+        return written.isEmpty() ? -1 : written.getLast().document().revision().seqNo();
     }
 
     public static HistoryContext.MappingId idOf(Definition.Id definition) {

@@ -1,5 +1,6 @@
 package io.sluice.sim.scale;
 
+import io.sluice.binary.Decoder;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.catalog.BucketCatalog;
@@ -132,6 +133,11 @@ final class SizedNode implements ShardHost {
     @Override
     public boolean isDeleted(ShardId shard) {
         return false;
+    }
+
+    @Override
+    public long maxSeqNoOf(byte[] record) {
+        return new Decoder(record).number();
     }
 
     @Override

@@ -1,0 +1,139 @@
+package io.sluice.replication.follow;
+
+import io.sluice.binary.CorruptDataException;
+import io.sluice.blob.BlobStore;
+import io.sluice.blob.Priority;
+import io.sluice.blob.Requests;
+import io.sluice.format.Head;
+import io.sluice.format.Keys;
+import io.sluice.format.LogSlot;
+import io.sluice.format.Owner;
+import io.sluice.format.SlotShards;
+import io.sluice.format.Stored;
+import io.sluice.id.ShardId;
+import io.sluice.memory.MemoryClaim;
+import io.sluice.replication.message.NodeContext;
+import io.sluice.runtime.Moment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One reading of a writer's log, for all the copies on this node that follow it, to learn which shards have records there. */
+final class LogScan {
+    private static final Logger LOG = LoggerFactory.getLogger(LogScan.class);
+
+    /** Each read past the end is wasted, so it reads one more slot ahead for every so many that it has found. */
+    private static final int SLOTS_PER_READ_AHEAD = 6;
+
+    private static final int MAX_READS = 4;
+    private static final long NOT_IN_THIS_LOG = -1;
+
+    private sealed interface Found {}
+
+    /** A free slot, or the seal. */
+    private record End(boolean sealed, Moment readAt) implements Found {}
+
+    private record Records(Map<ShardTerm, Long> maxSeqNos) implements Found {}
+
+    private record Damaged(byte[] bytes) implements Found {}
+
+    private record ShardTerm(ShardId shard, long term) {}
+
+    private final NodeContext node;
+    private final String writer;
+    private final List<Copy> copies;
+
+    LogScan(NodeContext node, String writer, List<Copy> copies) {
+        this.node = node;
+        this.writer = writer;
+        this.copies = copies;
+    }
+
+    /** Reads what some of the copies need. The others learn from the same slots. */
+    void readFor(List<Copy> needy) {
+        Requests requests = node.bucket()
+                .requests(Priority.URGENT, () -> needy.stream().anyMatch(copy -> nextSlot(copy) != NOT_IN_THIS_LOG));
+        Deque<CompletableFuture<Found>> reads = new ArrayDeque<>();
+        try {
+            long slot = firstNeeded(needy, 0);
+            for (int found = 0; slot != NOT_IN_THIS_LOG; found++) {
+                while (reads.size() < Math.min(MAX_READS, 1 + found / SLOTS_PER_READ_AHEAD)) {
+                    String key = Keys.log(writer, slot + reads.size());
+                    reads.add(node.fibers().supply(() -> read(requests, key)));
+                }
+                tell(requests, slot, node.fibers().await(reads.remove()));
+                // A head may have let the copies skip slots meanwhile, and forfeited terms have ranges of their own.
+                long next = firstNeeded(needy, slot + 1);
+                for (; slot + 1 < next && !reads.isEmpty(); slot++) reads.remove();
+                slot = next;
+            }
+        } catch (CancellationException _) {
+            // The copies were closed meanwhile, or have heard of a later term.
+        } catch (CorruptDataException e) {
+            LOG.error("cannot follow the log of {}: {}", writer, e.getMessage());
+        }
+        copies.forEach(Copy::reviewFreshness);
+    }
+
+    private long firstNeeded(List<Copy> needy, long from) {
+        return needy.stream()
+                .mapToLong(this::nextSlot)
+                .filter(slot -> slot >= from)
+                .min()
+                .orElse(NOT_IN_THIS_LOG);
+    }
+
+    private long nextSlot(Copy copy) {
+        Owner.LogRange unread = copy.unseen().unread();
+        return copy.isOpen() && unread != null && unread.writer().equals(writer) ? unread.from() : NOT_IN_THIS_LOG;
+    }
+
+    private void tell(Requests requests, long slot, Found found) {
+        if (found instanceof End && mayBeDeleted(requests, slot)) return;
+        for (Copy copy : copies) {
+            if (nextSlot(copy) != slot) continue;
+            UnseenWrites unseen = copy.unseen();
+            switch (found) {
+                case End end -> unseen.onEndOfLog(end.sealed(), end.readAt());
+                case Records records ->
+                    unseen.onSlot(records.maxSeqNos().getOrDefault(new ShardTerm(copy.shard(), unseen.term()), -1L));
+                case Damaged damaged -> {
+                    if (!SlotShards.mayInclude(damaged.bytes(), copy.shard())) unseen.onSlot(-1);
+                }
+            }
+        }
+    }
+
+    /** Cleanup deletes a slot only once the head says so. */
+    private boolean mayBeDeleted(Requests requests, long slot) {
+        Head head = Stored.head(requests, writer).value();
+        return head.logStart() > slot || head.logEnd() != Head.LOG_OPEN;
+    }
+
+    private Found read(Requests requests, String key) {
+        Moment sentAt = Moment.now(node.fibers());
+        BlobStore.Blob stored = requests.get(key);
+        return stored == null ? new End(false, sentAt) : node.fibers().call(() -> decode(key, stored.bytes(), sentAt));
+    }
+
+    private Found decode(String key, byte[] bytes, Moment sentAt) {
+        try (MemoryClaim memory = node.memory().open()) {
+            memory.force(bytes.length + (long) LogSlot.plainLength(bytes, bytes.length));
+            LogSlot slot = LogSlot.decoderAt(key).apply(bytes);
+            if (slot.seal()) return new End(true, sentAt);
+            Map<ShardTerm, Long> maxSeqNos = new HashMap<>();
+            for (LogSlot.Item item : slot.items())
+                maxSeqNos.merge(
+                        new ShardTerm(item.shard(), item.term()), node.host().maxSeqNoOf(item.payload()), Math::max);
+            return new Records(maxSeqNos);
+        } catch (CorruptDataException _) {
+            return LogSlot.isSeal(key, bytes) ? new End(true, sentAt) : new Damaged(bytes);
+        }
+    }
+}

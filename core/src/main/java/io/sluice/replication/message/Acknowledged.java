@@ -1,0 +1,35 @@
+package io.sluice.replication.message;
+
+import io.sluice.id.CheckpointId;
+import io.sluice.id.ShardId;
+import io.sluice.schema.Tag;
+import java.util.List;
+
+/**
+ * What a writer had acknowledged at one instant. It holds whether or not the writer was deposed by then, and says nothing of later
+ * terms.
+ *
+ * @param slots no record in a later slot of its log had been acknowledged
+ * @param shards those for which it has published a checkpoint, and which it still holds
+ */
+public record Acknowledged(@Tag(1) long slots, @Tag(2) List<Shard> shards) {
+    /** Asks for the answer of one run of a node's primary side. */
+    public record Question(@Tag(1) String writer) {}
+
+    /** The answer for a writer that has ended. */
+    public static final Acknowledged NOTHING = new Acknowledged(0, List.of());
+
+    /**
+     * One shard. The last three numbers are about its acknowledged writes that {@code published} lacks.
+     *
+     * @param maxSeqNo -1 if there are none
+     * @param ageMillis how long ago the first was acknowledged
+     * @param refreshMillis the shortest refresh interval under which one was taken
+     */
+    public record Shard(
+            @Tag(1) ShardId shard,
+            @Tag(2) CheckpointId published,
+            @Tag(3) long maxSeqNo,
+            @Tag(4) long ageMillis,
+            @Tag(5) long refreshMillis) {}
+}

@@ -1,0 +1,333 @@
+package io.sluice.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.Layout;
+import io.sluice.cluster.NodeStatus;
+import io.sluice.id.ShardId;
+import io.sluice.replication.follow.Copy;
+import io.sluice.replication.message.Messages;
+import io.sluice.shard.Freshness;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Three shards share a writer that acknowledges writes and does not publish them. Only copies that lack an overdue write refuse.
+ * {@link Promises} checks the age that each copy claims after every step.
+ */
+final class OverdueWritesTest {
+    private static final ShardId BUSY = new ShardId("busy", 0);
+    private static final ShardId IDLE = new ShardId("idle", 0);
+    private static final ShardId RARE = new ShardId("rare", 0);
+    private static final List<ShardId> SHARDS = List.of(BUSY, IDLE, RARE);
+    private static final String ASKING = Messages.ACKNOWLEDGED.name();
+
+    private final World world = new World(1);
+    private final SimBucket bucket = new SimBucket();
+    private final SimNetwork network = new SimNetwork(world);
+    private final List<SimNode> nodes = new ArrayList<>();
+    private final Promises promises = new Promises(world, bucket, nodes, SHARDS);
+    private final Clients clients = new Clients(world, nodes, promises, 0);
+    private final SimNode writer = start("writer");
+    private final SimNode successor = start("successor");
+    private final SimNode rival = start("rival");
+    private final SimNode replica = start("replica");
+    private long layouts;
+
+    /** What happens once the writer has acknowledged its last write. It can store no pack in any of them. */
+    enum Stall {
+        UPLOADS_FAIL,
+        UPLOADS_FAIL_UNDER_AN_EARLIER_RELEASE,
+        PRIMARY_FORFEITS,
+        WRITER_DIES,
+        WRITER_IS_PAUSED,
+        SUCCESSORS_FAIL_AGAIN_AND_AGAIN
+    }
+
+    @BeforeEach
+    void startWithAWriteInEachShard() {
+        bucket.addEmptyCatalog();
+        bucket.observe(promises);
+        world.afterEachStep(promises::checkSearches);
+        assign(writer, 0);
+        world.runFor(3_000);
+        SHARDS.forEach(this::write);
+        world.runFor(3_000);
+        setRefreshMillis(RARE, -1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void onlyTheShardWithAnOverdueWriteRefuses(Stall stall) {
+        if (stall == Stall.UPLOADS_FAIL_UNDER_AN_EARLIER_RELEASE) network.refuseAction(ASKING);
+        // The log then starts before the idle shard's last record, which is published.
+        write(RARE);
+        write(IDLE);
+        world.runFor(8_000);
+        failUploads(writer);
+        write(BUSY);
+        long dueAt = world.now() + 1_000;
+        begin(stall);
+
+        assertAnswerUntil(dueAt + 5_000, SHARDS);
+        assertAnswerUntil(dueAt + Freshness.LIMIT_MILLIS + 1, List.of(IDLE, RARE));
+        runningNodes().forEach(node -> assertThat(serves(node, BUSY)).isFalse());
+        assertAnswerUntil(dueAt + 120_000, List.of(IDLE, RARE));
+        assertThat(ageMillis(replica, BUSY)).isBetween(120_000L, 125_000L);
+
+        nodes.forEach(node -> node.storeFaults().unwritable = _ -> false);
+        assign(replica, promises.history(BUSY).ownerTerm);
+        world.runUntil(() -> serves(replica, BUSY) && serves(successor, BUSY), 5_000);
+        assertThat(List.of(status(replica, BUSY), status(successor, BUSY))).allMatch(NodeStatus.CopyStatus::serving);
+    }
+
+    private void begin(Stall stall) {
+        switch (stall) {
+            case UPLOADS_FAIL, UPLOADS_FAIL_UNDER_AN_EARLIER_RELEASE -> {}
+            case PRIMARY_FORFEITS -> writer.run().primaries.get(BUSY).link().fail(new IOException("the disk is full"));
+            case WRITER_DIES -> writer.run().fibers.kill();
+            case WRITER_IS_PAUSED -> writer.run().fibers.pause(600_000, false);
+            case SUCCESSORS_FAIL_AGAIN_AND_AGAIN -> {
+                writer.run().fibers.kill();
+                failUploads(successor);
+                failUploads(rival);
+                for (int turn = 1; turn <= 10; turn++) {
+                    SimNode next = turn % 2 == 0 ? successor : rival;
+                    world.after(turn * 3_000L, () -> assign(next, promises.history(BUSY).ownerTerm));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aWriteThatWasNeverAcknowledgedIsNotDue() {
+        writer.storeFaults().unwritable = _ -> true;
+        CompletableFuture<Void> write =
+                clients.write(BUSY, writer.run().primaries.get(BUSY));
+
+        assertAnswerUntil(world.now() + 60_000, SHARDS);
+        assertThat(write).isNotDone();
+    }
+
+    @Test
+    void aLongIntervalFallsDueAtItsOwnEnd() {
+        setRefreshMillis(RARE, 120_000);
+        failUploads(writer);
+        write(RARE);
+        long dueAt = world.now() + 120_000;
+
+        assertAnswerUntil(dueAt + 9_000, SHARDS);
+        world.runFor(1_001);
+        assertThat(serves(replica, RARE)).isFalse();
+    }
+
+    @Test
+    void raisingTheIntervalHidesNoWriteThatWasTakenUnderTheShorterOne() {
+        failUploads(writer);
+        write(BUSY);
+        setRefreshMillis(BUSY, -1);
+        world.runFor(12_000);
+
+        nodes.forEach(node -> assertThat(serves(node, BUSY)).isFalse());
+    }
+
+    @Test
+    void loweringTheIntervalMakesEarlierWritesDue() {
+        failUploads(writer);
+        write(RARE);
+        world.runFor(20_000);
+        setRefreshMillis(RARE, 1_000);
+
+        assertAnswerUntil(world.now() + 6_000, SHARDS);
+        world.runFor(5_000);
+        nodes.forEach(node -> assertThat(serves(node, RARE)).isFalse());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriterThatPublishesCausesNoRefusalWhateverBecomesOfItsInterval(boolean silent) {
+        if (silent) network.refuseAction(ASKING);
+        world.every(130, () -> clients.write(BUSY, writer.run().primaries.get(BUSY)));
+        for (long interval : List.of(1_000L, -1L, 250L, 25_000L, 1_000L)) {
+            setRefreshMillis(BUSY, interval);
+            assertAnswerUntil(world.now() + 50_000, SHARDS);
+        }
+    }
+
+    @Test
+    void aCopyThatOpensLaterLearnsTheAgeFromTheWriter() {
+        failUploads(writer);
+        write(BUSY);
+        world.runFor(61_000);
+        restart(replica);
+
+        assertThat(ageMillis(replica, BUSY)).isBetween(63_000L, 64_000L);
+        assertThat(serves(replica, IDLE)).isTrue();
+    }
+
+    @Test
+    void withoutTheWriterItLearnsFromTheLogWhichShardsLackWrites() {
+        failUploads(writer);
+        write(BUSY);
+        write(RARE);
+        writer.run().fibers.kill();
+        restart(replica);
+
+        assertThat(serves(replica, BUSY)).isFalse();
+        assertThat(status(replica, BUSY).proofAgeMillis()).isEqualTo(NodeStatus.CopyStatus.NO_PROOF);
+        assertThat(serves(replica, IDLE)).isTrue();
+        assertThat(serves(replica, RARE)).isTrue();
+    }
+
+    @Test
+    void aCopyThatIsReopenedStillKnowsItsAge() {
+        failUploads(writer);
+        write(BUSY);
+        writer.run().fibers.kill();
+        world.runFor(31_000);
+        replica.run().fibers.start(() -> replica.run().replication.reopen(BUSY));
+        world.runFor(3_000);
+
+        assertThat(ageMillis(replica, BUSY)).isBetween(33_000L, 35_000L);
+    }
+
+    @Test
+    void aDamagedSlotCountsOnlyForTheShardsThatItLists() {
+        failUploads(writer);
+        network.refuseAction(ASKING);
+        write(BUSY);
+        writer.run().fibers.kill();
+        String slot = bucket.objects().keySet().stream()
+                .filter(key -> key.contains("/log/"))
+                .max(String::compareTo)
+                .orElseThrow();
+        bucket.objects().get(slot).bytes()[8] ^= 1;
+
+        assertAnswerUntil(world.now() + 30_000, List.of(IDLE, RARE));
+        assertThat(serves(replica, BUSY)).isFalse();
+    }
+
+    @Test
+    void noCopyReadsTheLogOfAWriterThatAnswers() {
+        AtomicInteger reads = countReadsOfTheLog();
+        world.runFor(30_000);
+        world.every(130, () -> clients.write(BUSY, writer.run().primaries.get(BUSY)));
+        write(RARE);
+        world.runFor(30_000);
+        failUploads(writer);
+        world.runFor(30_000);
+
+        assertThat(reads).hasValue(0);
+    }
+
+    @Test
+    void aSealedLogIsReadOnlyOnce() {
+        failUploads(writer);
+        write(BUSY);
+        begin(Stall.SUCCESSORS_FAIL_AGAIN_AND_AGAIN);
+        world.runFor(35_000);
+        AtomicInteger reads = countReadsOfTheLog();
+        world.runFor(60_000);
+
+        assertThat(reads).hasValue(0);
+    }
+
+    private AtomicInteger countReadsOfTheLog() {
+        AtomicInteger reads = new AtomicInteger();
+        replica.storeFaults().refused = key -> {
+            if (key.contains("/log/")) reads.incrementAndGet();
+            return false;
+        };
+        return reads;
+    }
+
+    private void assertAnswerUntil(long endMillis, List<ShardId> shards) {
+        List<SimNode> running = runningNodes();
+        world.runUntil(
+                () -> running.stream().anyMatch(node -> shards.stream().anyMatch(shard -> refuses(node, shard))),
+                endMillis - world.now());
+        assertThat(world.now())
+                .as("when a copy refuses: %s", replica.run().replication.copies())
+                .isEqualTo(endMillis);
+    }
+
+    private List<SimNode> runningNodes() {
+        return nodes.stream().filter(node -> node.run().fibers.responsive()).toList();
+    }
+
+    private static boolean refuses(SimNode node, ShardId shard) {
+        return ageMillis(node, shard) > Freshness.LIMIT_MILLIS;
+    }
+
+    /** Its status must say the same as its searches. */
+    private static boolean serves(SimNode node, ShardId shard) {
+        assertThat(status(node, shard).serving()).isNotEqualTo(refuses(node, shard));
+        return !refuses(node, shard);
+    }
+
+    private static NodeStatus.CopyStatus status(SimNode node, ShardId shard) {
+        return node.run().replication.copies().stream()
+                .filter(copy -> copy.shard().equals(shard))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private static long ageMillis(SimNode node, ShardId shard) {
+        Copy copy = node.run().replication.copy(shard);
+        Freshness freshness = copy == null ? null : copy.freshness();
+        return freshness == null ? Long.MAX_VALUE : freshness.ageMillis();
+    }
+
+    private static void failUploads(SimNode node) {
+        node.storeFaults().unwritable = key -> key.contains("/pack");
+    }
+
+    private void setRefreshMillis(ShardId shard, long millis) {
+        nodes.forEach(node -> node.setRefreshMillis(shard, millis));
+    }
+
+    private void write(ShardId shard) {
+        CompletableFuture<Void> write =
+                clients.write(shard, writer.run().primaries.get(shard));
+        world.runUntil(write::isDone, 2_000);
+        assertThat(write).isCompleted();
+    }
+
+    private void restart(SimNode node) {
+        node.run().fibers.kill();
+        node.restart();
+        assign(writer, 0);
+        world.runFor(3_000);
+    }
+
+    private SimNode start(String name) {
+        var settings = new SimNode.Settings(1_000, 2_000, 1 << 20, 1 << 20, 1 << 20);
+        nodes.add(new SimNode(world, name, settings, bucket, network, promises, _ -> false));
+        return nodes.getLast();
+    }
+
+    private void assign(SimNode primary, long replacesTerm) {
+        SortedMap<String, Layout.Member> members = new TreeMap<>();
+        nodes.forEach(node -> members.put(
+                node.name(),
+                new Layout.Member(node.name(), "", "", "", !node.run().fibers.dead(), false)));
+        List<String> replicas = members.keySet().stream()
+                .filter(name -> !name.equals(primary.name()))
+                .toList();
+        SortedMap<ShardId, Layout.Assignment> assignments = new TreeMap<>();
+        for (ShardId shard : SHARDS)
+            assignments.put(shard, new Layout.Assignment(primary.name(), replacesTerm, false, replicas, List.of()));
+        Layout layout = new Layout(1, ++layouts, "", members, assignments);
+        nodes.forEach(node -> node.run().fibers.deliver(0, () -> node.run().view.accept(layout)));
+    }
+}
