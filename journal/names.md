@@ -71,7 +71,7 @@ Older entries of this journal use the old names.
 | `membership` | `OrderDesk` | `OrderService` |
 | `membership` | `Participant` | `ClusterMember` |
 | `membership` | `Presidency` | `LeaderState` |
-| `membership` | `Reception` | `JoinHandler` |
+| `membership` | `Reception` | `JoinReply` |
 | `membership` | `Response` | `HeartbeatResponse` |
 | `membership` | `RollKeeping` | `RollUpdater` |
 | `membership` | `Steering` | `PlannerDriver` |

@@ -33,7 +33,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "sluice",
         description = "A search cluster whose replicas pull Lucene segments from a blob store.",
-        version = "Sluice 0.5.0",
+        version = "Sluice 0.6.0",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = ScopeType.INHERIT,

@@ -1,5 +1,9 @@
 package io.sluice.id;
 
+import io.sluice.binary.Formats;
+import io.sluice.schema.Records;
+import io.sluice.schema.Codec;
+import io.sluice.schema.EncodedBy;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -18,19 +22,14 @@ import java.util.stream.Collectors;
  * them. A search that presents it goes by no older catalog, and is answered only from checkpoints that hold those operations.
  * Clients treat its text as opaque.
  */
-public record Token(SortedMap<ShardId, Long> seqNos, long catalogVersion) {
+public record Token(@EncodedBy(Token.ByIndex.class) SortedMap<ShardId, Long> seqNos, long catalogVersion) {
     public static final Token EMPTY = new Token(new TreeMap<>(), 0);
 
     /** The version for a token that release 0.4.0 made or added to. Only the latest catalog is sure to be new enough. */
     public static final long LATEST_CATALOG = Long.MAX_VALUE;
 
-    private static final int FORMAT = 1;
 
-    /** In the text, the version is a shard of an index that cannot exist. Release 0.4.0 ignores that and hands it on. */
-    private static final ShardId VERSION = new ShardId(".", 0);
 
-    /** The {@link #weight} of the sequence numbers that the version is good for. */
-    private static final ShardId VERSIONED_WEIGHT = new ShardId(".", 1);
 
     public Token {
         SortedMap<ShardId, Long> copy = new TreeMap<>(seqNos);
@@ -59,24 +58,12 @@ public record Token(SortedMap<ShardId, Long> seqNos, long catalogVersion) {
     }
 
     private static Token read(Decoder in) {
-        SortedMap<ShardId, Long> seqNos = new TreeMap<>();
-        in.requireFormat(FORMAT, "token");
-        for (int indices = in.count(); indices > 0; indices--) {
-            String uuid = in.string();
-            for (int shards = in.count(); shards > 0; shards--) {
-                seqNos.merge(new ShardId(uuid, in.count()), in.number(), Math::max);
-            }
-        }
+        int format = in.readFormat("token").format();
+        Token token = format == FirstTokenFormat.VERSION ? FirstTokenFormat.read(in) : Records.read(in, Token.class);
         if (in.remaining() > 0) throw new CorruptDataException("it has bytes left over");
-        long version = Objects.requireNonNullElse(seqNos.remove(VERSION), 0L);
-        long versionedWeight = Objects.requireNonNullElse(seqNos.remove(VERSIONED_WEIGHT), 0L);
-        return new Token(seqNos, versionedWeight == weight(seqNos) ? version : LATEST_CATALOG);
+        return token;
     }
 
-    /** It grows with every merge that adds anything, so it shows one that did not raise the version. */
-    private static long weight(Map<ShardId, Long> seqNos) {
-        return seqNos.values().stream().mapToLong(seqNo -> seqNo + 1).sum();
-    }
 
     /** The operation that a copy of the shard must hold, or -1 if any checkpoint will do. */
     public long seqNo(ShardId shard) {
@@ -102,14 +89,30 @@ public record Token(SortedMap<ShardId, Long> seqNos, long catalogVersion) {
     /** Safe in a URL or a header as it is. */
     @Override
     public String toString() {
-        SortedMap<ShardId, Long> entries = new TreeMap<>(seqNos);
-        entries.put(VERSION, catalogVersion);
-        entries.put(VERSIONED_WEIGHT, weight(seqNos));
-        Map<String, List<Map.Entry<ShardId, Long>>> byIndex = entries.entrySet().stream()
-                .collect(Collectors.groupingBy(entry -> entry.getKey().indexUuid(), TreeMap::new, Collectors.toList()));
-        Encoder out = new Encoder().number(FORMAT).number(byIndex.size());
-        byIndex.forEach((uuid, shards) -> out.string(uuid)
-                .list(shards, (shard, _) -> out.number(shard.getKey().number()).number(shard.getValue())));
+        Encoder out = Formats.atLevel(Formats.TAGGED_LEVEL) ? Records.write(this, new Encoder().format()) : FirstTokenFormat.write(this);
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+    }
+
+    /** Writes each index's uuid once. */
+    static final class ByIndex implements Codec<SortedMap<ShardId, Long>> {
+        @Override
+        public void write(SortedMap<ShardId, Long> seqNos, Encoder out) {
+            Map<String, List<Map.Entry<ShardId, Long>>> byIndex = seqNos.entrySet().stream()
+                    .collect(Collectors.groupingBy(entry -> entry.getKey().indexUuid(), TreeMap::new, Collectors.toList()));
+            out.number(byIndex.size());
+            byIndex.forEach((uuid, shards) -> out.string(uuid)
+                    .list(shards, (shard, _) -> out.number(shard.getKey().number()).number(shard.getValue())));
+        }
+
+        @Override
+        public SortedMap<ShardId, Long> read(Decoder in) {
+            SortedMap<ShardId, Long> seqNos = new TreeMap<>();
+            for (int indices = in.count(); indices > 0; indices--) {
+                String uuid = in.string();
+                for (int shards = in.count(); shards > 0; shards--)
+                    seqNos.merge(new ShardId(uuid, in.count()), in.number(), Math::max);
+            }
+            return seqNos;
+        }
     }
 }

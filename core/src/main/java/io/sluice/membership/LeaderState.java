@@ -103,14 +103,14 @@ final class LeaderState implements Poller.Caller {
     }
 
     /** A name that is in use stays with its process. */
-    JoinHandler onJoin(Registration process) {
+    JoinReply onJoin(Registration process) {
         long heard = poller.contacts().stream().filter(PeerContact::answersNow).count();
         boolean hearsEnough = 2 * heard >= roll.stored().processes().size();
         PeerContact known = poller.contact(process.name());
         if (known != null && !known.gone && !known.address.equals(process.transportAddress()))
-            return new JoinHandler(hearsEnough, known.answersNow());
+            return new JoinReply(hearsEnough, known.answersNow());
         poller.probeNow(poller.add(process.name(), process.transportAddress(), false));
-        return new JoinHandler(hearsEnough, false);
+        return new JoinReply(hearsEnough, false);
     }
 
     /** A bug in the planner ends the term and not the process, or it would end every successor's too. */

@@ -162,11 +162,11 @@ final class RollWatch {
 
         boolean settled = node.now() >= settledAt;
         var _ = node.call(controller.name(), MemberContext.JOIN, Records.toBytes(node.self()))
-                .thenApply(JoinHandler::fromBytes)
+                .thenApply(JoinReply::fromBytes)
                 .thenAcceptAsync(
-                        joinHandler -> {
-                            if (joinHandler.hearsEnough()) onControllerAtWork();
-                            if (rival != null && settled && joinHandler.nameInUse()) giveWayTo(rival);
+                        reply -> {
+                            if (reply.hearsEnough()) onControllerAtWork();
+                            if (rival != null && settled && reply.nameInUse()) giveWayTo(rival);
                         },
                         node.fibers()::start);
     }

@@ -1,5 +1,7 @@
 package io.sluice.id;
 
+import io.sluice.binary.AtFeatureLevel;
+import io.sluice.binary.Formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,24 @@ class TokenTest {
     }
 
     @Test
+    @AtFeatureLevel(2)
+    void aTokenOutlastsTheRaiseOfTheLevel() {
+        Token token = Token.of(Map.of(FIRST, 7L)).coveredBy(12);
+        String before = token.toString();
+        Formats.learnOfLevel(3);
+        assertThat(token.toString()).isNotEqualTo(before);
+        assertThat(Token.parse(before + "," + token)).isEqualTo(token);
+    }
+
+    @Test
+    @AtFeatureLevel(2)
+    void aClientsTokenRaisesNoLevel() {
+        assertThat(Token.parse("BgEBYQEABwwA")).isEqualTo(Token.of(Map.of(FIRST, 7L)).coveredBy(12));
+        assertThat(Formats.knownLevel()).isEqualTo(2);
+    }
+
+    @Test
+    @AtFeatureLevel(2)
     void thePreviousReleaseHandsAVersionOnButCannotExtendIt() {
         Token token = Token.of(Map.of(FIRST, 7L)).coveredBy(12);
         assertThat(Token.parse(mergedByThePreviousRelease(token, FIRST, 7))).isEqualTo(token);

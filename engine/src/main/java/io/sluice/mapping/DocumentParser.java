@@ -63,8 +63,6 @@ public final class DocumentParser {
     private final Set<CutInput> cutInputs = new LinkedHashSet<>();
     private final boolean lenient;
     private final AnalysisMeter meter = AnalysisMeter.current();
-    /** Until then a node of 0.4.0 may have to replay the document, so it must be one that 0.4.0 takes. */
-    private final boolean atLevelTwo = Formats.atLevelTwo();
 
     private long addedCharacters;
     private int values;
@@ -164,7 +162,7 @@ public final class DocumentParser {
         }
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             passesStrict = json.nextToken() == JsonToken.VALUE_NULL
-                    && atLevelTwo
+                    
                     && !object.definition().has("dynamic");
             try {
                 property(object, name);
@@ -255,7 +253,7 @@ public final class DocumentParser {
 
     private void field(MappedField field, JsonToken token) throws IOException {
         if (token == JsonToken.START_OBJECT) {
-            if (!(field.lenientByIndex() ? atLevelTwo : field.ignoresMalformed()))
+            if (!field.lenientByIndex() && !field.ignoresMalformed())
                 throw malformed(field, "{...}", "an object is not a value");
             json.skipChildren();
             return;
@@ -294,8 +292,7 @@ public final class DocumentParser {
             for (int i = before; i < fields.size(); i++) meter.addBytes(bytesOf(fields.get(i)));
         } catch (IllegalArgumentException e) {
             meter.addSteps(STEPS_FOR_A_FAILURE + text.length());
-            boolean skipped = field.ignoresMalformed() && (atLevelTwo || !field.lenientByIndex());
-            if (!skipped) refuse(malformed(field, text, String.valueOf(e.getMessage())));
+            if (!field.ignoresMalformed()) refuse(malformed(field, text, String.valueOf(e.getMessage())));
         } catch (SluiceException e) {
             refuse(e);
         }

@@ -8,9 +8,9 @@ import io.sluice.schema.Records;
  * @param hearsEnough whether at least half the members answer its probes. If not, the rest may be about to replace it
  * @param nameInUse whether a process of that name answers them at another address
  */
-record JoinHandler(boolean hearsEnough, boolean nameInUse) {
-    static JoinHandler fromBytes(byte[] bytes) {
-        return Records.fromBytes(bytes, JoinHandler.class);
+record JoinReply(boolean hearsEnough, boolean nameInUse) {
+    static JoinReply fromBytes(byte[] bytes) {
+        return Records.fromBytes(bytes, JoinReply.class);
     }
 
     byte[] toBytes() {
