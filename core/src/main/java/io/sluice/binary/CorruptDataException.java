@@ -1,7 +1,7 @@
 package io.sluice.binary;
 
 /** Bytes that are not what their format, length or checksum says. */
-public final class CorruptDataException extends RuntimeException {
+public sealed class CorruptDataException extends RuntimeException permits UnknownFieldException {
     public CorruptDataException(String message) {
         super(message);
     }

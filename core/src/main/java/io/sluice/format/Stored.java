@@ -1,5 +1,6 @@
 package io.sluice.format;
 
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
@@ -30,7 +31,9 @@ public record Stored<T>(T value, String etag) {
     public static <T> Stored<T> of(String key, BlobStore.Blob blob, Function<byte[], T> decoder) {
         try {
             return of(blob, decoder);
-        } catch (CorruptDataException e) {
+        } catch (UnknownFieldException e) {
+throw e;
+} catch (CorruptDataException e) {
             throw new CorruptDataException(key + " is damaged (" + e.getMessage() + ")");
         }
     }

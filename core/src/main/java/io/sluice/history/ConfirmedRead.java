@@ -1,5 +1,6 @@
 package io.sluice.history;
 
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
@@ -26,7 +27,9 @@ public record ConfirmedRead<T>(
             if (blob == null) return new ConfirmedRead<>(key, null, null);
             try {
                 return new ConfirmedRead<>(key, blob, fibers.call(() -> decoder.apply(blob.bytes())));
-            } catch (CorruptDataException _) {
+            } catch (UnknownFieldException e) {
+throw e;
+} catch (CorruptDataException _) {
                 agreeing = Arrays.equals(last, blob.bytes()) ? agreeing + 1 : 1;
                 if (agreeing == AGREEING_READS) return new ConfirmedRead<>(key, blob, null);
                 last = blob.bytes();

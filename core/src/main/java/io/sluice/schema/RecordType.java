@@ -1,5 +1,6 @@
 package io.sluice.schema;
 
+import io.sluice.binary.UnknownFieldException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
@@ -184,8 +185,7 @@ final class RecordType implements ValueType {
         fields.asMap().forEach((number, field) -> {
             if (tagged.stream().anyMatch(component -> component.number() == number)) return;
             if (number >= Component.CRITICAL || (stored && unknownIndex < 0))
-                throw new CorruptDataException("a " + name + " has the field " + number
-                        + ", which this release does not know. If a newer release wrote it, upgrade this node.");
+                throw new UnknownFieldException("a " + name + " has the field " + number);
             unknown.addField(number, field);
         });
         if (unknownIndex >= 0) values[unknownIndex] = new UnknownFields(unknown.build());

@@ -1,5 +1,6 @@
 package io.sluice.schema;
 
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
@@ -42,7 +43,7 @@ final class VariantType implements ValueType {
     public Object read(Decoder in) {
         int tag = in.count();
         RecordType variant = variants.get(tag);
-        if (variant == null) throw new CorruptDataException("a " + name + " is of the unknown kind " + tag);
+        if (variant == null) throw new UnknownFieldException("a " + name + " is of the kind " + tag);
         return variant.readAfterVariant(in);
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.snapshot;
 
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
@@ -34,8 +35,8 @@ public record PinList(List<String> keys) {
         try {
             var _ = read(fibers, requests, uuid);
             return false;
-        } catch (CorruptDataException _) {
-            return true;
+        } catch (CorruptDataException e) {
+return !(e instanceof UnknownFieldException);
         }
     }
 

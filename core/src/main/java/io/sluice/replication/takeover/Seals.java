@@ -1,5 +1,6 @@
 package io.sluice.replication.takeover;
 
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
@@ -54,8 +55,8 @@ public final class Seals {
         try {
             var _ = Head.decode(head.bytes());
             return false;
-        } catch (CorruptDataException _) {
-            return true;
+        } catch (CorruptDataException e) {
+return !(e instanceof UnknownFieldException);
         }
     }
 
