@@ -42,13 +42,20 @@ final class PublishedSchemasTest {
     void aRecordOnlyAddsTaggedFieldsToItsListing() throws IOException {
         int compared = 0;
         for (Path page : PAGES) {
-            for (MatchResult listed : BLOCK.matcher(Files.readString(page)).results()
-                    .flatMap(block -> SCHEMA.matcher(block.group(2)).results()).toList()) {
+            for (MatchResult listed : BLOCK.matcher(Files.readString(page))
+                    .results()
+                    .flatMap(block -> SCHEMA.matcher(block.group(2)).results())
+                    .toList()) {
                 ValueType type = declared.get(listed.group(1));
                 if (type == null) continue;
                 List<String> was = listed.group(2).lines().toList();
-                assertThat(type.toString().lines().skip(1).filter(field -> !field.matches(" +\\d+: .*") || was.contains(field)))
-                        .as("the fields of %s in %s. If only a name has changed, run this with -Dschemas.write=true", type.name(), page)
+                assertThat(type.toString()
+                                .lines()
+                                .skip(1)
+                                .filter(field -> !field.matches(" +\\d+: .*") || was.contains(field)))
+                        .as(
+                                "the fields of %s in %s. If only a name has changed, run this with -Dschemas.write=true",
+                                type.name(), page)
                         .containsExactlyElementsOf(was);
                 compared++;
             }
@@ -83,25 +90,29 @@ final class PublishedSchemasTest {
     private static SortedMap<String, ValueType> declaredTypes() {
         SortedMap<String, ValueType> types = new TreeMap<>();
         new ClassFileImporter()
-                .withImportOption(new ImportOption.DoNotIncludeTests())
-                .withImportOption(location -> !location.contains("-tests.jar"))
-                .importPackages("io.sluice").stream()
-                .filter(PublishedSchemasTest::decodesRecords)
-                .flatMap(reader -> reader.getReferencedClassObjects().stream())
-                .filter(reference -> !(reference.getOwner() instanceof JavaStaticInitializer))
-                .filter(reference -> reference.getValue().getName().startsWith("io.sluice."))
-                .map(reference -> reference.getValue().reflect())
-                .filter(type -> type.isRecord() || type.isSealed())
-                .flatMap(type -> withParts(Records.typeOf(type)))
-                .filter(PublishedSchemasTest::hasSchema)
-                .forEach(type -> assertThat(types.put(type.name(), type)).as("another %s", type.name()).isIn(null, type));
+                        .withImportOption(new ImportOption.DoNotIncludeTests())
+                        .withImportOption(location -> !location.contains("-tests.jar"))
+                        .importPackages("io.sluice")
+                        .stream()
+                        .filter(PublishedSchemasTest::decodesRecords)
+                        .flatMap(reader -> reader.getReferencedClassObjects().stream())
+                        .filter(reference -> !(reference.getOwner() instanceof JavaStaticInitializer))
+                        .filter(reference -> reference.getValue().getName().startsWith("io.sluice."))
+                        .map(reference -> reference.getValue().reflect())
+                        .filter(type -> type.isRecord() || type.isSealed())
+                        .flatMap(type -> withParts(Records.typeOf(type)))
+                        .filter(PublishedSchemasTest::hasSchema)
+                        .forEach(type -> assertThat(types.put(type.name(), type))
+                                .as("another %s", type.name())
+                                .isIn(null, type));
         return types;
     }
 
     private static boolean decodesRecords(JavaClass type) {
         return type.getMethodCallsFromSelf().stream()
                 .anyMatch(call -> call.getTargetOwner().isEquivalentTo(Records.class)
-                        || (call.getTargetOwner().isEquivalentTo(Envelope.class) && call.getName().equals("decode")));
+                        || (call.getTargetOwner().isEquivalentTo(Envelope.class)
+                                && call.getName().equals("decode")));
     }
 
     private static Stream<ValueType> withParts(ValueType type) {

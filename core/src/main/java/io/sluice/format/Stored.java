@@ -1,7 +1,7 @@
 package io.sluice.format;
 
-import io.sluice.binary.UnknownFieldException;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.id.ShardId;
@@ -32,8 +32,8 @@ public record Stored<T>(T value, String etag) {
         try {
             return of(blob, decoder);
         } catch (UnknownFieldException e) {
-throw e;
-} catch (CorruptDataException e) {
+            throw e;
+        } catch (CorruptDataException e) {
             throw new CorruptDataException(key + " is damaged (" + e.getMessage() + ")");
         }
     }

@@ -1,7 +1,7 @@
 package io.sluice.history;
 
-import io.sluice.binary.UnknownFieldException;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.runtime.Fibers;
@@ -28,8 +28,8 @@ public record ConfirmedRead<T>(
             try {
                 return new ConfirmedRead<>(key, blob, fibers.call(() -> decoder.apply(blob.bytes())));
             } catch (UnknownFieldException e) {
-throw e;
-} catch (CorruptDataException _) {
+                throw e;
+            } catch (CorruptDataException _) {
                 agreeing = Arrays.equals(last, blob.bytes()) ? agreeing + 1 : 1;
                 if (agreeing == AGREEING_READS) return new ConfirmedRead<>(key, blob, null);
                 last = blob.bytes();

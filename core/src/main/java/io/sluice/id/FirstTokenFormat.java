@@ -1,11 +1,12 @@
 package io.sluice.id;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Objects;
-import java.util.Map;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
 /**
  * A {@link Token} of format 1, which feature level 2 still issues and clients may hold for long. It has no field for the catalog's version,
  * which it lists as a shard of an index that cannot exist.
@@ -32,8 +33,8 @@ final class FirstTokenFormat {
         entries.put(CATALOG_VERSION, token.catalogVersion());
         entries.put(VERSIONED_WEIGHT, weight(token.seqNos()));
         Encoder out = new Encoder().number(VERSION);
-new Token.ByIndex().write(entries, out);
-return out;
+        new Token.ByIndex().write(entries, out);
+        return out;
     }
 
     /** It grows with every merge that adds anything, so it shows that release 0.4.0 has added to a token without raising the version. */

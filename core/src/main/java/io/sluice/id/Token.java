@@ -1,18 +1,17 @@
 package io.sluice.id;
 
-import io.sluice.binary.Formats;
-import io.sluice.schema.Records;
-import io.sluice.schema.Codec;
-import io.sluice.schema.EncodedBy;
 import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
+import io.sluice.schema.Codec;
+import io.sluice.schema.EncodedBy;
+import io.sluice.schema.Records;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -27,9 +26,6 @@ public record Token(@EncodedBy(Token.ByIndex.class) SortedMap<ShardId, Long> seq
 
     /** The version for a token that release 0.4.0 made or added to. Only the latest catalog is sure to be new enough. */
     public static final long LATEST_CATALOG = Long.MAX_VALUE;
-
-
-
 
     public Token {
         SortedMap<ShardId, Long> copy = new TreeMap<>(seqNos);
@@ -64,7 +60,6 @@ public record Token(@EncodedBy(Token.ByIndex.class) SortedMap<ShardId, Long> seq
         return token;
     }
 
-
     /** The operation that a copy of the shard must hold, or -1 if any checkpoint will do. */
     public long seqNo(ShardId shard) {
         return seqNos.getOrDefault(shard, -1L);
@@ -89,7 +84,9 @@ public record Token(@EncodedBy(Token.ByIndex.class) SortedMap<ShardId, Long> seq
     /** Safe in a URL or a header as it is. */
     @Override
     public String toString() {
-        Encoder out = Formats.atLevel(Formats.TAGGED_LEVEL) ? Records.write(this, new Encoder().format()) : FirstTokenFormat.write(this);
+        Encoder out = Formats.atLevel(Formats.TAGGED_LEVEL)
+                ? Records.write(this, new Encoder().format())
+                : FirstTokenFormat.write(this);
         return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
     }
 
@@ -98,10 +95,13 @@ public record Token(@EncodedBy(Token.ByIndex.class) SortedMap<ShardId, Long> seq
         @Override
         public void write(SortedMap<ShardId, Long> seqNos, Encoder out) {
             Map<String, List<Map.Entry<ShardId, Long>>> byIndex = seqNos.entrySet().stream()
-                    .collect(Collectors.groupingBy(entry -> entry.getKey().indexUuid(), TreeMap::new, Collectors.toList()));
+                    .collect(Collectors.groupingBy(
+                            entry -> entry.getKey().indexUuid(), TreeMap::new, Collectors.toList()));
             out.number(byIndex.size());
             byIndex.forEach((uuid, shards) -> out.string(uuid)
-                    .list(shards, (shard, _) -> out.number(shard.getKey().number()).number(shard.getValue())));
+                    .list(
+                            shards,
+                            (shard, _) -> out.number(shard.getKey().number()).number(shard.getValue())));
         }
 
         @Override

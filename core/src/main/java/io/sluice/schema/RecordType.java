@@ -1,6 +1,5 @@
 package io.sluice.schema;
 
-import io.sluice.binary.UnknownFieldException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
@@ -9,6 +8,7 @@ import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
 import io.sluice.binary.Formats;
+import io.sluice.binary.UnknownFieldException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;

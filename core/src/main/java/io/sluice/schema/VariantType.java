@@ -1,9 +1,8 @@
 package io.sluice.schema;
 
-import io.sluice.binary.UnknownFieldException;
-import io.sluice.binary.CorruptDataException;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.UnknownFieldException;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -1,7 +1,7 @@
 package io.sluice.snapshot;
 
-import io.sluice.binary.UnknownFieldException;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.format.Envelope;
@@ -36,7 +36,7 @@ public record PinList(List<String> keys) {
             var _ = read(fibers, requests, uuid);
             return false;
         } catch (CorruptDataException e) {
-return !(e instanceof UnknownFieldException);
+            return !(e instanceof UnknownFieldException);
         }
     }
 

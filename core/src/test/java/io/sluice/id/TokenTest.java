@@ -1,12 +1,12 @@
 package io.sluice.id;
 
-import io.sluice.binary.AtFeatureLevel;
-import io.sluice.binary.Formats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sluice.binary.AtFeatureLevel;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
+import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import java.util.Base64;
 import java.util.Map;
@@ -55,7 +55,8 @@ class TokenTest {
     @Test
     @AtFeatureLevel(2)
     void aClientsTokenRaisesNoLevel() {
-        assertThat(Token.parse("BgEBYQEABwwA")).isEqualTo(Token.of(Map.of(FIRST, 7L)).coveredBy(12));
+        assertThat(Token.parse("BgEBYQEABwwA"))
+                .isEqualTo(Token.of(Map.of(FIRST, 7L)).coveredBy(12));
         assertThat(Formats.knownLevel()).isEqualTo(2);
     }
 

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.index.document.SourceVector;
 import io.sluice.json.Json;
@@ -162,7 +161,6 @@ public final class DocumentParser {
         }
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
             passesStrict = json.nextToken() == JsonToken.VALUE_NULL
-                    
                     && !object.definition().has("dynamic");
             try {
                 property(object, name);

@@ -1,7 +1,7 @@
 package io.sluice.replication.takeover;
 
-import io.sluice.binary.UnknownFieldException;
 import io.sluice.binary.CorruptDataException;
+import io.sluice.binary.UnknownFieldException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Requests;
 import io.sluice.format.Head;
@@ -56,7 +56,7 @@ public final class Seals {
             var _ = Head.decode(head.bytes());
             return false;
         } catch (CorruptDataException e) {
-return !(e instanceof UnknownFieldException);
+            return !(e instanceof UnknownFieldException);
         }
     }
 
