@@ -22,6 +22,11 @@ public final class CreatedIndices {
 
     private CreatedIndices() {}
 
+    /** The catalog in which the job has an entry, even if it has nothing to note. */
+    public static Catalog register(Catalog catalog, long job) {
+        return catalog.rebuild(job | NOTES) != null ? catalog : withNotes(catalog, job, Json.object());
+    }
+
     /** Null if the job has created none of that name. */
     public static @Nullable String uuidOf(Catalog catalog, long job, String name) {
         return notes(catalog, job).path(name).path("uuid").textValue();

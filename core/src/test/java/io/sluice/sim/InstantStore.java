@@ -16,9 +16,17 @@ import org.jspecify.annotations.Nullable;
 /** A store in memory that answers at once, and fails what a test tells it to. */
 public final class InstantStore implements BlobStore {
     private final SimBucket bucket = new SimBucket();
+    private SimBucket listed = bucket;
 
     /** How a request of that verb and key fails, or null if it does not. */
     public volatile BiFunction<Verb, String, BlobException.@Nullable Kind> fault = (_, _) -> null;
+
+    /** From now on, listings show the bucket as it is now. */
+    public synchronized void freezeListings() {
+        listed = new SimBucket();
+        listed.delete(List.copyOf(listed.objects().keySet()));
+        bucket.objects().forEach((key, blob) -> listed.put(key, blob.bytes(), Condition.NONE));
+    }
 
     public synchronized void set(String key, byte[] bytes) {
         bucket.put(key, bytes, Condition.NONE);
@@ -75,7 +83,7 @@ public final class InstantStore implements BlobStore {
 
     @Override
     public CompletableFuture<Page> list(String prefix, @Nullable String continuation) {
-        return answer(Verb.LIST, prefix, () -> bucket.list(prefix, continuation == null ? prefix : continuation));
+        return answer(Verb.LIST, prefix, () -> listed.list(prefix, continuation == null ? prefix : continuation));
     }
 
     @Override

@@ -54,12 +54,14 @@ final class HistoryFaultsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "damaged, running, last",
-        "missing, stopped, last",
-        "damaged, stopped, earlier",
-        "missing, running, earlier"
+        "damaged, running, last, fresh",
+        "missing, stopped, last, fresh",
+        "damaged, stopped, earlier, fresh",
+        "missing, running, earlier, fresh",
+        "damaged, running, earlier, stale"
     })
-    void everyInstantComesBackWithTheList(String harm, String node, String version) {
+    void everyInstantComesBackWithTheList(String harm, String node, String version, String listings) {
+        rig.node.storeFaults().unlisted = prefix -> listings.equals("stale") && prefix.startsWith(Keys.CHAPTERS);
         retain("1h");
         writeFor(8);
         byte[] earlier = rig.bucket.get(LIST).bytes();

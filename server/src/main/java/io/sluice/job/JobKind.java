@@ -1,6 +1,7 @@
 package io.sluice.job;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 
 /** The work of one kind of job. */
 @FunctionalInterface
@@ -15,6 +16,11 @@ public interface JobKind {
 
     /** Shuts out the earlier runners of a job that is being given up. */
     default void abandon(JobRun run) {}
+
+    /** For how long after its start a job keeps its entry in the catalog though it has ended, so that a repeat of its request finds it. */
+    default Duration rememberedFor() {
+        return Duration.ZERO;
+    }
 
     /** Whether a job that has saved that state needs the index, by its uuid, to go over to the one that a rebuild has put in its place. */
     default boolean needs(byte[] order, byte[] state, String indexUuid) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision makes each version's bytes differ from all before
  * @param ending null while it runs
- * @param unawaited if its client may have left before its order was stored, so that a later deletion may not have seen it
+ * @param unawaited if its client may have left before its entry in the catalog was stored, so that a later deletion may not have seen it
  */
 public record JobRecord(
         long revision,

@@ -1,7 +1,6 @@
 package io.sluice.job;
 
 import io.sluice.binary.CorruptDataException;
-import io.sluice.binary.Formats;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
 import io.sluice.blob.Priority;
@@ -10,7 +9,11 @@ import io.sluice.error.Failures;
 import io.sluice.format.JobPart;
 import io.sluice.format.Keys;
 import io.sluice.format.Stored;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
 import io.sluice.runtime.Fibers;
+import io.sluice.runtime.Moment;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,10 +26,13 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Jobs' objects in the bucket. Each call blocks, so no fiber may make one. It throws {@link CancellationException} once it is not wanted. */
 record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
+    static final int READS_AT_ONCE = 16;
+    static final Duration READ_PATIENCE = Duration.ofSeconds(5);
+    static final Duration WRITE_PATIENCE = Duration.ofSeconds(30);
+
     private static final String ORDERS = Keys.JOBS + "orders/";
     private static final String RECORDS = Keys.JOBS + "records/";
     private static final String PARTS = Keys.JOBS + "parts/";
@@ -34,6 +40,14 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
 
     JobStore onlyWhile(BooleanSupplier also) {
         return new JobStore(fibers, bucket, () -> wanted.getAsBoolean() && also.getAsBoolean());
+    }
+
+    JobStore within(Duration patience) {
+        return until(Deadline.after(Moment.now(Clock.SYSTEM), patience));
+    }
+
+    JobStore until(Deadline deadline) {
+        return onlyWhile(() -> !deadline.hasPassed());
     }
 
     private <T> T ask(Function<Requests, T> request) {
@@ -53,15 +67,15 @@ record JobStore(Fibers fibers, Bucket bucket, BooleanSupplier wanted) {
         return get(key).map(blob -> Stored.of(key, blob, JobPart::decode).value());
     }
 
-    /** Null if its id is taken, or was {@linkplain JobRecord#neverBegun given up}. The order comes first, since a record without one would never be resumed. */
-    @Nullable
-    Stored<JobRecord> create(JobRecord job, byte[] order, BooleanSupplier isWanted) {
+    /** False if the id is taken. */
+    boolean createOrder(long id, byte[] order) {
         byte[] bytes = JobPart.encode(order);
-        if (ask(requests -> requests.write(ORDERS + job.label().id(), bytes, BlobStore.Condition.ABSENT))
-                instanceof Requests.Outcome.Lost) return null;
-        Stored<JobRecord> stored =
-                createRecord(Formats.atLevelTwo() && !isWanted.getAsBoolean() ? job.asUnawaited() : job);
-        return stored.value().label().action().equals(job.label().action()) ? stored : null;
+        return ask(requests -> requests.write(ORDERS + id, bytes, BlobStore.Condition.ABSENT))
+                instanceof Requests.Outcome.Won;
+    }
+
+    boolean hasOrder(long id) {
+        return get(ORDERS + id).isPresent();
     }
 
     /** Gives the record that the bucket then has under its id. */

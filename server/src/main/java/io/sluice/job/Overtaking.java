@@ -40,7 +40,7 @@ public final class Overtaking {
         this.verb = verb;
     }
 
-    /** For a job that makes so many changes of its own before it creates its target. */
+    /** For a job that makes so many changes of its own, its entry in the catalog among them, before it creates its target. */
     public static Overtaking ofJob(Catalog atArrival, int ownChanges, BooleanSupplier clientWaits) {
         return new Overtaking(atArrival.version() + ownChanges, clientWaits, JOB_DROPPED, "created");
     }

@@ -10,6 +10,7 @@ import io.sluice.catalog.BucketCatalog;
 import io.sluice.format.Keys;
 import io.sluice.probe.StartCheck;
 import io.sluice.runtime.Fibers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -54,16 +55,30 @@ record BucketOpener(
     /** A new cluster's cleanup would delete the definitions and snapshots of the old one. */
     private void requireNoLostCatalog() {
         Requests requests = bucket.requests(Priority.URGENT, () -> true).givingUp(RetryLimit.IF_REFUSED);
-        for (String prefix : List.of(Keys.DEFINITIONS, Keys.SNAPSHOTS, Keys.SHARDS)) {
-            try {
+        List<String> signs = new ArrayList<>();
+        try {
+            for (String prefix : List.of(Keys.DEFINITIONS, Keys.SNAPSHOTS, Keys.SHARDS)) {
                 List<String> keys = requests.list(prefix);
-                // Another node may have begun meanwhile, and a listing may be out of date.
-                if (!keys.isEmpty() && !hasCatalog() && requests.getStart(keys.getFirst(), 1) != null)
-                    throw new IllegalStateException("the bucket has no catalog, but it has " + keys.getFirst()
-                            + ". Put its catalog back, finish the copy-snapshot that was writing to it, or empty it.");
-            } catch (BlobException _) {
-                // The check of the store comes next, and says what it refuses.
+                if (!keys.isEmpty()) signs.addAll(List.of(keys.getFirst(), keys.getLast()));
             }
+        } catch (BlobException _) {
+            // The check of the store comes next, and says what it refuses.
+        }
+        // A listing may be out of date either way. Every cluster that has run has a roll, which needs none.
+        signs.addAll(Keys.ROLL);
+        for (String key : signs) {
+            // The catalog is read last, since another node may have begun meanwhile.
+            if (exists(requests, key) && !hasCatalog())
+                throw new IllegalStateException("the bucket has no catalog, but it has " + key
+                        + ". Put its catalog back, finish the copy-snapshot that was writing to it, or empty it.");
+        }
+    }
+
+    private static boolean exists(Requests requests, String key) {
+        try {
+            return requests.getStart(key, 1) != null;
+        } catch (BlobException _) {
+            return false;
         }
     }
 

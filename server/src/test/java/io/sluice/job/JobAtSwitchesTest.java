@@ -3,8 +3,6 @@ package io.sluice.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.binary.AtFeatureLevel;
-import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.job.JobAtSwitches.Kind;
 import java.io.IOException;
@@ -200,14 +198,6 @@ final class JobAtSwitchesTest {
         }
     }
 
-    @Test
-    @AtFeatureLevel(1)
-    void atFeatureLevelOneSuchADeletionIsRefused() throws Exception {
-        try (var job = overtakenDeletion(false)) {
-            assertThatThrownBy(job::finishAndJudge).hasMessageContaining("nothing was deleted");
-        }
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aJobOnAPatternStopsOnceItsAliasLeadsWhereItCannotFollow(boolean switches) throws Exception {
@@ -220,11 +210,9 @@ final class JobAtSwitchesTest {
     }
 
     @Test
-    @AtFeatureLevel(1)
     void aJobFollowsARebuildThatBeganBeforeTheLevelWasRaised() throws Exception {
         try (var job = deletionAtAThird("items")) {
-            job.shop.beginRebuild(3);
-            Formats.learnOfLevel(2);
+            job.shop.beginRebuildAsLevelOneDid(3);
             job.rebuild(3, true);
             assertThat(job.finishAndJudge().path("deleted").asInt()).isEqualTo(JobAtSwitches.DOCUMENTS);
         }
@@ -296,18 +284,6 @@ final class JobAtSwitchesTest {
         }
     }
 
-    /** A known issue: the job should go on. A node of release 0.4.0 may take it over, and would not know where it has gone. */
-    @ParameterizedTest
-    @ValueSource(strings = {"items", "items*"})
-    @AtFeatureLevel(1)
-    void aSwitchAtFeatureLevelOneStopsAJob(String names) throws Exception {
-        try (var job = deletionAtAThird(names)) {
-            job.rebuild(3, true);
-            assertThatThrownBy(job::finishAndJudge)
-                    .hasMessageContainingAll("a cause to stop", "alias_changed_exception");
-        }
-    }
-
     @ParameterizedTest
     @CsvSource({"UPDATE, items-*", "DELETION, items-*", "DELETION, 'items-1,items*'"})
     void aJobThatWouldLeaveTheTargetBehindIsRefusedDuringARebuild(Kind kind, String names) throws Exception {
@@ -332,9 +308,9 @@ final class JobAtSwitchesTest {
     }
 
     @Test
-    @AtFeatureLevel(1)
-    void soItDoesAtFeatureLevelOne() throws Exception {
+    void soItDoesIfTheRebuildBeganAtFeatureLevelOne() throws Exception {
         try (var job = deletionAtAThird("items-*")) {
+            job.shop.beginRebuildAsLevelOneDid(3);
             job.rebuild(3, true);
             assertLeftTheTargetBehind(job);
         }

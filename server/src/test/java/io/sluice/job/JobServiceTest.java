@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.AtFeatureLevel;
 import io.sluice.blob.BlobException;
 import io.sluice.blob.BlobStore;
 import io.sluice.blob.Bucket;
+import io.sluice.blob.StoreRequest;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.ChangeTerms;
 import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
@@ -35,6 +36,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -73,9 +75,7 @@ class JobServiceTest {
         return node.start(
                 "count",
                 "",
-                Caller.NONE,
-                deadline,
-                () -> true,
+                new JobRequest(Caller.NONE, deadline, () -> true, ChangeTerms.NONE),
                 JobRecord.Wishes.UNLIMITED,
                 new byte[] {5},
                 Json.object(),
@@ -126,9 +126,9 @@ class JobServiceTest {
         second.register(
                 "count",
                 (order, run) -> Json.object().put("saw", "" + order[0] + run.part("part")[0] + run.state()[0]));
-        second.sweepParts();
-        second.sweepResults(clockThatShows(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2));
-        second.resumeOrphans();
+        second.supervisor().sweepParts();
+        second.supervisor().sweepResults(clockThatShows(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2));
+        second.supervisor().resumeOrphans();
 
         assertThatThrownBy(() -> replaced.save(new JobRecord.Progress(new byte[] {8}, Json.object(), 0)))
                 .isInstanceOf(CancellationException.class);
@@ -154,13 +154,13 @@ class JobServiceTest {
             String order = asked.join().replace("records", "orders");
             assertThat(store.keys()).containsExactly(order);
 
-            second.resumeOrphans();
+            second.supervisor().resumeOrphans();
             assertThat(store.keys()).doesNotContain(order);
             woken.complete(true);
             assertThat(job.join().ending().get().result().has("ran")).isTrue();
 
-            second.resumeOrphans();
-            second.sweepResults(clockThatShows(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2));
+            second.supervisor().resumeOrphans();
+            second.supervisor().sweepResults(clockThatShows(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2));
             assertThat(store.keys()).isEmpty();
         }
     }
@@ -171,12 +171,12 @@ class JobServiceTest {
             run.putPart("part", new byte[1]);
             return Json.object();
         });
-        long expiry = job.ending().get().atMillis() + JobService.KEEP_RESULTS.toMillis();
-        second.resumeOrphans();
-        second.sweepResults(clockThatShows(expiry, expiry));
-        second.sweepResults(clockThatShows(System.currentTimeMillis(), 2 * expiry));
+        long expiry = job.ending().get().atMillis() + JobSupervisor.KEEP_RESULTS.toMillis();
+        second.supervisor().resumeOrphans();
+        second.supervisor().sweepResults(clockThatShows(expiry, expiry));
+        second.supervisor().sweepResults(clockThatShows(System.currentTimeMillis(), 2 * expiry));
         assertThat(second.find(job.label().id())).isPresent();
-        second.sweepResults(clockThatShows(expiry + 1, expiry + 1));
+        second.supervisor().sweepResults(clockThatShows(expiry + 1, expiry + 1));
         assertThat(store.keys()).isEmpty();
     }
 
@@ -218,8 +218,7 @@ class JobServiceTest {
     /** Tends as a controller would, until the job has ended. */
     private ObjectNode resultOf(long id) {
         for (int round = 0; round < 3_000; round++, JobRun.sleep(10)) {
-            second.resumeOrphans();
-            second.endThoseWithoutOrders();
+            second.supervisor().resumeOrphans();
             if (round < RepeatedFailures.MOST) continue;
             JobRecord.Ending ending = second.find(id).orElseThrow().ending();
             if (ending != null) return ending.result();
@@ -241,7 +240,7 @@ class JobServiceTest {
         });
         long id = created.join();
         catalog.update(old -> old.without(old.byUuid("u2"))).join();
-        second.clearCatalog();
+        second.supervisor().resumeOrphans();
         second.register(
                 "count",
                 (_, run) -> catalog.update(run.fence().around(adding("u3")))
@@ -249,9 +248,9 @@ class JobServiceTest {
                         .join());
 
         assertThat(resultOf(id).path("failure").asText()).contains("no such index [made]");
-        second.resumeOrphans();
+        second.supervisor().resumeOrphans();
         for (int round = 0; round < 3_000 && !catalog.current().rebuilds().isEmpty(); round++, JobRun.sleep(10))
-            second.clearCatalog();
+            second.supervisor().resumeOrphans();
         assertThat(catalog.current().rebuilds()).isEmpty();
         assertThat(catalog.current().indices()).containsOnlyKeys("items");
     }
@@ -267,12 +266,12 @@ class JobServiceTest {
         change.join();
         AtomicInteger updates = new AtomicInteger();
         catalog.telling = () -> new CatalogService.Change(updates.incrementAndGet() > 0);
-        second.register(
-                "count",
-                (_, run) -> Json.object().put("version", run.fence().settle().version()));
-        resultOf(job.label().id());
+        second.register("count", (_, run) -> {
+            var _ = run.fence().settle();
+            return Json.object().put("updates", updates.get());
+        });
 
-        assertThat(updates).hasValue(1);
+        assertThat(resultOf(job.label().id()).path("updates").asInt()).isOne();
         assertThatThrownBy(() -> catalog.update(change.join()).join()).hasMessageContaining("still this node's");
         paused.complete(Json.object());
     }
@@ -284,8 +283,8 @@ class JobServiceTest {
                 .join();
         damage("jobs/records/" + id);
         resultOf(id);
-        second.resumeOrphans();
-        second.clearCatalog();
+        second.supervisor().resumeOrphans();
+        second.supervisor().resumeOrphans();
         assertThat(catalog.current().rebuilds()).isEmpty();
         assertThat(catalog.current().indices()).containsOnlyKeys("items");
     }
@@ -306,8 +305,8 @@ class JobServiceTest {
         if (lost) store.delete(List.of(key)).join();
         else damage(key);
         assertThat(resultOf(id).at("/error/reason").asText()).contains(key + (lost ? " is missing" : " is damaged"));
-        second.resumeOrphans();
-        second.sweepParts();
+        second.supervisor().resumeOrphans();
+        second.supervisor().sweepParts();
         assertThat(store.keys()).containsExactly("jobs/records/" + id);
     }
 
@@ -367,6 +366,88 @@ class JobServiceTest {
     }
 
     @Test
+    void aJobIsFoundResumedAndClearedAwayThoughNoListingShowsIt() {
+        store.freezeListings();
+        long id = orphan();
+        assertThat(second.unfinished()).extracting(job -> job.label().id()).containsExactly(id);
+        assertThat(second.unfinishedLabels()).containsOnlyKeys(id);
+        assertThat(second.startedWithin(Duration.ofMinutes(1))).hasSize(1);
+
+        second.register("count", new JobKind() {
+            @Override
+            public ObjectNode run(byte[] order, JobRun run) {
+                return Json.object().put("resumed", true);
+            }
+
+            @Override
+            public boolean needs(byte[] order, byte[] state, String indexUuid) {
+                return true;
+            }
+        });
+        assertThat(second.taskThatNeeds("u1")).contains("first:" + id);
+        assertThat(resultOf(id).has("resumed")).isTrue();
+        superviseUntil(() -> CreatedIndices.jobsIn(catalog.current()).isEmpty());
+        assertThat(store.keys()).doesNotContain("jobs/orders/" + id);
+    }
+
+    private void superviseUntil(BooleanSupplier condition) {
+        for (int round = 0; round < 3_000 && !condition.getAsBoolean(); round++, JobRun.sleep(10))
+            second.supervisor().resumeOrphans();
+        assertThat(condition.getAsBoolean()).isTrue();
+    }
+
+    @Test
+    void aJobThatIsRememberedIsFoundAfterItsEndThoughNoListingShowsIt() {
+        store.freezeListings();
+        JobKind remembered = new JobKind() {
+            @Override
+            public ObjectNode run(byte[] order, JobRun run) {
+                return Json.object();
+            }
+
+            @Override
+            public Duration rememberedFor() {
+                return Duration.ofHours(1);
+            }
+        };
+        second.register("count", remembered);
+        var _ = start(first, remembered).ending().get();
+        second.supervisor().resumeOrphans();
+        assertThat(second.startedWithin(Duration.ofHours(1))).hasSize(1);
+        assertThat(second.unfinished()).isEmpty();
+    }
+
+    @Test
+    void aJobWhoseEntryIsNotStoredNeverRuns() {
+        catalog.rival = _ -> {
+            throw new SluiceException(503, "blob_store_exception", "down");
+        };
+        assertThatThrownBy(() -> start(first, (_, _) -> Json.object()))
+                .isInstanceOfSatisfying(
+                        SluiceException.class, e -> assertThat(e.status()).isEqualTo(503));
+        assertThat(store.keys()).noneMatch(key -> key.startsWith("jobs/records/"));
+    }
+
+    @Test
+    void aJobOfTheLastReleaseIsFoundByAListingAndGetsItsEntryWhenItIsResumed() {
+        long id = orphan();
+        catalog.update(old -> CreatedIndices.forget(old, id)).join();
+        CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
+        second.register("count", (_, _) -> paused.join());
+        second.supervisor().resumeOrphans();
+        assertThat(CreatedIndices.jobsIn(catalog.current())).containsExactly(id);
+        paused.complete(Json.object());
+    }
+
+    @Test
+    void onceAListingHasShownNoSuchJobNoneIsNeeded() {
+        long id = orphan();
+        second.unfinished();
+        store.fault = (verb, _) -> verb == StoreRequest.Verb.LIST ? BlobException.Kind.REFUSED : null;
+        assertThat(second.unfinishedLabels()).containsOnlyKeys(id);
+    }
+
+    @Test
     void aJobWhoseRecordIsOnItsWayIsListedWithNoLabel() {
         store.set("jobs/orders/7", JobPart.encode(new byte[] {5}));
         assertThat(second.unfinishedLabels()).isEqualTo(Map.of(7L, Optional.empty()));
@@ -378,27 +459,23 @@ class JobServiceTest {
         assertThat(successorTakesItForUnawaited(leaves)).isEqualTo(leaves);
     }
 
-    /** A known issue: it should know, since a deletion may have missed the job. */
-    @Test
-    @AtFeatureLevel(1)
-    void atFeatureLevelOneItDoesNot() {
-        assertThat(successorTakesItForUnawaited(true)).isFalse();
-    }
-
     private boolean successorTakesItForUnawaited(boolean leaves) {
         CompletableFuture<ObjectNode> paused = new CompletableFuture<>();
         JobService.Started job = first.start(
                 "count",
                 "",
-                Caller.NONE,
-                Deadline.NONE,
-                () -> !leaves || store.keys().stream().noneMatch(key -> key.startsWith("jobs/orders/")),
+                new JobRequest(
+                        Caller.NONE,
+                        Deadline.NONE,
+                        () -> !leaves
+                                || CreatedIndices.jobsIn(catalog.current()).isEmpty(),
+                        ChangeTerms.NONE),
                 JobRecord.Wishes.UNLIMITED,
                 new byte[] {5},
                 Json.object(),
                 (_, _) -> paused.join());
         second.register("count", (_, run) -> Json.object().put("left", run.wasUnawaited()));
-        second.resumeOrphans();
+        second.supervisor().resumeOrphans();
         paused.complete(Json.object());
         return job.ending().get().result().required("left").asBoolean();
     }

@@ -3,7 +3,6 @@ package io.sluice.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.sluice.binary.AtFeatureLevel;
 import io.sluice.binary.Encoder;
 import io.sluice.sim.InstantStore;
 import io.sluice.write.Operations;
@@ -22,7 +21,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,34 +99,10 @@ final class LargeJobsTest {
         }
     }
 
-    /** A known issue: the listing should go on. Release 0.4.0 cannot be asked for the rest of one. */
-    @Test
-    @AtFeatureLevel(1)
-    void aListingStartsAgainAfterAFailoverAtFeatureLevelOne() throws Exception {
-        var store = new InstantStore();
-        try (var shop = filledShop();
-                var runner = new SteppedRunner(shop, store, steps)) {
-            var answer = runner.post("update_by_query", Map.of("index", "items"), "{'script':'ctx._source.n++'}");
-            stepUntil(() -> !store.keys().isEmpty());
-            shop.failOver();
-            stepUntil(answer::isDone);
-
-            assertThat(answer.join().path("updated").asInt()).isEqualTo(DOCUMENTS);
-            assertThat(choicesFromTheStart()).isEqualTo(2);
-        }
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"ctx._index = params.to", "ctx._source.n = 1"})
     void aSmallMaxDocsPassesOverConflictsInFewBatches(String script) throws Exception {
         assertThat(batchesToPassOverConflicts(script)).isLessThan(DOCUMENTS / 100);
-    }
-
-    /** A known issue: it should take as few. A primary of release 0.4.0 would write all that it is sent. */
-    @Test
-    @AtFeatureLevel(1)
-    void aSmallMaxDocsTakesABatchForEachConflictAtFeatureLevelOne() throws Exception {
-        assertThat(batchesToPassOverConflicts("ctx._source.n = 1")).isGreaterThanOrEqualTo(DOCUMENTS);
     }
 
     /** Each batch waits for the log. */

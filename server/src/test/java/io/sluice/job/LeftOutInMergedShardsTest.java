@@ -2,7 +2,6 @@ package io.sluice.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.binary.AtFeatureLevel;
 import io.sluice.write.Operation;
 import io.sluice.write.Operations;
 import io.sluice.write.WriteCondition;
@@ -20,19 +19,19 @@ final class LeftOutInMergedShardsTest {
 
     @Test
     void theMendedDocumentIsTaken() throws IOException {
-        assertThat(mendAfterTheSwitch()).startsWith("CREATED v10");
+        assertThat(mendAfterTheSwitch(false)).startsWith("CREATED v10");
     }
 
-    /** A known issue: it should be taken. At this level the delete's marker may be another shard's, so it is not lowered. */
+    /** A known issue: it should be taken. In such a target the delete's marker may be another shard's, so it is not lowered. */
     @Test
-    @AtFeatureLevel(1)
-    void theEarlierDeleteWinsAtFeatureLevelOne() throws IOException {
-        assertThat(mendAfterTheSwitch()).isEqualTo("conflict");
+    void theEarlierDeleteWinsIfTheRebuildBeganAtFeatureLevelOne() throws IOException {
+        assertThat(mendAfterTheSwitch(true)).isEqualTo("conflict");
     }
 
-    private String mendAfterTheSwitch() throws IOException {
+    private String mendAfterTheSwitch(boolean beganAtLevelOne) throws IOException {
         try (var shop = new RebuiltShop(folder, 2, "1d")) {
-            shop.beginRebuild(1);
+            if (beganAtLevelOne) shop.beginRebuildAsLevelOneDid(1);
+            else shop.beginRebuild(1);
             shop.change(
                     "items-2",
                     index -> index.withMappings(index.mappings().deepCopy().put("dynamic", "strict")));

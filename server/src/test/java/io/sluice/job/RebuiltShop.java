@@ -1,7 +1,6 @@
 package io.sluice.job;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CatalogVersions;
 import io.sluice.catalog.IndexMetadata;
@@ -51,6 +50,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.util.IOUtils;
 
@@ -197,14 +197,23 @@ final class RebuiltShop implements Transport, Closeable {
     }
 
     boolean isRebuilding() {
-        return !catalog.current().rebuilds().isEmpty();
+        return catalog.current().rebuilds().stream().anyMatch(Rebuild::isUnderWay);
     }
 
     /** Says whether one is under way. Its task's number is that of its target. */
     boolean beginRebuild(int shards) throws IOException {
+        return beginRebuild(shards, Lineage::descend);
+    }
+
+    /** Its target does not say what it is made from. */
+    boolean beginRebuildAsLevelOneDid(int shards) throws IOException {
+        return beginRebuild(shards, (_, target) -> target);
+    }
+
+    private boolean beginRebuild(int shards, BinaryOperator<IndexMetadata> descent) throws IOException {
         if (isRebuilding() || indices == MOST_INDICES) return isRebuilding();
         IndexMetadata plain = FirstSeqNo.beyond(present(), nextIndex(shards));
-        IndexMetadata target = Formats.atLevelTwo() ? Lineage.descend(present(), plain) : plain;
+        IndexMetadata target = descent.apply(present(), plain);
         edit(old -> old.with(target).with(Rebuild.begun(indices, present().uuid(), target.uuid(), "{}")));
         openShardsOf(target);
         return true;

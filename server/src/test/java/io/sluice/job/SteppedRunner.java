@@ -121,7 +121,10 @@ final class SteppedRunner implements AutoCloseable {
     }
 
     CompletableFuture<?> takeOver() {
-        return JobService.aside(jobs::resumeOrphans);
+        return JobService.aside(() -> {
+            jobs.supervisor().resumeOrphans();
+            return true;
+        });
     }
 
     /** Kills it. What it has sent to primaries may still arrive. */

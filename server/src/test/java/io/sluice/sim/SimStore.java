@@ -33,6 +33,9 @@ public final class SimStore implements BlobStore {
         /** As MinIO does after a restart, it lists unfinished uploads only by their key. */
         boolean forgetsUploads;
 
+        /** The prefixes whose listings are so old that they show nothing. */
+        public Predicate<String> unlisted = _ -> false;
+
         /** The keys whose reads and deletes are always refused. */
         public Predicate<String> refused = _ -> false;
 
@@ -121,6 +124,7 @@ public final class SimStore implements BlobStore {
     @Override
     public CompletableFuture<Page> list(String prefix, @Nullable String continuation) {
         return request(20, () -> {
+            if (faults.unlisted.test(prefix)) return new Page(List.of(), null);
             if (continuation != null) return bucket.list(prefix, continuation);
             if (!world.chance(faults.rate * 5)) earlierLists.put(prefix, bucket.list(prefix, prefix));
             return earlierLists.getOrDefault(prefix, new Page(List.of(), null));

@@ -312,6 +312,35 @@ class RebuildIT {
         call("DELETE", "/_snapshot/bucket/taken", "").ok();
     }
 
+    @ParameterizedTest
+    @CsvSource({"clone, 2, true", "clone, all, false", "shrink, 2, true", "shrink, all, false"})
+    void aNewIndexHasTheCopiesThatWereAskedForOrSaysSo(String kind, String copies, boolean has) {
+        String alias = kind + "-for-" + copies;
+        load(alias, 1);
+        String path = "/" + alias + "-1/_" + kind + "/" + alias + "-2?wait_for_active_shards=";
+        String moreThanFit = "{'settings':{'number_of_replicas':2}}";
+        assertThat(call("POST", path + "4", moreThanFit).status()).isEqualTo(400);
+        assertThat(call("POST", path + "1&master_timeout=9s&cluster_manager_timeout=8s", moreThanFit)
+                        .status())
+                .isEqualTo(400);
+        JsonNode answer = call("POST", path + copies + (has ? "" : "&timeout=3s"), moreThanFit)
+                .ok();
+        // It would keep the cluster yellow.
+        call("DELETE", "/" + alias + "-2", "").ok();
+        assertThat(answer.required("shards_acknowledged").asBoolean()).isEqualTo(has);
+    }
+
+    @Test
+    void aRebuildThatIsSentAgainTakesTheNewRate() {
+        load("paced", 50);
+        String task = start("paced", STOPPED, "");
+        assertThat(start("paced", "", "")).isEqualTo(task);
+        assertThat(status(task).path("requests_per_second").asDouble()).isEqualTo(0.001);
+        assertThat(start("paced", "?requests_per_second=500", "")).isEqualTo(task);
+        assertThat(status(task).path("requests_per_second").asDouble()).isEqualTo(500);
+        call("POST", "/_tasks/" + task + "/_cancel", "").ok();
+    }
+
     private static long catalogVersion() {
         return Token.parse(call("PUT", "/taken/_doc/probe?token=true", "{}")
                         .ok()

@@ -34,6 +34,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy builds only on objects that it has checked. */
 final class SnapshotCopyTest {
@@ -73,14 +75,40 @@ final class SnapshotCopyTest {
         }
     }
 
-    @Test
-    void aKeyThatAnEarlierSnapshotNeedsIsNotUsedForOtherBytes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aKeyThatAnEarlierSnapshotNeedsIsNotUsedForOtherBytes(boolean isListed) {
         String key = shard.checkpoint().slice().key();
         byte[] kept = backup.bytes(key);
+        if (!isListed) backup.remove(key);
+        backup.freezeListings();
+        backup.set(key, kept);
         listTuesdayUnder(key);
         assertThatThrownBy(() -> copy("tuesday")).hasMessageContaining("other bytes under " + key);
         assertThat(backup.bytes(key)).isEqualTo(kept);
         assertThat(catalog(backup).holds().snapshot("tuesday")).isEmpty();
+    }
+
+    @Test
+    void anObjectThatIsDeletedDuringTheCopyIsMissedThoughItIsStillListed() {
+        String key = shard.checkpoint().slice().key();
+        backup.freezeListings();
+        backup.fault = (verb, written) -> {
+            if (verb == StoreRequest.Verb.PUT && written.startsWith(Keys.SNAPSHOTS)) backup.remove(key);
+            return null;
+        };
+        assertThatThrownBy(() -> copy(entry.name())).hasMessageContaining(key + " was deleted meanwhile");
+    }
+
+    @Test
+    void aBucketThatWasJustEmptiedTakesACopy() {
+        backup.set("notes.txt", new byte[1]);
+        assertThatThrownBy(() -> copy(entry.name())).hasMessageContaining("notes.txt");
+        backup.freezeListings();
+        backup.keys().forEach(backup::remove);
+        SnapshotCopy.Result result = copy(entry.name());
+        assertThat(result.copied()).isPositive();
+        assertThat(result.mended()).isZero();
     }
 
     @Test
@@ -108,6 +136,7 @@ final class SnapshotCopyTest {
     @Test
     void aRunningClusterIsNoticedThoughItHasRetiredNothing() {
         backup.keys().forEach(backup::remove);
+        backup.freezeListings();
         byte[] roll = Roll.Vote.accepting(new Roll.Version(
                         1, new Roll(1, 1, List.of(), 0, Orders.NONE, new Roll.Office("node", false, 1))))
                 .encode();

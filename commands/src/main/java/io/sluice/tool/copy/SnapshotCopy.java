@@ -18,9 +18,9 @@ import io.sluice.snapshot.Snapshots;
 import io.sluice.tool.Progress;
 import io.sluice.tool.Text;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -35,6 +35,8 @@ import java.util.stream.Collectors;
  * resumes a copy, and makes that of a later snapshot incremental. For fibers only.
  */
 record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Progress progress) {
+    private static final int LOOKS_AT_ONCE = 32;
+
     /** @param mended those of the copied objects that took the place of one that was not whole */
     record Result(int copied, long bytes, int skipped, int mended) {}
 
@@ -42,14 +44,10 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         SnapshotEntry entry = firstLook("from", () -> find(name));
         SnapshotContent content = SnapshotContent.read(fibers, from, entry.uuid());
         Set<String> keys = content.keys().collect(Collectors.toSet());
-        Set<String> present = firstLook("to", () -> presentObjects(entry, keys));
-        NoControllerCheck vacancy = null;
-        if (hasRoll(present)) {
-            vacancy = NoControllerCheck.establish(fibers, to);
-            // A cluster that has just stopped may have deleted some since.
-            present.retainAll(presentObjects(entry, keys));
-        }
+        NoControllerCheck vacancy =
+                firstLook("to", () -> requireFit(entry, keys)) ? NoControllerCheck.establish(fibers, to) : null;
         SortedMap<String, NeededParts> wanted = NeededParts.of(content.shards().toList(), fibers, from);
+        Set<String> present = presentAmong(wanted.keySet());
         Set<String> unfit = unfit(wanted.values().stream()
                 .filter(parts -> present.contains(parts.key()))
                 .toList());
@@ -75,8 +73,17 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         return new Result(lacking.size(), done.get(), wanted.size() - lacking.size(), unfit.size());
     }
 
-    private static boolean hasRoll(Collection<String> keys) {
-        return Keys.ROLL.stream().anyMatch(keys::contains);
+    /** Each is asked for, since a listing may be out of date, and an object that it lacked would be overwritten unchecked. */
+    private Set<String> presentAmong(Collection<String> keys) {
+        return fibers
+                .map(List.copyOf(keys), LOOKS_AT_ONCE, key -> Optional.of(key).filter(this::exists))
+                .stream()
+                .flatMap(Optional::stream)
+                .collect(Collectors.toSet());
+    }
+
+    private boolean exists(String key) {
+        return to.getStart(key, 1) != null;
     }
 
     /** A mistake in the options shows here, and the store's own words do not say of which bucket. */
@@ -100,21 +107,34 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
         throw new IllegalStateException("the state of [" + name + "] is " + entry.state() + ", so it cannot be copied");
     }
 
-    /** A cluster that has run there, as for a restore drill, leaves objects of every kind. Its catalog then says what the bucket is. */
-    private Set<String> presentObjects(SnapshotEntry entry, Set<String> wanted) {
+    /**
+     * Throws if the bucket is in other use, and says whether a node has ever run on it. A cluster that has run there, as for a restore drill,
+     * leaves objects of every kind. Its catalog then says what the bucket is.
+     */
+    private boolean requireFit(SnapshotEntry entry, Set<String> wanted) {
         List<String> keys = to.list("");
         BlobStore.Blob catalog = to.get(Keys.CATALOG);
-        boolean hadCluster = catalog != null && hasRoll(keys);
+        boolean hasRoll = !presentAmong(Keys.ROLL).isEmpty();
+        boolean hadCluster = catalog != null && hasRoll;
         for (String key : keys) {
             boolean copied = Keys.parseSegmentKey(key) != null
                     || key.startsWith(Keys.SNAPSHOTS)
                     || key.startsWith(Keys.PROBES)
                     || key.equals(Keys.CATALOG)
                     || Keys.ROLL.contains(key);
-            if (!copied && !hadCluster) throw inUse("the object " + key);
+            if (!copied && !hadCluster && mayExist(key)) throw inUse("the object " + key);
         }
         if (catalog != null) withSnapshot(CatalogObject.decode(catalog.bytes()).catalog(), entry, wanted);
-        return new HashSet<>(keys);
+        return hasRoll;
+    }
+
+    /** A store refuses to give the first byte of an empty object. */
+    private boolean mayExist(String key) {
+        try {
+            return exists(key);
+        } catch (BlobException _) {
+            return true;
+        }
     }
 
     /** The keys of those that the other bucket does not have whole. */
@@ -178,9 +198,9 @@ record SnapshotCopy(Fibers fibers, Requests from, Requests to, int streams, Prog
 
     /** Until the snapshot was listed, nothing kept its objects from a cluster that was running there after all. */
     private void requirePresent(Set<String> keys) {
-        Set<String> listed = Set.copyOf(to.list(Keys.SHARDS));
+        Set<String> present = presentAmong(keys);
         for (String key : keys) {
-            if (!listed.contains(key) && to.getStart(key, 1) == null)
+            if (!present.contains(key))
                 throw new IllegalStateException("the copy is incomplete, since " + key
                         + " was deleted meanwhile. Is a cluster running on that bucket?");
         }

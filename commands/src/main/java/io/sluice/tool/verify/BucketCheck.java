@@ -22,7 +22,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +35,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Checks the catalog, then each writer's head and log, then each shard's owner record, manifest and files. */
@@ -59,9 +62,10 @@ final class BucketCheck {
         Catalog catalog = readCatalog();
         Collection<IndexMetadata> indices = catalog.indices().values();
         Map<String, Consumer<Set<String>>> writers = new LinkedHashMap<>();
-        lastSlots(listed)
-                .forEach((writer, last) -> writers.put(
-                        "writer " + writer, new WriterCheck(bucket, findings, writer, last, published)::look));
+        SortedMap<String, Long> lastSlots = lastSlots(listed);
+        writersOf(indices).forEach(writer -> lastSlots.putIfAbsent(writer, -1L));
+        lastSlots.forEach((writer, last) ->
+                writers.put("writer " + writer, new WriterCheck(bucket, findings, writer, last, published)::look));
         confirmAll("writers", writers);
         Set<ShardId> withObjects = shardsOf(listed.stream());
         findings.withChapters.addAll(shardsOf(listed.stream().filter(key -> key.startsWith(Keys.CHAPTERS))));
@@ -71,12 +75,7 @@ final class BucketCheck {
             for (ShardId shard : index.shardIds())
                 shards.put(
                         index.name() + "[" + shard.number() + "]",
-                        new ShardCheck(
-                                bucket,
-                                findings,
-                                shard,
-                                quick,
-                                published.contains(shard) || listed.contains(Keys.begun(shard)))::look);
+                        new ShardCheck(bucket, findings, shard, quick, published.contains(shard))::look);
         }
         confirmAll("shards", shards);
         confirmAll("records for cleanup", cleanupRecords(catalog, withObjects, listed));
@@ -103,6 +102,25 @@ final class BucketCheck {
                                 .toList());
     }
 
+    /** Those that own the shards now, which a listing may lack. An owner record that cannot be read is reported with its shard. */
+    private Set<String> writersOf(Collection<IndexMetadata> indices) {
+        return indices.stream()
+                .flatMap(index -> index.shardIds().stream())
+                .gather(Gatherers.mapConcurrent(THREADS, this::ownerOf))
+                .flatMap(Optional::stream)
+                .map(Owner::writer)
+                .collect(Collectors.toSet());
+    }
+
+    private Optional<Owner> ownerOf(ShardId shard) {
+        try {
+            return Optional.ofNullable(bucket.find(Keys.owner(shard), Owner::decode))
+                    .filter(owner -> !owner.isTombstone());
+        } catch (CorruptDataException _) {
+            return Optional.empty();
+        }
+    }
+
     private static Set<ShardId> shardsOf(Stream<String> keys) {
         return keys.map(Keys::parseSegmentKey)
                 .filter(Objects::nonNull)
@@ -124,7 +142,7 @@ final class BucketCheck {
         }
         for (SnapshotEntry entry : catalog.holds().snapshots()) {
             String key = Keys.pinList(entry.uuid());
-            if (listed.contains(key)) looks.put("snapshot " + entry.name(), _ -> checkPinList(key));
+            looks.put("snapshot " + entry.name(), _ -> checkPinList(key));
         }
         for (ShardId shard : withObjects) {
             if (catalog.byUuid(shard.indexUuid()) == null && listed.contains(Keys.owner(shard)))
@@ -178,8 +196,8 @@ final class BucketCheck {
         }
     }
 
-    private static Map<String, Long> lastSlots(Set<String> listed) {
-        Map<String, Long> last = new TreeMap<>();
+    private static SortedMap<String, Long> lastSlots(Set<String> listed) {
+        SortedMap<String, Long> last = new TreeMap<>();
         for (String key : listed) {
             Keys.WriterKey parsed = Keys.parseWriterKey(key);
             if (parsed != null)

@@ -58,6 +58,10 @@ final class BucketReader {
         }
     }
 
+    boolean has(String key) {
+        return find(key, bytes -> bytes) != null;
+    }
+
     <T> T require(String key, Function<byte[], T> decoder) {
         T value = find(key, decoder);
         if (value == null) throw missing(key);

@@ -38,8 +38,9 @@ final class ShardCheck {
 
     void look(Set<String> problems) {
         String key = Keys.owner(shard);
-        Owner owner = everPublished ? bucket.require(key, Owner::decode) : bucket.find(key, Owner::decode);
-        if (owner == null) return;
+        Owner owner = bucket.find(key, Owner::decode);
+        if (owner == null && !everPublished && !bucket.has(Keys.begun(shard))) return;
+        if (owner == null) owner = bucket.require(key, Owner::decode);
         if (owner.isTombstone()) {
             if (bucket.require(Keys.CATALOG, CatalogObject::decode).catalog().byUuid(shard.indexUuid()) != null)
                 problems.add(key + " is a tombstone, but the index is in the catalog");

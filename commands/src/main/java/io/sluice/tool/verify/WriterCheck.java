@@ -21,10 +21,11 @@ record WriterCheck(BucketReader bucket, Findings findings, String writer, long l
         head.entries().forEach(entry -> published.add(entry.shard()));
         if (head.logEnd() == Head.LOG_OPEN) {
             Set<String> damage = new LinkedHashSet<>();
-            Findings.note(damage, () -> readLog(head, damage));
+            long last = lastSlot(Math.max(lastListed, head.logStart()));
+            Findings.note(damage, () -> readLog(head, last, damage));
             if (damage.isEmpty() || mayStillOwnAShard(head)) problems.addAll(damage);
             else
-                LongStream.rangeClosed(head.logStart(), lastListed)
+                LongStream.rangeClosed(head.logStart(), last)
                         .forEach(slot -> findings.referenced.add(Keys.log(writer, slot)));
             readUnarchived(head);
             return;
@@ -43,14 +44,27 @@ record WriterCheck(BucketReader bucket, Findings findings, String writer, long l
                 });
     }
 
-    private void readLog(Head head, Set<String> problems) {
-        // A running writer may add slots faster than they are read, so the end is fixed beforehand.
-        for (long slot = head.logStart(); slot <= Math.max(lastListed, head.logStart()); slot++) {
+    /**
+     * A running writer may add slots faster than they are read, so the end is fixed beforehand. The listing may be out of date, so the slots
+     * after it are looked for by steps that double, and then halve.
+     */
+    private long lastSlot(long from) {
+        long last = from;
+        long step = 1;
+        for (; bucket.has(Keys.log(writer, last + step)); step *= 2) last += step;
+        while ((step /= 2) > 0) {
+            if (bucket.has(Keys.log(writer, last + step))) last += step;
+        }
+        return last;
+    }
+
+    private void readLog(Head head, long last, Set<String> problems) {
+        for (long slot = head.logStart(); slot <= last; slot++) {
             String key = Keys.log(writer, slot);
             findings.referenced.add(key);
             LogSlot content = bucket.find(key, LogSlot.decoderAt(key));
             if (content == null) {
-                if (slot < lastListed) judgeGap(slot, problems);
+                if (slot < last) judgeGap(slot, last, problems);
                 return;
             }
             findings.logSlots.increment();
@@ -72,10 +86,10 @@ record WriterCheck(BucketReader bucket, Findings findings, String writer, long l
                 });
     }
 
-    private void judgeGap(long slot, Set<String> problems) {
-        String gap = Keys.log(writer, slot) + " is missing, and the log goes on to slot " + lastListed;
-        LogSlot last = bucket.find(Keys.log(writer, lastListed), LogSlot::decode);
-        if (slot < (last == null ? LogSlot.provenByNumber(lastListed) : last.provesStoredBelow(lastListed)))
+    private void judgeGap(long slot, long lastSlot, Set<String> problems) {
+        String gap = Keys.log(writer, slot) + " is missing, and the log goes on to slot " + lastSlot;
+        LogSlot last = bucket.find(Keys.log(writer, lastSlot), LogSlot::decode);
+        if (slot < (last == null ? LogSlot.provenByNumber(lastSlot) : last.provesStoredBelow(lastSlot)))
             problems.add(gap);
         else if (bucket.require(Keys.head(writer), Head::decode).logStart() <= slot)
             findings.doubts.add(gap + ". A crash can leave such a gap, and nothing after it was then acknowledged");

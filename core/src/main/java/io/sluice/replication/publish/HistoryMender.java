@@ -124,12 +124,21 @@ final class HistoryMender {
         return entries;
     }
 
-    /** What was put back may not be the list's last version. */
+    /**
+     * That term's chapters after the list's last, since what was put back may not be the list's last version. A listing of the bucket may
+     * lack the newest, so those are asked for by their numbers.
+     */
     private List<String> unlisted(String lastListed, long ofTerm) {
-        return requests.list(Keys.chapters(shard) + ofTerm + "-").stream()
-                .filter(key -> Keys.parseSegmentKey(key) != null && AS_WRITTEN.compare(key, lastListed) > 0)
-                .sorted(AS_WRITTEN)
-                .toList();
+        List<String> keys = new ArrayList<>(requests.list(Keys.chapters(shard) + ofTerm + "-"));
+        keys.removeIf(key -> Keys.parseSegmentKey(key) == null || AS_WRITTEN.compare(key, lastListed) <= 0);
+        keys.sort(AS_WRITTEN);
+        Keys.SegmentKey last =
+                Objects.requireNonNull(Keys.parseSegmentKey(keys.isEmpty() ? lastListed : keys.getLast()));
+        if (last.term() > ofTerm) return keys;
+        for (long next = last.term() == ofTerm ? last.number() + 1 : 0;
+                requests.getStart(Keys.chapter(shard, ofTerm, next), 1) != null;
+                next++) keys.add(Keys.chapter(shard, ofTerm, next));
+        return keys;
     }
 
     /** Adds one term's records to the entries, each only once. */

@@ -110,6 +110,16 @@ public final class IndexLifecycle implements IndexCreator {
         });
     }
 
+    /** Whether so many copies of each shard serve by the timeout. For an index whose primaries serve already. */
+    public CompletableFuture<Boolean> hasCopiesWithin(String name, String activeCopies, Duration timeout) {
+        IndexMetadata index = resolver.cached().indices().get(name);
+        int needed = index == null ? 0 : neededCopies(activeCopies, index);
+        if (needed <= 1) return CompletableFuture.completedFuture(true);
+        Predicate<ClusterHealth> enough = now -> now.shards().allMatch(shard -> shard.active() >= needed);
+        return health.await(IndexExpression.lenient(List.of(name)), enough, timeout)
+                .thenApply(enough::test);
+    }
+
     private Draft draft(String name, Blueprint request, String activeCopies, StoredTemplates templates) {
         Blueprint whole = TemplateRules.apply(templates, name, request);
         IndexMetadata index = whole.newIndex(name, Uuids.next(random), System.currentTimeMillis());

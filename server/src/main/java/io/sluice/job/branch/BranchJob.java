@@ -44,7 +44,12 @@ import org.jspecify.annotations.Nullable;
  * retired, so each has a new uuid, and the job's state lists them all.
  */
 public record BranchJob(
-        Branches branches, IndexResolver resolver, CatalogEditor editor, IndexLifecycle lifecycle, HealthWatch health)
+        Branches branches,
+        IndexResolver resolver,
+        CatalogEditor editor,
+        IndexLifecycle lifecycle,
+        HealthWatch health,
+        Duration rememberedFor)
         implements JobKind {
     /** The field of a result that has the new index's uuid. Users are not shown it. */
     static final String MADE = "made";

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
+import io.sluice.error.Failures;
 import io.sluice.error.SluiceException;
 import io.sluice.history.HistorySummary;
 import io.sluice.history.WriteSeries;
@@ -19,6 +20,9 @@ import io.sluice.job.JobRequest;
 import io.sluice.job.JobService;
 import io.sluice.job.Overtaking;
 import io.sluice.json.Json;
+import io.sluice.runtime.Clock;
+import io.sluice.runtime.Deadline;
+import io.sluice.runtime.Moment;
 import io.sluice.snapshot.Branches;
 import java.time.Duration;
 import java.util.List;
@@ -69,8 +73,8 @@ public final class BranchJobs {
         this.resolver = resolver;
         this.editor = editor;
         this.jobs = jobs;
-        this.kind = new BranchJob(branches, resolver, editor, lifecycle, health);
-        jobs.register(REWIND, kind);
+        this.kind = new BranchJob(branches, resolver, editor, lifecycle, health, Duration.ZERO);
+        jobs.register(REWIND, new BranchJob(branches, resolver, editor, lifecycle, health, REPEATS_WITHIN));
         jobs.register(CLONE, kind);
     }
 
@@ -113,7 +117,17 @@ public final class BranchJobs {
     /** The clone's result, or one that says that it has not finished by the timeout. */
     public ObjectNode cloneWithin(Submission submission, String activeCopies, Duration timeout) {
         Running clone = cloneIndex(submission, activeCopies);
-        return resultWithin(timeout, JobService.aside(clone::result), submission.target(), clone.overtaking());
+        Deadline deadline = Deadline.after(Moment.now(Clock.SYSTEM), timeout);
+        ObjectNode result =
+                resultWithin(timeout, JobService.aside(clone::result), submission.target(), clone.overtaking());
+        if (result.at("/response/shards_acknowledged").asBoolean()) {
+            Duration left = Duration.ofMillis(Math.max(0, deadline.leftMillis()));
+            result.withObject("/response")
+                    .put(
+                            "shards_acknowledged",
+                            Failures.await(kind.lifecycle().hasCopiesWithin(submission.target(), activeCopies, left)));
+        }
+        return result;
     }
 
     private Plan plan(Submission submission, @Nullable Long instantMillis) {
@@ -158,14 +172,12 @@ public final class BranchJobs {
 
     private Running start(String action, Plan plan, JobRequest request) {
         BranchOrder order = plan.order();
-        // A branch's first change keeps cleanup away from its source's files.
-        Overtaking overtaking = Overtaking.ofJob(plan.catalog(), 1, request.isAwaited());
+        // Its own changes are its entry, and the one that keeps cleanup away from its source's files.
+        Overtaking overtaking = Overtaking.ofJob(plan.catalog(), 2, request.isAwaited());
         JobService.Started job = jobs.start(
                 action,
                 order.description(),
-                request.caller(),
-                request.deadline(),
-                request.isAwaited(),
+                request,
                 JobRecord.Wishes.UNLIMITED,
                 order.toBytes(ThreadLocalRandom.current().nextLong()),
                 BranchJob.status("preparing", 0, order.shards()),
@@ -198,9 +210,7 @@ public final class BranchJobs {
                     .orElse(null);
         } catch (CancellationException _) {
             throw new SluiceException(
-                    503,
-                    "blob_store_exception",
-                    "the blob store did not list the jobs in time, so no rewind was begun");
+                    503, "blob_store_exception", "the blob store did not answer in time, so no rewind was begun");
         }
     }
 

@@ -9,6 +9,7 @@ import io.sluice.memory.MemoryClaim;
 import io.sluice.script.Rewrite;
 import io.sluice.script.Rewriter;
 import io.sluice.script.runtime.Run;
+import io.sluice.source.SourceFilter;
 import io.sluice.write.Checks;
 import io.sluice.write.Document;
 import io.sluice.write.JobCounts;
@@ -31,6 +32,7 @@ final class Copying implements MatchAction {
     private final JobMeans means;
     private final QueryOrder order;
     private final QueryOrder.Copy copy;
+    private final SourceFilter fields;
     private final List<MatchSource> sources;
     private final MatchIndices places;
 
@@ -53,6 +55,7 @@ final class Copying implements MatchAction {
         this.means = means;
         this.order = places.order();
         this.copy = Objects.requireNonNull(order.copy());
+        this.fields = copy.fields();
         this.sources = places.sources();
         this.places = places;
         this.progress = progress;
@@ -159,7 +162,7 @@ final class Copying implements MatchAction {
     /** Null if the script leaves it out. */
     private @Nullable Addressed copyOf(
             @Nullable Rewriter script, String from, Document document, long position, MemoryClaim memory) {
-        byte[] source = copy.fields().apply(Objects.requireNonNull(document.source()));
+        byte[] source = fields.apply(Objects.requireNonNull(document.source()));
         String routing = switch (copy.routing()) {
             case "keep" -> document.routing();
             case "discard" -> null;
@@ -249,6 +252,7 @@ final class Copying implements MatchAction {
 
     /** An index is created by its first copy, and not again if it is deleted. */
     private IndexTarget destination(String name) {
+        copy.requireAllowed(name, means.resolver().cached());
         requireFit(name, means.resolver().cached(), sources);
         boolean isNew = !progress.destinations.uuids.containsKey(name)
                 && !exists(name, means.resolver().cached());

@@ -81,29 +81,32 @@ public record JobMeans(
         return Math.max(1, matches / 4);
     }
 
-    /** Refreshes what a job has written to, if it was asked to, and gives those indices. It throws if one that the job named is gone. */
-    List<IndexMetadata> conclude(QueryOrder order, JobProgress progress) {
-        while (true) {
-            Catalog catalog = resolver.cached();
-            if (order.copy() == null) {
-                var _ = order.indices().targets(catalog);
-            }
-            progress.destinations.uuids.forEach((name, uuid) -> {
-                if (catalog.byUuid(uuid) == null) throw SluiceException.indexNotFound(name);
-            });
-            List<IndexMetadata> indices = progress.shards.keySet().stream()
-                    .map(ShardId::indexUuid)
-                    .distinct()
-                    .map(catalog::byUuid)
-                    .filter(Objects::nonNull)
-                    .toList();
+    /** Refreshes what is left of the indices that a job has written to, if it was asked to. A job that has failed needs it too. */
+    void refresh(QueryOrder order, JobProgress progress) {
+        while (order.refresh()) {
             try {
-                if (order.refresh()) await(router.refresh(indices));
-                return indices;
+                await(router.refresh(progress.shards.keySet().stream()
+                        .map(ShardId::indexUuid)
+                        .distinct()
+                        .map(resolver.cached()::byUuid)
+                        .filter(Objects::nonNull)
+                        .toList()));
+                return;
             } catch (SluiceException e) {
                 if (!DeletedIndexRetry.lostAnIndex(e)) throw e;
             }
         }
+    }
+
+    /** Throws a 404 if an index that the job writes to by name is gone. */
+    void requireNamedIndices(QueryOrder order, JobProgress progress) {
+        Catalog catalog = resolver.cached();
+        if (order.copy() == null) {
+            var _ = order.indices().targets(catalog);
+        }
+        progress.destinations.uuids.forEach((name, uuid) -> {
+            if (catalog.byUuid(uuid) == null) throw SluiceException.indexNotFound(name);
+        });
     }
 
     /** Waits for a reply of that kind, and throws the failure that comes in its place. */

@@ -2,7 +2,6 @@ package io.sluice.job.byquery;
 
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.binary.Formats;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
 import io.sluice.write.JobCounts;
@@ -92,10 +91,6 @@ final class JobProgress {
         return HexFormat.of().toHexDigits(listing) + "-" + number;
     }
 
-    static boolean hasRoomForLosses() {
-        return Formats.atLevelTwo();
-    }
-
     static JobProgress decode(byte[] state) {
         JobProgress progress = new JobProgress();
         if (state.length == 0) return progress;
@@ -113,6 +108,7 @@ final class JobProgress {
         for (int left = in.count(); left > 0; left--) progress.shards.put(ShardId.readFrom(in), JobCounts.readFrom(in));
         for (int left = in.count(); left > 0; left--) progress.destinations.uuids.put(in.string(), in.string());
         progress.placements.readFrom(in);
+        // What feature level 1 stored ends here.
         if (in.remaining() > 0) progress.losses.readFrom(in);
         for (var uuids : List.of(progress.heirs, progress.newSuccessors)) {
             for (int left = in.remaining() > 0 ? in.count() : 0; left > 0; left--) uuids.put(in.string(), in.string());
@@ -134,7 +130,6 @@ final class JobProgress {
                 destinations.uuids.entrySet(),
                 (to, _) -> out.string(to.getKey()).string(to.getValue()));
         placements.writeTo(out);
-        if (!hasRoomForLosses()) return out.toBytes();
         losses.writeTo(out);
         for (var uuids : List.of(heirs, newSuccessors))
             out.list(uuids.entrySet(), (heir, _) -> out.string(heir.getKey()).string(heir.getValue()));

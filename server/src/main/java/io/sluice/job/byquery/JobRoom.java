@@ -6,6 +6,7 @@ import io.sluice.job.JobRecord;
 import io.sluice.job.JobRun;
 import io.sluice.memory.MemoryBudget;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.schema.Records;
 import java.util.List;
 
 /** The heap that a node's jobs keep once their requests are answered. */
@@ -51,9 +52,8 @@ record JobRoom(MemoryBudget requests) {
     }
 
     static byte[] stored(QueryOrder order, List<MatchSource> sources) {
-        Encoder out = new Encoder();
-        order.writeTo(out);
-        return MatchSource.writeAll(sources, out).toBytes();
+        return MatchSource.writeAll(sources, Records.write(order, Encoder.message()))
+                .toBytes();
     }
 
     /**

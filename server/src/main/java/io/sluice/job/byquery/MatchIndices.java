@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /**
  * The indices that hold a job's matches: those in which they were chosen, or the targets that rebuilds have since switched to.
  *
- * @param heirs the uuid of each such target, by that of the index in which its matches were chosen
+ * @param heirs the uuid of each such target, by that of each index that held the matches before it
  */
 record MatchIndices(QueryOrder order, List<MatchSource> sources, Map<String, String> heirs) {
     MatchSource sourceOf(ListedMatch match) {
@@ -134,6 +134,17 @@ record MatchIndices(QueryOrder order, List<MatchSource> sources, Map<String, Str
         return LastCopies.of(first).catalogVersion() >= source.catalogVersion();
     }
 
+    /** Enters those targets, also under the indices between, which may be deleted and then no longer tell what they were made from. */
+    void goOver(Map<String, String> newSuccessors, Catalog catalog) {
+        newSuccessors.forEach((chosenIn, target) -> {
+            IndexMetadata index = catalog.byUuid(target);
+            if (index != null)
+                Lineage.forebearsBackTo(uuidOf(chosenIn), index, catalog)
+                        .forEach(passed -> heirs.putIfAbsent(passed, target));
+            heirs.put(chosenIn, target);
+        });
+    }
+
     /** The uuids of the indices without which the job could not follow those switches. */
     Stream<String> neededIn(Catalog catalog) {
         return newSuccessorsIn(catalog).entrySet().stream()
@@ -233,10 +244,10 @@ record MatchIndices(QueryOrder order, List<MatchSource> sources, Map<String, Str
         }
         List<String> earlier = Lineage.forebears(index, catalog);
         if (earlier.isEmpty() || LastCopies.of(index).catalogVersion() < source.catalogVersion()) return false;
-        // A deleted index no longer tells what it was made from.
+        // A deleted index no longer tells what it was made from, unless the job itself has been there.
         return earlier.contains(uuidOf(source))
                 || (catalog.byUuid(earlier.getLast()) == null
-                        && earlier.stream().noneMatch(own::contains));
+                        && earlier.stream().noneMatch(uuid -> own.contains(uuid) || heirs.containsKey(uuid)));
     }
 
     /** If so, the work would be missing where an alias leads, though a pattern may still reach the job's index by its name. */

@@ -1,6 +1,5 @@
 package io.sluice.job.byquery;
 
-import io.sluice.binary.Formats;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
@@ -123,8 +122,7 @@ final class MatchListing {
             part.forEach(match -> unlisted.computeIfPresent(match.source(), (_, left) -> left - 1));
             if (!part.isEmpty()) return part;
         }
-        // Release 0.4.0 would try to write a match that has no id.
-        return Formats.atLevelTwo() ? nextLost() : List.of();
+        return nextLost();
     }
 
     private boolean isTooNew(ListedMatch match) {

@@ -110,7 +110,7 @@ public record MatchSource(
         return sources;
     }
 
-    /** Nothing may follow them. Release 0.4.0 stops reading after the list. */
+    /** Nothing may follow them. An order of release 0.4.0 ends after the list. */
     static Encoder writeAll(List<MatchSource> sources, Encoder out) {
         out.list(sources, MatchSource::writeTo);
         Set<String> indices = new HashSet<>();

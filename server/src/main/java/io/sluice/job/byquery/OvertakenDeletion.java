@@ -24,10 +24,6 @@ record OvertakenDeletion(Catalog atArrival, Catalog now) {
         List<IndexTarget> switched = targets.stream()
                 .filter(target -> atArrival.rebuildInto(target.index().uuid()) != null)
                 .toList();
-        // At feature level 1 the primaries cannot tell.
-        if (switched.stream()
-                .anyMatch(target -> LastCopies.of(target.index()).seqNos().isEmpty()))
-            throw LastCopies.cameAfterTheRequest();
         try {
             return inThose.get();
         } catch (SluiceException e) {

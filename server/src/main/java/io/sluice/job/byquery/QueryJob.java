@@ -27,12 +27,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +81,7 @@ final class QueryJob {
         room = new JobRoom(means.memory());
         listMemory = means.memory().open();
         progress = JobProgress.decode(run.state());
-        if (run.isResumed() && JobProgress.hasRoomForLosses())
-            progress.losses.watchFrom(progress.done, () -> run.save(snapshot()));
+        if (run.isResumed()) progress.losses.watchFrom(progress.done, () -> run.save(snapshot()));
         places = new MatchIndices(order, sources, progress.heirs);
         matchAction = MatchAction.of(means.behind(run.fence()), places, progress);
         writes = new TalliedWrites(means, run, order.proceeds());
@@ -108,7 +105,7 @@ final class QueryJob {
                 listMemory) {
             // Its catalog may not have the job's indices yet, which would then pass for deleted.
             while (begun == null
-                    && attempt(() -> JobMeans.await(means.resolver().latest())).isEmpty()) run.requireLease();
+                    && !attempt(() -> JobMeans.await(means.resolver().latest()))) run.requireLease();
             try (var _ = room.holdViews(order, sources, means.resolver().cached())) {
                 if (progress.phase == Phase.LISTING) list(begun);
                 if (progress.phase == Phase.WRITING) write();
@@ -127,7 +124,8 @@ final class QueryJob {
         progress.noteClosed(writes.close(progress.shards.keySet()));
         if (order.copy() != null) run.fence().settle();
         try {
-            while (attempt(() -> means.conclude(order, progress)).isEmpty()) run.requireLease();
+            while (!attempt(() -> means.refresh(order, progress))) run.requireLease();
+            means.requireNamedIndices(order, progress);
             if (places.mayLeaveATargetBehind()
                     && !progress.cancelled
                     && !progress.counts().hasFailed()) places.requireNoTargetLeftBehind(awaitLatestCatalog());
@@ -150,14 +148,15 @@ final class QueryJob {
         }
     }
 
-    /** Empty, after a pause, if the work fails in a way that passes. */
-    private <T> Optional<T> attempt(Supplier<T> work) {
+    /** False, after a pause, if the work fails in a way that passes. */
+    private boolean attempt(Runnable work) {
         try {
-            return Optional.of(work.get());
+            work.run();
+            return true;
         } catch (SluiceException e) {
             if (!JobMeans.passes(e)) throw e;
             JobRun.sleep(JobMeans.RETRY_MILLIS);
-            return Optional.empty();
+            return false;
         }
     }
 

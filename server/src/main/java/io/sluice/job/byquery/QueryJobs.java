@@ -13,6 +13,7 @@ import io.sluice.job.JobRun;
 import io.sluice.job.JobService;
 import io.sluice.job.byquery.QueryOrder.Verb;
 import io.sluice.memory.MemoryClaim;
+import io.sluice.schema.Records;
 import io.sluice.write.route.HoldLimit;
 import io.sluice.write.route.RequestAge;
 import io.sluice.write.route.WriteRouter;
@@ -57,8 +58,8 @@ public final class QueryJobs {
     private record StoredJobs(JobMeans means) implements JobKind {
         @Override
         public ObjectNode run(byte[] order, JobRun run) {
-            Decoder in = new Decoder(order);
-            return new QueryJob(means, QueryOrder.readFrom(in), MatchSource.readAll(in), run).run(null);
+            Decoder in = Decoder.message(order);
+            return new QueryJob(means, Records.read(in, QueryOrder.class), MatchSource.readAll(in), run).run(null);
         }
 
         @Override
@@ -69,9 +70,9 @@ public final class QueryJobs {
 
         @Override
         public boolean needs(byte[] order, byte[] state, String indexUuid) {
-            Decoder in = new Decoder(order);
+            Decoder in = Decoder.message(order);
             JobProgress progress = JobProgress.decode(state);
-            var places = new MatchIndices(QueryOrder.readFrom(in), MatchSource.readAll(in), progress.heirs);
+            var places = new MatchIndices(Records.read(in, QueryOrder.class), MatchSource.readAll(in), progress.heirs);
             Catalog catalog = means.resolver().cached();
             return Stream.concat(places.neededIn(catalog), progress.destinations.neededIn(catalog))
                             .anyMatch(indexUuid::equals)
@@ -124,9 +125,7 @@ public final class QueryJobs {
             return jobs.start(
                     order.verb().action,
                     order.description(),
-                    submission.request().caller(),
-                    submission.request().deadline(),
-                    submission.request().isAwaited(),
+                    submission.request(),
                     submission.rate(),
                     stored,
                     new JobAnswers(order, none, submission.rate()).status(),

@@ -1,8 +1,10 @@
 package io.sluice.job.byquery;
 
-import io.sluice.binary.Decoder;
-import io.sluice.binary.Encoder;
+import io.sluice.catalog.Catalog;
+import io.sluice.error.SluiceException;
 import io.sluice.indices.IndexExpression;
+import io.sluice.schema.Fixed64;
+import io.sluice.schema.Tag;
 import io.sluice.script.Script;
 import io.sluice.source.SourceFilter;
 import io.sluice.write.WriteCondition;
@@ -31,7 +33,7 @@ public record QueryOrder(
         boolean refresh,
         int batchSize,
         long startMillis,
-        long seed,
+        @Fixed64 long seed,
         @Nullable Copy copy) {
     private static final int MAX_DESCRIPTION_CHARS = 1_000;
 
@@ -53,8 +55,28 @@ public record QueryOrder(
      * Where and how documents are copied.
      *
      * @param routing {@code keep}, {@code discard}, or {@code =} and a key
+     * @param requiresAlias whether every name that it writes to, those that its script gives too, must be an alias
      */
-    public record Copy(String index, WriteCondition.Kind condition, String routing, SourceFilter fields) {}
+    public record Copy(
+            String index,
+            WriteCondition.Kind condition,
+            String routing,
+            List<String> includes,
+            List<String> excludes,
+            @Tag(1) boolean requiresAlias) {
+        SourceFilter fields() {
+            return new SourceFilter(true, includes, excludes);
+        }
+
+        /** Throws a 404 if it may not write to that name. */
+        public void requireAllowed(String name, Catalog catalog) {
+            if (requiresAlias && catalog.byAlias(name).isEmpty())
+                throw new SluiceException(
+                        404,
+                        SluiceException.INDEX_NOT_FOUND,
+                        "[require_alias] request flag is [true] and [" + name + "] is not an alias");
+        }
+    }
 
     String description() {
         String text = verb == Verb.REINDEX
@@ -76,37 +98,5 @@ public record QueryOrder(
 
     long seedAt(long position) {
         return new SplittableRandom(seed + position).nextLong();
-    }
-
-    static QueryOrder readFrom(Decoder in) {
-        return new QueryOrder(
-                in.choice(Verb.values()),
-                new IndexExpression(in.strings(), in.flag(), in.flag(), in.flag(), in.flag()),
-                in.strings(),
-                in.string(),
-                in.optional(Script::readFrom),
-                in.number(),
-                in.flag(),
-                in.flag(),
-                in.count(),
-                in.number(),
-                in.fixedLong(),
-                in.optional(_ -> new Copy(
-                        in.string(),
-                        in.choice(WriteCondition.Kind.values()),
-                        in.string(),
-                        new SourceFilter(true, in.strings(), in.strings()))));
-    }
-
-    void writeTo(Encoder out) {
-        out.number(verb.ordinal()).strings(indices.parts());
-        out.flag(indices.ignoreUnavailable()).flag(indices.allowNoIndices());
-        out.flag(indices.expandOpen()).flag(indices.expandClosed());
-        out.strings(routing).string(query).optional(script, Script::writeTo);
-        out.number(maxDocs).flag(proceeds).flag(refresh).number(batchSize);
-        out.number(startMillis).fixedLong(seed).optional(copy, (to, _) -> {
-            out.string(to.index()).number(to.condition().ordinal()).string(to.routing());
-            out.strings(to.fields().includes()).strings(to.fields().excludes());
-        });
     }
 }

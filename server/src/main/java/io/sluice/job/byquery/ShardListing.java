@@ -1,6 +1,5 @@
 package io.sluice.job.byquery;
 
-import io.sluice.binary.Formats;
 import io.sluice.memory.MemoryClaim;
 import io.sluice.write.Document;
 import io.sluice.write.MatchPage;
@@ -21,7 +20,7 @@ final class ShardListing {
     private final long newestSeqNo;
 
     /** For each page. Null if they were not all noted. */
-    private @Nullable List<SeqNos> listed;
+    private @Nullable List<SeqNos> listed = new ArrayList<>();
 
     private @Nullable MatchPage unread;
     private long id;
@@ -31,9 +30,9 @@ final class ShardListing {
     ShardListing(PublishedMatches question, ShardReply.Chosen first) {
         boolean deletes = question instanceof PublishedMatches.OfQuery query && query.forDeletion();
         choice = deletes ? new PublishedMatches.Numbered(question.paging(), first.matches()) : question;
-        FirstChoice bound = deletes ? null : FirstChoice.of(first);
-        newestSeqNo = bound == null ? Long.MAX_VALUE : bound.newestSeqNo();
-        listed = Formats.atLevelTwo() ? new ArrayList<>() : null;
+        newestSeqNo = choice instanceof PublishedMatches.Numbered
+                ? Long.MAX_VALUE
+                : FirstChoice.of(first).newestSeqNo();
         id = question.paging().id();
         onPage(first.page());
     }

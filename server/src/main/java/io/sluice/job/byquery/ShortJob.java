@@ -74,8 +74,12 @@ final class ShortJob {
             progress.done = matches.size();
             progress.unwritten = round.unwritten();
             try {
-                finish(places, matches, write(round));
-                var _ = means.conclude(order, progress);
+                try {
+                    finish(places, matches, write(round));
+                } finally {
+                    means.refresh(order, progress);
+                }
+                means.requireNamedIndices(order, progress);
                 if (places.mayLeaveATargetBehind() && !matches.isEmpty())
                     places.requireNoTargetLeftBehind(
                             JobMeans.await(means.resolver().latest()));
@@ -109,7 +113,7 @@ final class ShortJob {
             for (int i = 0; i < moved.size(); i++)
                 matches.set(i, handled.test(i) ? moved.get(i).asDone() : moved.get(i));
         }
-        progress.heirs.putAll(newSuccessors);
+        places.goOver(newSuccessors, means.resolver().cached());
     }
 
     /** Gives the positions of the writes whose alias had changed, or whose index was gone. */
@@ -133,8 +137,8 @@ final class ShortJob {
     }
 
     private WriteRound copiesAgain(MatchIndices places, List<ListedMatch> matches, BitSet astray) {
-        // It throws if their index is gone, which may have taken them first.
-        var _ = means.conclude(order, progress);
+        // An index that is gone may have taken them first.
+        means.requireNamedIndices(order, progress);
         if (!progress.destinations.follow(means.resolver().cached()))
             throw new SluiceException(
                     503, Addressing.ALIAS_CHANGED, "an alias that the copies were sent to has changed");

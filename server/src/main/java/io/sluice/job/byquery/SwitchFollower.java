@@ -58,7 +58,7 @@ final class SwitchFollower {
             save.run();
             if (!relist(handled)) return;
         }
-        progress.heirs.putAll(progress.newSuccessors);
+        places.goOver(progress.newSuccessors, means.resolver().cached());
         progress.newSuccessors.clear();
         progress.destinations.follow(means.resolver().cached());
         save.run();

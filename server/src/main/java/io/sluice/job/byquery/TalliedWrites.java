@@ -1,6 +1,5 @@
 package io.sluice.job.byquery;
 
-import io.sluice.binary.Formats;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.error.SluiceException;
 import io.sluice.id.ShardId;
@@ -85,16 +84,8 @@ final class TalliedWrites {
             if (quota.roomAfter(counts) <= 0) break;
             long writesBelow = quota.writesBelow(
                     left.values().stream().flatMap(List::stream).mapToLong(PlacedWrite::position), counts);
-            left.forEach((shard, own) -> {
-                // A primary of an earlier release would write them all.
-                List<PlacedWrite> sent = Formats.atLevelTwo()
-                        ? own
-                        : own.stream()
-                                .filter(write -> write.position() < writesBelow)
-                                .toList();
-                if (!sent.isEmpty())
-                    steps.put(shard, stepsOf(sent, reached.getOrDefault(shard, 0L), writesBelow, catalogVersion));
-            });
+            left.forEach((shard, own) ->
+                    steps.put(shard, stepsOf(own, reached.getOrDefault(shard, 0L), writesBelow, catalogVersion)));
             SluiceException refusal = exchange(steps, counts);
             boolean advanced = false;
             for (Map.Entry<ShardId, List<PlacedWrite>> shard : left.entrySet()) {

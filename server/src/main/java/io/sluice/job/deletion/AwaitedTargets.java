@@ -45,7 +45,7 @@ public record AwaitedTargets(JobService jobs, CatalogEditor editor) {
             unfinished.get().forEach((job, label) -> targets.put(job, targetsOf(label.orElse(null), names)));
             targets.values().removeIf(List::isEmpty);
         } catch (CancellationException _) {
-            // No job begins for a name that is taken, so indices that exist need not wait for the list.
+            // No job begins for a name that is taken, so indices that exist need not wait for the store.
             if (!known.indices().keySet().containsAll(names.parts())) throw SwitchedSources.jobsUnknown();
         }
         return targets;

@@ -30,6 +30,7 @@ import io.sluice.write.rebuild.Switch;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,20 @@ public final class RebuildJobs {
     private final HealthWatch health;
     private final Branches branches;
     private final SecureRandom random = new SecureRandom();
+
+    /**
+     * What a client asks for.
+     *
+     * @param rate in documents a second, or null if none was given
+     * @param activeCopies how many copies of each of the target's shards it will wait for: a number or {@code all}
+     */
+    public record Submission(
+            RebuildOrder.Kind kind,
+            String source,
+            String target,
+            ObjectNode body,
+            @Nullable Double rate,
+            String activeCopies) {}
 
     /** How far a split or shrink has got with its target. */
     public record Resized(boolean exists, boolean whole) {}
@@ -84,33 +99,28 @@ public final class RebuildJobs {
     }
 
     /** Returns once the target exists, or at the timeout. */
-    public JobRecord.Label start(
-            RebuildOrder.Kind kind,
-            String sourceName,
-            String target,
-            ObjectNode body,
-            double rate,
-            Duration timeout,
-            JobRequest request) {
+    public JobRecord.Label start(Submission asked, Duration timeout, JobRequest request) {
+        RebuildOrder.Kind kind = asked.kind();
         Catalog catalog = Failures.await(resolver.latest());
-        IndexMetadata source = Failures.await(resolver.single(sourceName)).index();
-        var order = new RebuildOrder(kind, source.name(), source.uuid(), target, Uuids.next(random), body);
+        IndexMetadata source = Failures.await(resolver.single(asked.source())).index();
+        var order =
+                new RebuildOrder(kind, source.name(), source.uuid(), asked.target(), Uuids.next(random), asked.body());
         Optional<JobRecord.Label> repeated = repeatedBy(order, catalog);
-        if (repeated.isPresent()) return repeated.get();
+        Double rate = asked.rate();
+        if (repeated.isPresent()) return rate == null ? repeated.get() : rethrottled(repeated.get(), rate, request);
         // A mistake leaves no task behind.
         HintMistakes.refuseIn(order.body());
         editor.checkAhead(request.terms(), catalog, latest -> {
-            var _ = order.begin(latest, 0, lifecycle);
+            IndexMetadata target = order.begin(latest, 0, lifecycle).byUuid(order.targetUuid());
+            var _ = IndexLifecycle.neededCopies(asked.activeCopies(), Objects.requireNonNull(target));
         });
-        Overtaking overtaking = Overtaking.ofJob(catalog, 0, request.isAwaited());
+        Overtaking overtaking = Overtaking.ofJob(catalog, 1, request.isAwaited());
         CompletableFuture<Void> begun = new CompletableFuture<>();
         JobService.Started job = jobs.start(
                 RebuildOrder.ACTION,
                 order.description(),
-                request.caller(),
-                request.deadline(),
-                request.isAwaited(),
-                rate,
+                request,
+                rate == null ? JobRecord.Wishes.UNLIMITED : rate,
                 order.encode(),
                 RebuildProgress.NONE.status(null),
                 (stored, run) -> job(stored, run).run(begun, overtaking));
@@ -125,6 +135,18 @@ public final class RebuildJobs {
             return Json.object();
         });
         return job.label();
+    }
+
+    private JobRecord.Label rethrottled(JobRecord.Label job, double rate, JobRequest request) {
+        try {
+            var _ = jobs.wish(job.id(), request.deadline(), old -> new JobRecord.Wishes(rate, old.cancelled()));
+            return job;
+        } catch (CancellationException _) {
+            throw new SluiceException(
+                    503,
+                    "blob_store_exception",
+                    "the blob store did not confirm the new rate of task [" + job.taskId() + "]");
+        }
     }
 
     /** A request that is sent again, or one with no body, gets the task of the rebuild that is under way. */
@@ -144,10 +166,13 @@ public final class RebuildJobs {
     }
 
     /** Waits for the end of a split or shrink, up to the timeout. Throws if it has failed or was cancelled. */
-    public Resized awaitResize(JobRecord.Label task, String target, Duration timeout, BooleanSupplier awaited) {
+    public Resized awaitResize(JobRecord.Label task, Submission asked, Duration timeout, BooleanSupplier awaited) {
+        String target = asked.target();
         JobRecord.Ending ending = awaitEnding(task.id(), timeout, awaited);
         if (ending != null) requireSuccess(ending.result());
-        boolean whole = ending != null && awaitHistory(target, timeout);
+        boolean whole = ending != null
+                && awaitHistory(target, timeout)
+                && Failures.await(lifecycle.hasCopiesWithin(target, asked.activeCopies(), timeout));
         // A task that has failed deletes its target before it records why.
         return new Resized(ending != null || means.catalog().current().indices().containsKey(target), whole);
     }

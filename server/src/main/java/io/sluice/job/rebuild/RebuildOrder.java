@@ -3,7 +3,6 @@ package io.sluice.job.rebuild;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sluice.binary.Decoder;
 import io.sluice.binary.Encoder;
-import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.CreatedIndices;
 import io.sluice.catalog.IndexMetadata;
@@ -80,8 +79,7 @@ public record RebuildOrder(
         IndexMetadata from = fitSource(catalog);
         Blueprint asked = asked();
         IndexMetadata index = FirstSeqNo.beyond(from, successorOf(from, asked));
-        if (Formats.atLevelTwo())
-            index = kind == Kind.REBUILD ? Lineage.descend(from, index) : Lineage.branch(from, index);
+        index = kind == Kind.REBUILD ? Lineage.descend(from, index) : Lineage.branch(from, index);
         checkShards(from.shards(), index.shards());
         if (kind != Kind.REBUILD) index = index.withClosed(true);
         Catalog next = lifecycle
@@ -151,7 +149,7 @@ public record RebuildOrder(
         SluiceException closed = source.closedRefusal();
         if (movesAliases && closed != null) throw closed;
         Catalog next = catalog;
-        if (movesAliases && Formats.atLevelTwo() && Lineage.of(target).equals(Lineage.NONE)) {
+        if (movesAliases && Lineage.of(target).equals(Lineage.NONE)) {
             target = Lineage.adopt(source, target);
             next = next.with(target);
         }

@@ -20,9 +20,11 @@ import io.sluice.script.Script;
 import io.sluice.source.SourceFilter;
 import io.sluice.write.Checks;
 import io.sluice.write.WriteCondition;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,9 @@ final class OrderParser {
             throw SluiceException.illegalArgument(
                     "[slices] must be a positive integer or the string \"auto\", but was [" + request.param("slices")
                             + "]");
+        var _ = request.duration("scroll", Duration.ZERO);
+        var _ = request.flag("request_cache", false);
+        if (!request.param("wait_for_active_shards", "all").equals("all")) request.integer("wait_for_active_shards", 1);
         return verb == Verb.REINDEX ? reindex() : inPlace(verb);
     }
 
@@ -72,18 +77,21 @@ final class OrderParser {
         ObjectNode json = request.json();
         BodyParameters.addSoleQueryString(request, json);
         JsonOptions body = new JsonOptions(json, "[_" + verb.label + "]", SluiceException::parsing);
-        // The high-level Java client sends the search that OpenSearch would run, whose size is only that of a page. In
-        // a
-        // deletion it adds _source, so there a size that comes alone is refused: whoever wrote it may mean max_docs.
-        boolean takesSize = body.get("_source") != null || verb == Verb.UPDATE;
-        int batch = takesSize ? body.integer("size", DEFAULT_BATCH, 1, Integer.MAX_VALUE) : DEFAULT_BATCH;
+        // The high-level Java client sends the search that OpenSearch would run, whose size is only that of a page.
+        // In a deletion it adds _source, so there a size that comes alone is refused: its author may mean max_docs.
+        JsonNode fields = body.get("_source");
+        if (verb == Verb.UPDATE && fields != null && !fields.asText().equals("true"))
+            throw SluiceException.illegalArgument(
+                    "an update by query reads and writes whole documents, so it takes no [_source]");
+        String size = fields != null || verb == Verb.UPDATE ? body.text("size") : null;
+        long batch = agreed("scroll_size", "size", size, RestRequest::parseNumber, (long) DEFAULT_BATCH);
         JsonNode query = body.get("query");
         QueryOrder order = order(
                 verb,
                 body,
                 IndexParams.withOptions(IndexParams.explicit(request), request),
                 query,
-                request.integer("scroll_size", batch),
+                Math.clamp(batch, 0, Integer.MAX_VALUE),
                 null);
         if (query == null && verb == Verb.DELETE) throw SluiceException.invalid("query is missing");
         return order;
@@ -125,17 +133,15 @@ final class OrderParser {
             throw SluiceException.invalid("routing must be unset, [keep], [discard] or [=<some new value>]");
         if (opType.equals("create") && !versions.equals("internal"))
             throw SluiceException.invalid("create operations only support internal versioning. use index instead");
-        if (request.flag("require_alias", false) && catalog.byAlias(index).isEmpty())
-            throw new SluiceException(
-                    404,
-                    SluiceException.INDEX_NOT_FOUND,
-                    "[require_alias] request flag is [true] and [" + index + "] is not an alias");
         WriteCondition.Kind condition = switch (versions) {
             case "external" -> WriteCondition.Kind.EXTERNAL;
             case "external_gte" -> WriteCondition.Kind.EXTERNAL_GTE;
             default -> opType.equals("create") ? WriteCondition.Kind.ABSENT : WriteCondition.Kind.NONE;
         };
-        return new QueryOrder.Copy(index, condition, routing, fields);
+        var copy = new QueryOrder.Copy(
+                index, condition, routing, fields.includes(), fields.excludes(), request.flag("require_alias", false));
+        copy.requireAllowed(index, catalog);
+        return copy;
     }
 
     private static JsonOptions options(@Nullable JsonNode json, String name) {
@@ -152,9 +158,8 @@ final class OrderParser {
             @Nullable JsonNode query,
             int batch,
             QueryOrder.@Nullable Copy copy) {
-        String onConflict = request.param("conflicts", body.text("conflicts", "abort"));
-        long maxDocs = request.number(
-                "max_docs", RestRequest.parseNumber("max_docs", body.text("max_docs", Long.toString(Long.MAX_VALUE))));
+        String onConflict = agreed("conflicts", "conflicts", body.text("conflicts"), (_, text) -> text, "abort");
+        long maxDocs = agreed("max_docs", "max_docs", body.text("max_docs"), RestRequest::parseNumber, Long.MAX_VALUE);
         JsonNode script = verb == Verb.DELETE ? null : body.get("script");
         body.finish();
         if (!onConflict.equals("abort") && !onConflict.equals("proceed"))
@@ -175,6 +180,17 @@ final class OrderParser {
                 startMillis,
                 ThreadLocalRandom.current().nextLong(),
                 copy);
+    }
+
+    /** An option that the URL and the body may both give. Neither can be obeyed if they differ, so that gets a 400. */
+    private <T> T agreed(
+            String parameter, String field, @Nullable String inBody, BiFunction<String, String, T> parser, T fallback) {
+        T ofBody = inBody == null ? fallback : parser.apply(field, inBody);
+        if (!request.has(parameter)) return ofBody;
+        T ofUrl = parser.apply(parameter, request.required(parameter));
+        if (inBody == null || ofUrl.equals(ofBody)) return ofUrl;
+        throw SluiceException.illegalArgument("[" + parameter + "] is set to two different values: [" + ofUrl
+                + "] in the URL, and [" + ofBody + "] by [" + field + "] in the body");
     }
 
     private Script compiled(JsonNode json) {

@@ -50,7 +50,7 @@ final class PublishEndpoints {
                         : resolver.latest().thenCompose(_ -> resolver.resolve(expression)))
                 .thenCompose(targets -> new DeletedIndexRetry(resolver, expression)
                         .apply(targets.stream().map(IndexTarget::index).toList(), router::refresh))
-                .thenCompose(indices -> router.spreadNames(indices).thenApply(_ -> done(indices)));
+                .thenApply(PublishEndpoints::done);
     }
 
     private CompletableFuture<RestResponse> flush(RestRequest request) {

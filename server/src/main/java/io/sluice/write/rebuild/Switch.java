@@ -1,6 +1,5 @@
 package io.sluice.write.rebuild;
 
-import io.sluice.binary.Formats;
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
@@ -151,11 +150,9 @@ public record Switch(
                         catalog -> {
                             applied.set(held.equals(catalog.rebuild(job)));
                             if (!applied.get()) return catalog;
-                            Catalog noted = Formats.atLevelTwo()
-                                    ? catalog.with(copies.after(catalog)
-                                            .notedIn(RebuildIndices.require(catalog, job)
-                                                    .target()))
-                                    : catalog;
+                            Catalog noted = catalog.with(copies.after(catalog)
+                                    .notedIn(
+                                            RebuildIndices.require(catalog, job).target()));
                             return change.apply(noted.with(switched), RebuildIndices.require(noted, job));
                         },
                         isStored)

@@ -184,10 +184,15 @@ public final class WriteRouter implements AutoCloseable {
         return rejected.sum();
     }
 
-    /** Completes once every copy that may serve has every write that was acknowledged before the call. */
+    /**
+     * Completes once every copy that may serve has every write that was acknowledged before the call, and every node's names lead to these
+     * indices as this node's do.
+     */
     public CompletableFuture<Void> refresh(List<IndexMetadata> indices) {
-        startSpreadingNames(shardsOf(indices).keySet());
-        return Delivery.all(ask(shardsOf(indices), new ShardRequest.Refresh(), MAX_WAIT));
+        Map<ShardId, String> shards = shardsOf(indices);
+        startSpreadingNames(shards.keySet());
+        return Delivery.all(ask(shards, new ShardRequest.Refresh(), MAX_WAIT))
+                .thenCompose(_ -> spreadNamesOf(shards.keySet()));
     }
 
     /**
@@ -206,11 +211,7 @@ public final class WriteRouter implements AutoCloseable {
                                         && deleted.status() == 404)));
     }
 
-    /** See {@link CatalogService#spreadNames}. It waits for nobody unless one of these indices has new names. */
-    public CompletableFuture<Void> spreadNames(List<IndexMetadata> indices) {
-        return spreadNamesOf(shardsOf(indices).keySet());
-    }
-
+    /** See {@link CatalogService#spreadNames}. It waits for nobody unless the index of one of these shards has new names. */
     private CompletableFuture<Void> spreadNamesOf(Iterable<ShardId> shards) {
         for (ShardId shard : shards) {
             if (services.catalog().mayHaveNewNames(shard.indexUuid()))

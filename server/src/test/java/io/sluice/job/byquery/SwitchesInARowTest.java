@@ -10,12 +10,15 @@ import io.sluice.catalog.IndexMetadata;
 import io.sluice.catalog.Rebuild;
 import io.sluice.indices.IndexExpression;
 import io.sluice.json.Json;
+import io.sluice.schema.Records;
 import io.sluice.write.LastCopies;
 import io.sluice.write.Lineage;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a job goes on, if its alias has moved more than once since it last looked. An index's uuid is its name. */
 final class SwitchesInARowTest {
@@ -128,9 +131,9 @@ final class SwitchesInARowTest {
 
     private static MatchIndices storedJobBegunIn(long catalogVersion) {
         MatchIndices job = jobOnAPattern(Map.of());
-        Decoder in = new Decoder(
+        Decoder in = Decoder.message(
                 JobRoom.stored(job.order(), List.of(job.sources().getFirst().reachedIn(catalogVersion))));
-        return new MatchIndices(QueryOrder.readFrom(in), MatchSource.readAll(in), Map.of());
+        return new MatchIndices(Records.read(in, QueryOrder.class), MatchSource.readAll(in), Map.of());
     }
 
     @Test
@@ -176,6 +179,31 @@ final class SwitchesInARowTest {
                 .hasSize(5);
         for (Catalog switched : List.of(catalog, catalog.without(catalog.byUuid("other"))))
             assertThatThrownBy(() -> places.targetsIn(switched)).hasMessageContaining("[items-3]");
+    }
+
+    /** Bit n of the mask deletes {@code items-(n+1)}. The job looks after every switch, or after every second one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aJobGoesOnWhicheverOfTheIndicesThatItHasLeftAreDeleted(int switchesAtOnce) {
+        catalog = catalog.with(index("items-apart"));
+        MatchIndices job = jobOnAPattern(Map.of());
+        var apart = new MatchSource("items-apart", index("items-apart").shard(0), null, List.of(), null);
+        var places = new MatchIndices(job.order(), List.of(job.sources().getFirst(), apart), new TreeMap<>());
+        for (int n = 1; n <= 4; n++) {
+            rebuild("items-" + n, "items-" + (n + 1));
+            moveAliasTo("items-" + (n + 1));
+            if (n % switchesAtOnce == 0) places.goOver(places.newSuccessorsIn(catalog), catalog);
+        }
+        for (int mask = 0; mask < 16; mask++) {
+            Catalog left = catalog;
+            for (int n = 0; n < 4; n++) {
+                if ((mask >> n & 1) == 1) left = left.without(left.byUuid("items-" + (n + 1)));
+            }
+            assertThat(places.among(places.targetsIn(left), places.sources().getFirst())
+                            .index()
+                            .name())
+                    .isEqualTo("items-5");
+        }
     }
 
     @Test

@@ -296,7 +296,6 @@ class WriteRouterTest {
                         .join()))
                 .containsExactly("CREATED v1 s0 t1");
         router.refresh(List.of(catalog.index())).join();
-        router.spreadNames(List.of(catalog.index())).join();
         assertThat(told).isNotDone();
     }
 

@@ -2,6 +2,7 @@ package io.sluice.rest.admin.indices;
 
 import io.sluice.catalog.Catalog;
 import io.sluice.catalog.ChangeTerms;
+import io.sluice.error.SluiceException;
 import io.sluice.indices.metadata.CatalogEditor;
 import io.sluice.indices.metadata.Narrowing;
 import io.sluice.job.JobRequest;
@@ -30,13 +31,18 @@ public final class ChangeRequests {
 
     /** The terms on which the request's change is stored. */
     public static ChangeTerms terms(RestRequest request) {
-        Duration timeout = request.duration(
-                "cluster_manager_timeout", request.duration("master_timeout", CatalogEditor.DEFAULT_TIMEOUT));
+        Duration byOlderName = request.duration("master_timeout", CatalogEditor.DEFAULT_TIMEOUT);
+        Duration timeout = request.duration("cluster_manager_timeout", byOlderName);
+        if (request.has("master_timeout") && !timeout.equals(byOlderName))
+            throw SluiceException.illegalArgument(
+                    "[cluster_manager_timeout] and [master_timeout] are one option, and are set to two different values");
         return ChangeTerms.asked(request.arrival().deadlineWhileAwaited(timeout));
     }
 
     /** For a request that starts a job. */
     public static JobRequest forJob(RestRequest request) {
+        // A task waits for its copies for as long as they take.
+        var _ = request.duration("task_execution_timeout", Duration.ZERO);
         return new JobRequest(
                 request.caller(), request.arrival().deadline(), request.arrival()::isSurelyAwaited, terms(request));
     }

@@ -94,16 +94,17 @@ public final class RebuildEndpoints {
     }
 
     private JobRecord.Label start(RebuildOrder.Kind kind, RestRequest request) {
-        double rate = JobTasks.rate(request);
-        Duration timeout = ChangeRequests.timeout(request);
-        return jobs.start(
+        return jobs.start(submission(kind, request), ChangeRequests.timeout(request), ChangeRequests.forJob(request));
+    }
+
+    private static RebuildJobs.Submission submission(RebuildOrder.Kind kind, RestRequest request) {
+        return new RebuildJobs.Submission(
                 kind,
                 request.required("index"),
                 request.required("target"),
                 request.json(),
-                rate,
-                timeout,
-                ChangeRequests.forJob(request));
+                request.has("requests_per_second") ? JobTasks.rate(request) : null,
+                request.param("wait_for_active_shards", "1"));
     }
 
     private ObjectNode resize(RebuildOrder.Kind kind, RestRequest request, BooleanSupplier awaited) {
@@ -114,7 +115,8 @@ public final class RebuildEndpoints {
         ObjectNode answer = Json.object();
         if (waits) {
             String target = request.required("target");
-            RebuildJobs.Resized resized = jobs.awaitResize(task, target, ChangeRequests.timeout(request), awaited);
+            RebuildJobs.Resized resized =
+                    jobs.awaitResize(task, submission(kind, request), ChangeRequests.timeout(request), awaited);
             answer.put("acknowledged", resized.exists())
                     .put("shards_acknowledged", resized.whole())
                     .put("index", target);

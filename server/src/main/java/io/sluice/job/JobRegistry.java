@@ -1,0 +1,91 @@
+package io.sluice.job;
+
+import io.sluice.binary.Formats;
+import io.sluice.catalog.Catalog;
+import io.sluice.catalog.CatalogService;
+import io.sluice.catalog.ChangeTerms;
+import io.sluice.catalog.CreatedIndices;
+import io.sluice.error.Failures;
+import io.sluice.error.SluiceException;
+import io.sluice.runtime.Deadline;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Knows which jobs may be unfinished. Each has an entry in the catalog from before its record is stored until after that has an ending, so
+ * no listing of the bucket, which may be out of date, is needed to find it. model/job-entry.pml checks it. Thread-safe, and not for fibers.
+ */
+final class JobRegistry {
+    private static final long POLL_MILLIS = 2;
+
+    private final CatalogService catalogs;
+
+    /** Release 0.5.0 stores jobs with no entry. None can begin at feature level 3, and one that is resumed gets its entry. */
+    private volatile boolean isComplete;
+
+    JobRegistry(CatalogService catalogs) {
+        this.catalogs = catalogs;
+    }
+
+    /** As this node last heard. */
+    List<Long> known() {
+        return CreatedIndices.jobsIn(catalogs.current());
+    }
+
+    /** Every job that began before this call and has not ended, and some that have. */
+    List<Long> latest(JobStore patient) {
+        CompletableFuture<Catalog> read = catalogs.refresh();
+        List<Long> older = isComplete ? List.of() : listed(patient);
+        await(read, () -> false, patient);
+        return Stream.concat(known().stream(), older.stream()).distinct().toList();
+    }
+
+    /** The jobs whose orders a listing shows. Only this finds one that has no entry. */
+    List<Long> listed(JobStore patient) {
+        boolean allHaveEntries = Formats.atLevel(3);
+        List<Long> ids = patient.withOrders();
+        if (allHaveEntries && known().containsAll(ids)) isComplete = true;
+        return ids;
+    }
+
+    /** Whether a listing at feature level 3 has yet to show that no job lacks its entry. */
+    boolean awaitsListing() {
+        return !isComplete && Formats.atLevel(3);
+    }
+
+    /** Returns once the entry is stored. It does not wait until the other nodes have been told, which a silent one would hold up. */
+    void add(long id, JobStore patient) {
+        if (!known().contains(id)) await(startAdding(id, patient), () -> known().contains(id), patient);
+    }
+
+    CompletableFuture<?> startAdding(long id, JobStore patient) {
+        Deadline whileWanted = () -> patient.wanted().getAsBoolean() ? Deadline.NONE.leftMillis() : 0;
+        return catalogs.update(catalog -> CreatedIndices.register(catalog, id), ChangeTerms.onTheWay(whileWanted));
+    }
+
+    /** For jobs whose records have an ending. One write of the catalog takes them all. */
+    void remove(Collection<Long> ids) {
+        if (ids.isEmpty()) return;
+        Failures.await(catalogs.update(catalog -> {
+            Catalog next = catalog;
+            for (long id : ids) next = CreatedIndices.forget(next, id);
+            return next;
+        }));
+    }
+
+    /** Throws {@link CancellationException} if the request fails, or is no longer wanted. */
+    private static void await(CompletableFuture<?> request, BooleanSupplier isEnough, JobStore patient) {
+        while (!request.isDone() && !isEnough.getAsBoolean() && patient.wanted().getAsBoolean())
+            JobRun.sleep(POLL_MILLIS);
+        if (isEnough.getAsBoolean() || request.state() == Future.State.SUCCESS) return;
+        if (request.state() == Future.State.FAILED
+                && request.exceptionNow() instanceof SluiceException refusal
+                && refusal.status() < 500) throw refusal;
+        throw new CancellationException("the blob store did not answer for the catalog in time");
+    }
+}
